@@ -221,8 +221,12 @@ fn beside_a_dead_node_the_others_are_killed_singly_and_together_and_save_again_u
     };
     wait_until_both("can_restart_without", json!([2]));
     for (round, killed) in [&[0][..], &[1], &[0, 1], &[1, 0]].into_iter().enumerate() {
-        killed.iter().for_each(|node| _ = nodes[*node].end_with("KILL"));
-        killed.iter().for_each(|node| nodes[*node] = start(*node));
+        for node in killed {
+            _ = nodes[*node].end_with("KILL");
+        }
+        for node in killed {
+            nodes[*node] = start(*node);
+        }
         wait_until_both("ready", json!(true));
         shell.run(&format!("space grant north {} --role reader {ACCESS}", generate_key().id()));
         assert_eq!(shell.run(&format!("space members north {ACCESS}")).lines().count(), round + 1);
@@ -237,7 +241,9 @@ fn a_node_whose_log_is_damaged_beyond_parity_copies_it_afresh_unattended() {
     shell.run("cluster status c --wait 30");
     shell.run(&format!("space create north {ACCESS}"));
     // Each round has the log's end made durable, so that the damage cannot pass for a torn write.
-    (0..3).for_each(|_| drop(shell.run(&format!("space grant north {} --role reader {ACCESS}", generate_key().id()))));
+    for _ in 0..3 {
+        drop(shell.run(&format!("space grant north {} --role reader {ACCESS}", generate_key().id())));
+    }
     shell.run("cluster status c --wait 30");
     nodes[0].end_with("TERM");
     let log = shell.path("d0/store/log/00000000");
@@ -267,7 +273,9 @@ fn a_node_that_the_others_wait_for_is_named_and_is_replaced_only_if_the_loss_is_
     shell.run(&format!("space create north {ACCESS}"));
     // All are frozen first, so that none misses another.
     assert!(nodes.iter().all(|node| signal("STOP", node.child.id())));
-    nodes.iter_mut().for_each(|node| _ = node.end_with("KILL"));
+    for node in &mut nodes {
+        _ = node.end_with("KILL");
+    }
     let _survivors = [0, 1].map(&start);
     wait_for("both to name it", || {
         let status = String::from_utf8(shell.command("cluster status c").output().unwrap().stdout).unwrap();
@@ -293,7 +301,9 @@ fn a_repeated_replacement_does_not_say_that_nothing_was_changed_while_a_node_wai
     let status = || String::from_utf8(shell.command("cluster status c").output().unwrap().stdout).unwrap();
     wait_for("the map to be chosen", || (status().matches(", copied ").count() == 3).then_some(()));
     assert!(nodes.iter().all(|node| signal("STOP", node.child.id())));
-    nodes.iter_mut().for_each(|node| _ = node.end_with("KILL"));
+    for node in &mut nodes {
+        _ = node.end_with("KILL");
+    }
     let _survivors = [0, 1].map(&start);
     wait_for("both to name it", || (status().matches("only copy").count() == 2).then_some(()));
     shell.run("cluster replace-node c 2 --no-wait");
@@ -522,7 +532,9 @@ fn unpinning_an_object_that_a_restore_has_dropped_says_that_there_is_none() {
     shell.run("select --none --space north --device tablet");
     shell.run("sync --device tablet");
 
-    (0..3).for_each(|node| cluster.wipe(node));
+    for node in 0..3 {
+        cluster.wipe(node);
+    }
     shell.run(&format!("pin {order} --timeout 0 --device tablet"));
     let _restored = [0, 1, 2].map(|node| {
         let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data node-{node} --recover");
@@ -564,7 +576,9 @@ fn a_cluster_restored_from_backups_gets_later_work_and_revocations_back_from_a_d
     shell.run("sync --device late");
     cluster.revoke(space, &[late]);
 
-    (0..3).for_each(|node| cluster.wipe(node));
+    for node in 0..3 {
+        cluster.wipe(node);
+    }
     let _restored = [0, 1, 2].map(|node| {
         let run = format!("node run --cluster c/cluster.toml --key c/node-{node}.key --data node-{node} --recover");
         Running { child: shell.command(&run).stderr(Stdio::null()).spawn().unwrap(), nodes: Vec::new() }

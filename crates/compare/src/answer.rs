@@ -46,7 +46,9 @@ fn sums(index: &impl Rooted, hashing: Hashing, buckets: &Buckets, split: u32, ou
         ControlFlow::Break(())
     })?;
     put_varint(out, done as u64);
-    sums[..done << split].iter().for_each(|sum| hashing.put(out, *sum));
+    for sum in &sums[..done << split] {
+        hashing.put(out, *sum);
+    }
     Ok(())
 }
 

@@ -105,7 +105,9 @@ impl Ask {
                 buckets.encode(*hashing, &mut out);
                 for hashes in hashes {
                     out.push(hashes.len() as u8);
-                    hashes.iter().for_each(|hash| hashing.put(&mut out, *hash));
+                    for hash in hashes {
+                        hashing.put(&mut out, *hash);
+                    }
                 }
             }
             Self::List(spans) => {

@@ -106,7 +106,9 @@ impl Comparison {
         self.in_flight.remove(&id);
         self.density = density.or(self.density);
         self.queued.extend(asks);
-        rest.into_iter().for_each(|rest| self.queued.push_front(rest));
+        if let Some(rest) = rest {
+            self.queued.push_front(rest);
+        }
     }
 
     /// Reads an answer and goes on, in one step. `index` must hold all that came before it in the stream.

@@ -57,6 +57,8 @@ fn read(name: &str, space: &Space, object: TreeId, edit: Content<'_>) -> Result<
         println!("{name}, {when}: {:.1?}; another call waited {held_up:.1?} at most", took?);
     }
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    status.lines().filter(|line| line.starts_with("VmHWM")).for_each(|peak| println!("with the three nodes, {peak}"));
+    for peak in status.lines().filter(|line| line.starts_with("VmHWM")) {
+        println!("with the three nodes, {peak}");
+    }
     Ok(())
 }

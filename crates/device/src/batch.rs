@@ -204,7 +204,9 @@ fn sign_edits(stager: &Stager, edits: &mut [Edit], held: HashMap<TreeId, (TypeNa
     let threads = signing_threads(edits.len());
     let mut shares = Vec::from_iter((0..threads).map(|_| (Vec::new(), HashMap::new())));
     let share_of = |object: &TreeId| usize::from(object.0[0]) % threads;
-    held.into_iter().for_each(|(object, held)| _ = shares[share_of(&object)].1.insert(object, held));
+    for (object, held) in held {
+        _ = shares[share_of(&object)].1.insert(object, held);
+    }
     let mut share = 0;
     for (at, edit) in edits.iter_mut().enumerate() {
         // A write's further edits come right after its first.
@@ -241,7 +243,9 @@ fn is_new(write: &Staged) -> bool {
 
 /// Puts each write's last change in its place.
 fn note(written: &mut [Option<Written>], ends: &[(usize, usize)], changes: &[instep_replica::Written]) {
-    ends.iter().for_each(|&(place, end)| written[place] = Some((&changes[end]).into()));
+    for &(place, end) in ends {
+        written[place] = Some((&changes[end]).into());
+    }
 }
 
 impl Edits {

@@ -254,7 +254,9 @@ mod tests {
     fn a_reader_resumes_from_the_text_of_any_cursor() {
         let log = EventLog::new();
         let start = log.cursor();
-        [(BUSY, 1), (QUIET, 2), (BUSY, 3)].into_iter().for_each(|(space, count)| log.push(space, changed(count)));
+        for (space, count) in [(BUSY, 1), (QUIET, 2), (BUSY, 3)] {
+            log.push(space, changed(count));
+        }
 
         let events = log.after(BUSY, start, Duration::ZERO).unwrap();
         assert_eq!(events.iter().map(|(_, event)| event.clone()).collect::<Vec<_>>(), [changed(1), changed(3)]);
@@ -267,7 +269,9 @@ mod tests {
     fn only_the_space_that_lost_events_is_told_so() {
         let log = EventLog::new();
         let start = log.cursor();
-        (0..100).for_each(|_| log.push(BUSY, changed(1000)));
+        for _ in 0..100 {
+            log.push(BUSY, changed(1000));
+        }
         log.push(QUIET, changed(1));
 
         assert!(locked(&log.kept).ids <= KEPT_IDS);
@@ -279,10 +283,14 @@ mod tests {
     fn thirty_thousand_lone_writes_are_kept_with_their_saves() {
         let log = EventLog::new();
         let (start, saved) = (log.cursor(), Event::Saved { object: TreeId::default(), change: ChangeId::default() });
-        (0..30_000).flat_map(|_| [changed(1), saved.clone()]).for_each(|event| log.push(BUSY, event));
+        for event in (0..30_000).flat_map(|_| [changed(1), saved.clone()]) {
+            log.push(BUSY, event);
+        }
         assert_eq!(log.after(BUSY, start, Duration::ZERO).unwrap().len(), 60_000);
 
-        (0..10_000).for_each(|_| log.push(BUSY, saved.clone()));
+        for _ in 0..10_000 {
+            log.push(BUSY, saved.clone());
+        }
         assert!(matches!(log.after(BUSY, start, Duration::ZERO), Err(Error::EventsMissed)));
     }
 

@@ -108,7 +108,8 @@ impl File for ForgivingFile {
                 outcome if is_bad_sector(&outcome) => page.fill(0),
                 outcome => outcome?,
             }
-            (offset, buffer) = (offset + page.len() as u64, rest);
+            offset += page.len() as u64;
+            buffer = rest;
         }
         Ok(())
     }

@@ -206,7 +206,8 @@ impl File for ShadowFile {
 
     fn truncate(&self, len: u64) -> io::Result<()> {
         let content = &mut *locked(&self.content);
-        (content.len, content.real_len) = (len, content.real_len.min(len));
+        content.len = len;
+        content.real_len = content.real_len.min(len);
         content.pages.split_off(&len.div_ceil(PAGE_BYTES));
         if let Some(last) = content.pages.get_mut(&(len / PAGE_BYTES)) {
             last[(len % PAGE_BYTES) as usize..].fill(0);

@@ -68,8 +68,12 @@ impl Node {
     }
 
     fn write_many(&mut self, feed: &mut Feed, changes: usize, creating: bool) {
-        (0..changes).for_each(|_| self.write(creating));
-        self.recorder.take().into_iter().for_each(|notice| feed.hear(notice, self.now));
+        for _ in 0..changes {
+            self.write(creating);
+        }
+        if let Some(notice) = self.recorder.take() {
+            feed.hear(notice, self.now);
+        }
         self.store.commit().unwrap();
         self.store.run_jobs();
     }
@@ -163,7 +167,8 @@ fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], jobs: &mut Vec
             _ => return busy,
         };
         let device = &mut devices[conn.0 as usize];
-        (device.on_link, device.bytes) = (device.on_link + frame.len(), device.bytes + frame.len());
+        device.on_link += frame.len();
+        device.bytes += frame.len();
         match decode(&frame) {
             Ok(ToDevice::Beat { .. }) => device.in_step_at = device.in_step_at.or(Some(now)),
             Ok(ToDevice::Feed { ty, state: Some(state), .. }) if !ty.is_members() => {
@@ -201,8 +206,8 @@ fn main() {
     }
     (0..if is_restarted { 45 } else { 60 }).for_each(|_| node.write_many(feed, 5000, false));
     if is_restarted {
-        (*feed, node.recorder) =
-            (Feed::new(Config::default(), map, instep_disk::SimDisk::new(0).shared()), Recorder::default());
+        *feed = Feed::new(Config::default(), map, instep_disk::SimDisk::new(0).shared());
+        node.recorder = Recorder::default();
     }
 
     let (mut jobs, mut at_first) = (Vec::new(), Duration::ZERO);

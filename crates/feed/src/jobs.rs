@@ -152,7 +152,9 @@ impl<W: Work> Jobs<W> {
     /// Drops the chosen pieces, their waiters and whatever comes of them.
     pub fn forget(&mut self, is_chosen: impl Fn(&W::Key) -> bool) {
         self.line.retain(|key| !is_chosen(key));
-        self.running.iter_mut().for_each(|job| drop(job.key.take_if(|key| is_chosen(key))));
+        for job in &mut self.running {
+            drop(job.key.take_if(|key| is_chosen(key)));
+        }
         self.waiters.retain(|key, _| !is_chosen(key));
         self.waiting = self.waiters.values().map(Vec::len).sum();
     }
@@ -190,7 +192,9 @@ mod tests {
     /// Pieces 1 and 2 running, and 3 in line.
     fn busy() -> Jobs<Doubling> {
         let mut jobs = Jobs::default();
-        [(1, 'a'), (2, 'b'), (1, 'c'), (3, 'd')].into_iter().for_each(|(key, waiter)| jobs.wait(key, waiter));
+        for (key, waiter) in [(1, 'a'), (2, 'b'), (1, 'c'), (3, 'd')] {
+            jobs.wait(key, waiter);
+        }
         while let Some((key, waiters)) = jobs.next_in_line() {
             jobs.start((key, waiters), Now::ZERO, move || 2 * key);
         }

@@ -60,7 +60,9 @@ impl Switchboard {
 
     /// The socket has taken this many more bytes of frames.
     pub fn sent(&mut self, conn: ConnId, bytes: usize) {
-        self.ports.get(&conn).into_iter().for_each(|port| port.flushed(bytes));
+        if let Some(port) = self.ports.get(&conn) {
+            port.flushed(bytes);
+        }
         self.ready.insert(conn);
     }
 

@@ -17,7 +17,9 @@ impl Writers {
     /// Takes each change's author and size, and the size of all the content.
     pub fn of(changes: impl Iterator<Item = (DeviceId, usize)>, content_bytes: usize) -> Self {
         let mut written = BTreeMap::<_, usize>::new();
-        changes.for_each(|(author, bytes)| *written.entry(author).or_default() += bytes);
+        for (author, bytes) in changes {
+            *written.entry(author).or_default() += bytes;
+        }
         Self(written.into_iter().filter(|(_, bytes)| *bytes >= content_bytes / SHARE).collect())
     }
 

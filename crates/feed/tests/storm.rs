@@ -128,7 +128,9 @@ fn a_waiting_crowd_is_not_looked_at_in_every_turn_and_still_gets_its_answer() {
         feed.hear(Notice::Visit, Duration::from_millis(ms));
         feed.visit(node, Duration::from_millis(ms));
     };
-    (0..250).for_each(|ms| turn(&mut feed, &mut node, ms));
+    for ms in 0..250 {
+        turn(&mut feed, &mut node, ms);
+    }
     assert!(node.asked <= 250, "asked {} times", node.asked);
 
     node.standing = Standing::Ended(End::Unavailable);
@@ -162,10 +164,10 @@ fn strangers_subscriptions_share_a_budget_that_members_do_not_need_and_end_at_th
     let opening = Opening { has_samples: true, ..Opening::default() };
     let mut subscribe = |conn, device| {
         open(&mut feed, conn, device);
-        (0..300).for_each(|channel| {
+        for channel in 0..300 {
             feed.received(conn, subscription(channel, SPACE, selection.clone(), opening.clone()), NOW);
             work(&mut feed, &mut node);
-        });
+        }
         feed.stats().subscriptions
     };
     let strangers = subscribe(ConnId(0), STRANGER);
@@ -200,7 +202,9 @@ fn a_message_of_any_length_reaches_a_member_in_frames_within_the_limit() {
         ToDevice::Started { channel: 1, types: Vec::new() },
         ToDevice::Compared { request: 1, answer: vec![7; 3 * FRAME_BYTES].into() },
     ];
-    messages.iter().for_each(|message| feed.hear(Notice::Send(ConnId(0), message.clone().into()), NOW));
+    for message in &messages {
+        feed.hear(Notice::Send(ConnId(0), message.clone().into()), NOW);
+    }
     let mut arrived = Vec::new();
     loop {
         if port.calls(NOW) {

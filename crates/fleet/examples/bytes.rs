@@ -77,7 +77,8 @@ impl Tally {
             let (batch, written) = (batch.finish_with(effort), Instant::now());
             let items = BatchReader::with_codebook(&batch, SpaceId([1; 32]), &ty, sent.as_ref())?;
             let items = items.collect::<Result<Vec<_>, _>>()?;
-            (self.writing, self.reading) = (self.writing + (written - began), self.reading + written.elapsed());
+            self.writing += written - began;
+            self.reading += written.elapsed();
             let read = items.iter().filter_map(|item| item.body()).map(|body| (body.author, &body.payload));
             ensure!(read.eq(piece.iter().map(|(change, _)| (change.author, &change.payload))), "a change was altered");
             self.add(&batch)?;

@@ -212,7 +212,9 @@ impl Body {
         }
         bytes.extend_from_slice(&self.payload.len().to_le_bytes());
         bytes.extend_from_slice(&self.payload.hash().0);
-        self.parents.iter().for_each(|parent| bytes.extend_from_slice(&parent.0));
+        for parent in self.parents.iter() {
+            bytes.extend_from_slice(&parent.0);
+        }
         ChangeId(Domain::Change.hash(&bytes))
     }
 }

@@ -212,7 +212,9 @@ impl Heads {
 
     /// [`Heads::advance`], for a change known by its parents and id.
     pub fn replace(&mut self, parents: &Heads, id: ChangeId) {
-        parents.iter().for_each(|parent| self.remove(parent));
+        for parent in parents.iter() {
+            self.remove(parent);
+        }
         self.insert(id);
     }
 
@@ -226,7 +228,9 @@ impl Heads {
     /// Appends the count and the ids.
     pub fn encode(&self, out: &mut Vec<u8>) {
         put_varint(out, self.len() as u64);
-        self.iter().for_each(|id| out.extend_from_slice(&id.0));
+        for id in self.iter() {
+            out.extend_from_slice(&id.0);
+        }
     }
 
     /// Reads what [`Heads::encode`] wrote.
@@ -263,7 +267,9 @@ impl Eq for Heads {}
 impl Hash for Heads {
     fn hash<H: Hasher>(&self, state: &mut H) {
         self.len().hash(state);
-        self.iter().for_each(|id| id.hash(state));
+        for id in self.iter() {
+            id.hash(state);
+        }
     }
 }
 

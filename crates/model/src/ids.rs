@@ -180,6 +180,8 @@ impl Domain {
 /// The hash of `parts` joined. At most one part may vary in length.
 pub(crate) fn hash(domain: Domain, parts: &[&[u8]]) -> [u8; 32] {
     let mut joined = smallvec::SmallVec::<[u8; 256]>::new();
-    parts.iter().for_each(|part| joined.extend_from_slice(part));
+    for part in parts {
+        joined.extend_from_slice(part);
+    }
     domain.hash(&joined)
 }

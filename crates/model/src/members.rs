@@ -228,7 +228,9 @@ impl Members {
     fn replace(&mut self, change: &Change, role: Option<Role>, groups: Vec<(Seen, Vec<DeviceId>)>) {
         let tag = tag_of(change.id());
         for (seen, devices) in groups {
-            devices.into_iter().for_each(|device| self.name_member(device, role).assign(tag, role, &seen));
+            for device in devices {
+                self.name_member(device, role).assign(tag, role, &seen);
+            }
         }
     }
 
@@ -275,7 +277,9 @@ impl Members {
                         edits.push(Vec::new());
                         room = bytes;
                     }
-                    edits.last_mut().into_iter().for_each(|groups| groups.push((seen.clone(), vec![device])));
+                    if let Some(groups) = edits.last_mut() {
+                        groups.push((seen.clone(), vec![device]));
+                    }
                     room -= group_bytes;
                 }
             }

@@ -14,7 +14,9 @@ fn admin() -> SecretKey {
 
 fn after<'a>(changes: impl IntoIterator<Item = &'a Change>) -> Members {
     let mut members = Members::new(SpaceId([2; 32]), admin().id());
-    changes.into_iter().for_each(|change| members.apply(change));
+    for change in changes {
+        members.apply(change);
+    }
     members
 }
 
@@ -58,7 +60,9 @@ fn devices_with_many_different_pasts_are_granted_by_edits_that_stay_inline() {
     let devices = Vec::from_iter((0..1500u16).map(|n| DeviceId(std::array::from_fn(|at| n.to_be_bytes()[at % 2]))));
     let mut history = Vec::new();
     assign(&mut history, 0, &devices, None);
-    devices[..700].iter().for_each(|device| assign(&mut history, 0, &[*device], None));
+    for device in &devices[..700] {
+        assign(&mut history, 0, &[*device], None);
+    }
     let seen = history.len();
     assign(&mut history, seen, &devices, Some(Role::Writer));
     assert_eq!(after(&history).iter().filter(|(_, role)| *role == Role::Writer).count(), devices.len());

@@ -66,7 +66,9 @@ fn one_altered_change_fails_alone_and_in_a_batch() {
 fn merge_patches_replace_remove_and_nest() {
     let merged = |patches: &[&str]| {
         let mut value = Json::Null;
-        patches.iter().for_each(|patch| merge_patch(&mut value, parse_patch(patch.as_bytes()).unwrap()));
+        for patch in patches {
+            merge_patch(&mut value, parse_patch(patch.as_bytes()).unwrap());
+        }
         value
     };
     let first = r#"{"crew": {"lead": "A", "size": 3}, "parts": [1, 2], "note": "x"}"#;
@@ -230,7 +232,11 @@ fn ids_order_as_their_bytes_do() {
     let id =
         |(at, byte): (usize, u8)| instep_model::TreeId(std::array::from_fn(|place| if place == at { byte } else { 1 }));
     let ids: Vec<_> = (0..32).flat_map(|at| [(at, 0), (at, 255)]).map(id).collect();
-    ids.iter().for_each(|a| ids.iter().for_each(|b| assert_eq!(a.cmp(b), a.0.cmp(&b.0))));
+    for a in &ids {
+        for b in &ids {
+            assert_eq!(a.cmp(b), a.0.cmp(&b.0));
+        }
+    }
 }
 
 /// Objects with few names, so that two of them overlap. No field is null.

@@ -318,7 +318,8 @@ async fn write_frames<F: Future<Output = ()>>(
                 held_back = Some(next);
                 break;
             }
-            (bytes, is_apart) = (bytes + next.len(), is_apart || next.is_apart);
+            bytes += next.len();
+            is_apart = is_apart || next.is_apart;
             frames.push(next);
         }
         if let Some(turnstile) = &turnstile {

@@ -84,7 +84,9 @@ async fn frames_queued_before_a_close_arrive_whole_and_in_order() {
     let (mut link, mut events) = spawn(near);
     let frames: Vec<Bytes> =
         [0, 1, 5, 16_384, 70_000, 0, 1_000_000, 3].map(|len| (0..len).map(|at| (at % 251) as u8).collect()).into();
-    frames.iter().for_each(|frame| link.send(frame.clone()));
+    for frame in &frames {
+        link.send(frame.clone());
+    }
     drop(link);
     for frame in &frames {
         assert_eq!(far.receive().await.unwrap(), frame);
@@ -118,7 +120,9 @@ async fn a_queue_that_only_grows_ends_the_link() {
     let (near, _deaf) = connected().await;
     let (mut link, mut events) = spawn(near);
     let frame = Bytes::from(vec![0; 1 << 20]);
-    (0..300).for_each(|_| link.send(frame.clone()));
+    for _ in 0..300 {
+        link.send(frame.clone());
+    }
     assert!(matches!(cause_of_closure(&mut events).await, LinkError::Overflow));
 }
 

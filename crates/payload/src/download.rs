@@ -115,7 +115,9 @@ impl Parts {
     }
 
     pub(crate) fn put_all_back(&mut self) {
-        std::mem::take(&mut self.asked).into_iter().for_each(|part| self.put_back(part));
+        for part in std::mem::take(&mut self.asked) {
+            self.put_back(part);
+        }
     }
 
     /// Keeps the next bytes of a part that was asked for, unless they cannot be right.

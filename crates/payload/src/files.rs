@@ -229,7 +229,9 @@ impl Files {
         let inside = |folder: String| {
             self.disk.list(&folder).unwrap_or_default().into_iter().map(move |name| format!("{folder}/{name}"))
         };
-        inside("payloads".into()).flat_map(inside).for_each(|folder| _ = self.sync_folder(&folder));
+        for folder in inside("payloads".into()).flat_map(inside) {
+            _ = self.sync_folder(&folder);
+        }
     }
 
     /// [`Files::has`], for a word that others rely on: `None` if the disk cannot tell. A file that is too short is set aside.

@@ -77,7 +77,9 @@ impl State {
     }
 
     fn spare(&mut self, path: &str) {
-        self.sweeps.values_mut().for_each(|spared| _ = spared.insert(path.to_owned()));
+        for spared in self.sweeps.values_mut() {
+            _ = spared.insert(path.to_owned());
+        }
     }
 }
 
@@ -186,7 +188,9 @@ impl Sweep {
         let result = removal();
         let mut state = leases.state();
         let place = state.removing.iter().position(|other| *other == start);
-        place.into_iter().for_each(|at| drop(state.removing.swap_remove(at)));
+        if let Some(at) = place {
+            drop(state.removing.swap_remove(at));
+        }
         leases.removal_ended.notify_all();
         result.map(|()| true)
     }
@@ -293,7 +297,8 @@ impl Files {
             notes
         });
         let (line, at) = (hex::encode(instep_wire::encode(key)) + "\n", noting.bytes);
-        (noting.lines, noting.bytes) = (noting.lines + 1, at + line.len() as u64);
+        noting.lines += 1;
+        noting.bytes = at + line.len() as u64;
         let file = self.disk.open_or_create(&notes.path).ok()?;
         file.write_at(at, line.as_bytes()).ok()?;
         drop(noting);

@@ -80,7 +80,8 @@ impl Window {
     pub fn assume(&mut self, bytes_per_s: f64, round_trip: Duration, now: Now) {
         if self.requests == 0 {
             self.quickest.get_or_insert(round_trip);
-            (self.rates, self.epoch_start) = ([0.0, self.rate().max(bytes_per_s)], now);
+            self.rates = [0.0, self.rate().max(bytes_per_s)];
+            self.epoch_start = now;
         }
     }
 
@@ -141,7 +142,8 @@ impl Window {
             None => took,
         });
         if now.saturating_sub(self.epoch_start) > EPOCH_ROUND_TRIPS * took + SLACK {
-            (self.rates, self.epoch_start) = ([0.0, self.rates[0]], now);
+            self.rates = [0.0, self.rates[0]];
+            self.epoch_start = now;
         }
         let rate = self.delivered_bytes.saturating_sub(flight.delivered_before) as f64 / took.as_secs_f64();
         self.rates[0] = self.rates[0].max(rate);

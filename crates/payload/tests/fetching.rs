@@ -220,7 +220,8 @@ fn the_window_follows_a_path_whose_round_trip_changes_under_it() {
         rig.run(2.0);
         rig.round_trip = Duration::from_millis(after_ms);
         rig.run(25.0);
-        (rig.bytes_received, rig.longest_queue) = (0, Duration::ZERO);
+        rig.bytes_received = 0;
+        rig.longest_queue = Duration::ZERO;
         rig.run(10.0);
         let share = rig.link_time(rig.bytes_received).as_secs_f64() / 10.0;
         let allowed = 2 * rig.round_trip + Duration::from_millis(10) + rig.link_time(3 * CHUNK_BYTES);
@@ -236,14 +237,18 @@ fn a_gigabyte_resumes_over_a_link_that_drops_every_five_seconds_and_holds_up_no_
         |name| Files::open(Arc::new(RealDisk::open(folder.path().join(name)).unwrap()) as Arc<dyn Disk>).unwrap();
     let (source, target) = (real("source"), real("target"));
     let (mut writer, block) = (source.writer().unwrap(), noise(0, 1_000_000));
-    (0..1000).for_each(|_| writer.write_all(&block).unwrap());
+    for _ in 0..1000 {
+        writer.write_all(&block).unwrap();
+    }
     let huge = writer.finish().unwrap().keep(SpaceId::default(), &TypeName::members(), TreeId::default()).unwrap();
     let mut keys = vec![huge.clone()];
     keys.extend((0..100).map(|seed| store(&source, &noise(seed, 20_000))));
 
     let mut rig = Rig::new(&source, &target, 100.0, 20);
     for conn in (0..25).map(ConnId) {
-        keys.iter().for_each(|key| assert!(rig.fetcher.want(key, conn, false)));
+        for key in &keys {
+            assert!(rig.fetcher.want(key, conn, false));
+        }
         rig.run(5.0);
         rig.drop_link(conn);
         keys.retain(|key| !target.has(key));
@@ -375,7 +380,9 @@ fn an_urgent_payload_goes_first_and_a_cancelled_one_stops() {
     let (_, source) = sim_files(0);
     let keys: Vec<_> = (0..20).map(|seed| store(&source, &noise(seed, 100_000))).collect();
     let mut rig = Rig::new(&source, &sim_files(0).1, 10.0, 10);
-    keys.iter().for_each(|key| assert!(rig.fetcher.want(key, ConnId(1), false)));
+    for key in &keys {
+        assert!(rig.fetcher.want(key, ConnId(1), false));
+    }
     rig.fetcher.want(&keys[19], ConnId(1), true);
     rig.fetcher.cancel(&keys[5]);
     assert_eq!(rig.fetcher.bytes_left(), 1_900_000);
@@ -466,11 +473,15 @@ fn a_disk_that_showed_as_full_takes_long_payloads_again_as_soon_as_it_has_room()
     let ((_, source), (disk, target)) = (sim_files(0), sim_files(1));
     let keys = [1, 2].map(|seed| store(&source, &noise(seed, 30 * MIB)));
     let mut rig = Rig::new(&source, &target, 160.0, 2);
-    keys.iter().for_each(|key| _ = rig.fetcher.want(key, ConnId(1), false));
+    for key in &keys {
+        _ = rig.fetcher.want(key, ConnId(1), false);
+    }
     rig.run(2.0);
     disk.set_capacity(Some(disk.used_bytes()));
     // The second finds the room that the first has given back.
-    keys.iter().for_each(|key| rig.fetcher.give_way(key, rig.now));
+    for key in &keys {
+        rig.fetcher.give_way(key, rig.now);
+    }
     rig.run(3.0);
     disk.set_capacity(None);
     rig.run(6.0);

@@ -128,7 +128,10 @@ impl Route {
     /// Goes on at one of those, which has been heard.
     pub fn turn_to(&mut self, node: NodeIndex) {
         match self.owners.iter().position(|owner| *owner == node) {
-            Some(turn) => (self.turn, self.detour) = (turn, Vec::new()),
+            Some(turn) => {
+                self.turn = turn;
+                self.detour = Vec::new();
+            }
             None => self.detour.truncate(self.detour.iter().rposition(|other| *other == node).map_or(0, |at| at + 1)),
         }
     }
@@ -347,7 +350,10 @@ impl Route {
         detour.rotate_left(first);
         detour.sort_by_key(|node| !core.links.doubts.is_suspect(*node, core.clock.now));
         match self.owners.iter().position(|owner| detour.last() == Some(owner)) {
-            Some(turn) => (self.turn, self.detour) = (turn, Vec::new()),
+            Some(turn) => {
+                self.turn = turn;
+                self.detour = Vec::new();
+            }
             None => self.detour = detour,
         }
         self.sent_to = self.detour.last().copied();

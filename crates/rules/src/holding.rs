@@ -107,7 +107,8 @@ impl Search {
     /// Begins a round in which these are `asked`. The last must have ended.
     pub fn begin_round(&mut self, asked: Holders) {
         assert!(!self.is_asking(), "an answer to the last round could pass for one to this");
-        (self.awaited, self.lacked) = (asked, std::mem::take(&mut self.lacks));
+        self.awaited = asked;
+        self.lacked = std::mem::take(&mut self.lacks);
         (self.witnesses, self.is_vouched_for) = Default::default();
     }
 

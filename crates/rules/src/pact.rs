@@ -100,14 +100,20 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
         self.note_answer(side, word);
         self.hear_of_pledges(side, word);
         self.hear_of_release(side, word);
-        answered.into_iter().for_each(|told| self.erase_what_is_withdrawn(side, told, word));
+        if let Some(told) = answered {
+            self.erase_what_is_withdrawn(side, told, word);
+        }
     }
 
     /// The co-owner's log is durable here as far as a `Pong`, with the own log ending at `end`. Give its last `word`
     /// only if the `Pong` was made after that.
     pub fn read(&mut self, side: Side, word: Option<Word>, end: M) {
-        word.and_then(|word| word.pledge).into_iter().for_each(|pledged| self.read_pledger(side, pledged, end));
-        word.into_iter().for_each(|word| self.read_for_partner(side, word, end));
+        if let Some(pledged) = word.and_then(|word| word.pledge) {
+            self.read_pledger(side, pledged, end);
+        }
+        if let Some(word) = word {
+            self.read_for_partner(side, word, end);
+        }
         self.read_third(side, end);
     }
 
@@ -117,7 +123,9 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
         (tie.noting, tie.errand, tie.question) = Default::default();
         let partner = &mut self.ties[side.other()];
         let reads = partner.errand.iter_mut().map(|errand| &mut errand.third).chain([&mut partner.third]);
-        reads.filter(|third| matches!(third, Third::Fetching(_))).for_each(|third| *third = Third::Unread);
+        for third in reads.filter(|third| matches!(third, Third::Fetching(_))) {
+            *third = Third::Unread;
+        }
     }
 
     /// Takes every step that has become possible.

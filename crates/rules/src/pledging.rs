@@ -62,7 +62,9 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
         if self.is_whole(facts) && self.kept.pledge != Some(partner.other()) {
             let tie = &mut self.ties[partner];
             (tie.third, tie.is_withdrawn) = Default::default();
-            tie.errand.iter_mut().for_each(|errand| errand.third = Third::Unread);
+            if let Some(errand) = &mut tie.errand {
+                errand.third = Third::Unread;
+            }
             self.kept.pledge = Some(partner);
         }
     }
@@ -100,7 +102,8 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
     pub(crate) fn hear_of_pledges(&mut self, side: Side, word: Word) {
         let tie = &mut self.ties[side];
         if word.pledge.is_none() {
-            (tie.noting, tie.is_heeded) = (None, false);
+            tie.noting = None;
+            tie.is_heeded = false;
         }
     }
 
@@ -118,7 +121,8 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
     }
 
     pub(crate) fn erase_note(&mut self, side: Side) {
-        (self.kept.notes[side], self.ties[side].is_doubted) = (false, false);
+        self.kept.notes[side] = false;
+        self.ties[side].is_doubted = false;
     }
 
     pub(crate) fn read_pledger(&mut self, side: Side, pledged: Pledged, end: M) {

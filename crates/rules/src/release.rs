@@ -58,7 +58,9 @@ impl<M: Copy + Default + PartialEq> Pact<M> {
 
     pub(crate) fn advance_release(&mut self, side: Side, facts: &impl Facts<Mark = M>) {
         let tie = &mut self.ties[side];
-        tie.errand.iter_mut().for_each(|errand| errand.third.advance(facts));
+        if let Some(errand) = &mut tie.errand {
+            errand.third.advance(facts);
+        }
         if let Some(question) = tie.question.as_mut().filter(|question| !question.is_answered) {
             question.is_answered =
                 facts.hears_no_other_boot(side.other(), question.pledger) && facts.has_payloads(facts.log_end());

@@ -72,7 +72,9 @@ fn main() {
         let rate = changes as f64 / began.elapsed().as_secs_f64();
         println!("{name} {changes}: {rate:.0}/s; {}", summary(waits.concat()));
         if let Some(cluster) = &own {
-            spaces.iter().for_each(|space| _ = cluster.agreed_digest(*space));
+            for space in &spaces {
+                _ = cluster.agreed_digest(*space);
+            }
             let spent = |(name, after): (String, f64)| {
                 format!("{name} {:.2}", 1e6 * (after - before.get(&name).unwrap_or(&0.0)) / 3.0 / changes as f64)
             };
@@ -86,7 +88,9 @@ fn main() {
 
 fn start_cluster() -> TestCluster {
     let mut cluster = TestCluster::start(3);
-    (0..3).for_each(|node| cluster.restart_with(node, |options| options.threads = 8.try_into().expect("not zero")));
+    for node in 0..3 {
+        cluster.restart_with(node, |options| options.threads = 8.try_into().expect("not zero"));
+    }
     cluster.wait_ready();
     cluster
 }

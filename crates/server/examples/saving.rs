@@ -41,7 +41,9 @@ fn main() {
     let objects_each = changes / WRITERS / CHANGES_PER_OBJECT;
 
     let mut cluster = TestCluster::start(nodes);
-    (0..nodes).for_each(|node| start(&mut cluster, node));
+    for node in 0..nodes {
+        start(&mut cluster, node);
+    }
     cluster.wait_ready();
     let (map, space) = (cluster.map().clone(), cluster.create_space("measured"));
     let owners @ [first, restarted, wiped] = map.owners(&space).map(usize::from);

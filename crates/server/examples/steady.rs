@@ -48,7 +48,9 @@ fn main() {
         Some(other) => panic!("there is no load called {other}"),
     };
     let mut cluster = TestCluster::start(nodes);
-    (0..nodes).for_each(|node| cluster.restart_with(node, |options| options.threads = 4.try_into().expect("not zero")));
+    for node in 0..nodes {
+        cluster.restart_with(node, |options| options.threads = 4.try_into().expect("not zero"));
+    }
     cluster.wait_ready();
     let spaces = in_turns(spaces, |number| cluster.create_space(&format!("measured-{number}")));
     let (map, objects) = (Arc::new(cluster.map().clone()), OBJECTS / writers);
@@ -83,7 +85,9 @@ fn main() {
     };
     let ((times_before, before), (times, after)) = (totals(began), totals(began + span));
     let waits = runtime.block_on(playing).expect("the writers end well");
-    spaces.iter().for_each(|space| _ = cluster.agreed_digest(*space));
+    for space in &spaces {
+        _ = cluster.agreed_digest(*space);
+    }
 
     let [saved, syncs, sleeps] = [0, 1, 2].map(|figure| after[figure].saturating_sub(before[figure]) as f64);
     let each_s = |total: f64| total / nodes as f64 / seconds as f64;

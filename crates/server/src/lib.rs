@@ -135,7 +135,9 @@ impl Server {
         let places = quiet::Places::new(&for_devices, &for_quiet);
         let sockets =
             Arc::new(Sockets::new(places.clone(), feed.ports().clone(), serving.clone(), threads.get(), started));
-        (0..threads.get()).for_each(|_| drop(for_devices.spawn(sockets.clone().keep_sweeping())));
+        for _ in 0..threads.get() {
+            drop(for_devices.spawn(sockets.clone().keep_sweeping()));
+        }
         let links = Arc::new(Links::new(
             endpoint.clone(),
             dialer.clone(),

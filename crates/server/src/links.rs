@@ -226,7 +226,8 @@ impl Links {
         *calls += 1;
         if logged.is_none_or(|logged| logged.elapsed() >= COMPLAINT_PAUSE) {
             warn!(%from, %error, calls, "refused a device or node of another version");
-            (*logged, *calls) = (Some(Instant::now()), 0);
+            *logged = Some(Instant::now());
+            *calls = 0;
         }
     }
 

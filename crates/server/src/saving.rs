@@ -72,7 +72,8 @@ impl Steps for Turning<'_> {
         if std::mem::take(&mut self.saving.job_done) || self.saver.next_wake() <= now {
             self.saver.tick(now);
         }
-        (self.outputs, self.worked_at) = (std::iter::from_fn(|| self.saver.poll(now)).collect(), now);
+        self.outputs = std::iter::from_fn(|| self.saver.poll(now)).collect();
+        self.worked_at = now;
     }
 }
 
@@ -147,7 +148,9 @@ impl Saving {
         let turn = turn.inspect_err(|_| self.threads.serving.post(Lane::Peers, serving::Input::Stop))?;
         drop(saver);
         self.carry_out(turn.outputs)?;
-        turn.notices_can_wait.into_iter().for_each(|can_wait| self.threads.serving.wake(can_wait));
+        if let Some(can_wait) = turn.notices_can_wait {
+            self.threads.serving.wake(can_wait);
+        }
         self.threads.timings.saving_turn(self.threads.now() - began);
         Ok(turn.then)
     }
@@ -227,7 +230,9 @@ impl Saving {
             self.threads.timings.sent_to_peer(frames.len());
             self.open.entry(conn).and_modify(|link| link.lock().send_now(frames));
         }
-        closed.iter().for_each(|conn| drop(self.open.remove(conn)));
+        for conn in &closed {
+            drop(self.open.remove(conn));
+        }
         Ok(())
     }
 }

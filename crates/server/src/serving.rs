@@ -200,7 +200,9 @@ impl Serving {
             saver.tick(now);
         }
         let report = Report { saver: &saver, feed: &self.feed };
-        self.looks.drain(..).for_each(|look| look(report));
+        for look in self.looks.drain(..) {
+            look(report);
+        }
         self.state_log.look(report, now);
         let (wake, can_host) = (saver.next_wake(), saver.can_host());
         drop(saver);

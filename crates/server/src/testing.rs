@@ -47,7 +47,9 @@ impl TestCluster {
         let mut cluster = Self { nodes, map, admin, folder: TempDir::new().expect("a temporary folder") };
         let keys: Vec<_> = cluster.nodes.iter().map(|slot| slot.key.clone()).collect();
         cluster.folder().create(&cluster.map, &cluster.admin, &keys).expect("the cluster's files are written");
-        (0..count).for_each(|node| cluster.restart(node));
+        for node in 0..count {
+            cluster.restart(node);
+        }
         cluster.wait_ready();
         cluster
     }

@@ -23,10 +23,16 @@ fn copy_folder(from: &Path, to: &Path) {
 
 /// Copies the data of all nodes, which it stops for that.
 fn copy_all(cluster: &mut TestCluster, from: &str, to: &str) {
-    (0..3).for_each(|node| cluster.stop(node));
+    for node in 0..3 {
+        cluster.stop(node);
+    }
     let data = |node| cluster.data(node);
-    (0..3).for_each(|node| copy_folder(&data(node).with_extension(from), &data(node).with_extension(to)));
-    (0..3).for_each(|node| cluster.restart(node));
+    for node in 0..3 {
+        copy_folder(&data(node).with_extension(from), &data(node).with_extension(to));
+    }
+    for node in 0..3 {
+        cluster.restart(node);
+    }
     cluster.wait_ready();
 }
 

@@ -163,7 +163,9 @@ fn an_error_that_tells_its_cause_does_not_give_it_as_a_source_too() {
         instep_model::parse_patch(b"{").unwrap_err().into(),
         instep_model::ClusterMap::from_toml("=").unwrap_err().into(),
     ];
-    errors.iter().for_each(|error| assert!(error.source().is_none(), "{error}"));
+    for error in &errors {
+        assert!(error.source().is_none(), "{error}");
+    }
 }
 
 #[test]
@@ -201,7 +203,9 @@ fn a_members_long_offer_passes_strangers_whose_frames_never_end_and_another_stra
         let mut session = Client::new(writer.clone(), cluster.map().clone()).session(node);
         let mut save = async |count| {
             let mut records = Vec::new();
-            chain(&writer, space, count).iter().for_each(|record| record.encode(&mut records));
+            for record in &chain(&writer, space, count) {
+                record.encode(&mut records);
+            }
             session.send(&ToNode::Offer { space, standing: None, records: records.into() });
             while !matches!(session.receive().await.unwrap(), ToDevice::Verdicts { verdicts, .. } if verdicts[0].1 == Verdict::Saved)
             {
@@ -226,7 +230,9 @@ fn a_members_long_offer_passes_strangers_whose_frames_never_end_and_another_stra
             }
         };
         let (other, mut records) = (generate_key(), Vec::new());
-        chain(&other, space, 500).iter().for_each(|record| record.encode(&mut records));
+        for record in &chain(&other, space, 500) {
+            record.encode(&mut records);
+        }
         let mut others = Client::new(other, cluster.map().clone()).session(node);
         let mut is_answered = async |patience| {
             others.send(&ToNode::Offer { space, standing: None, records: records.clone().into() });

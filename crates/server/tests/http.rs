@@ -47,7 +47,9 @@ fn spaces_and_metrics_reflect_what_was_saved() {
 fn a_recovering_node_is_healthy_but_not_ready_and_names_the_peer_it_needs() {
     let mut cluster = TestCluster::start(3);
     assert_eq!(get(&cluster, 0, "/readyz"), (200, "ready\n".into()));
-    [0, 1, 2].into_iter().for_each(|node| cluster.stop(node));
+    for node in [0, 1, 2] {
+        cluster.stop(node);
+    }
     cluster.wipe(0);
     cluster.restart(1);
     cluster.restart(0);

@@ -151,7 +151,9 @@ impl World {
         let saved_at_join = self.record.saved.len();
         let app = self.apps.entry(tablet).or_insert_with(|| App { saved_at_join, ..App::default() });
         app.selections.push((Some(commit), selection));
-        app.syncs.values_mut().for_each(|call| call.same_selection = false);
+        for call in app.syncs.values_mut() {
+            call.same_selection = false;
+        }
         self.check_device_now(tablet);
         Ok(())
     }
@@ -368,7 +370,9 @@ impl World {
     /// A waiting `sync` owes nothing more for changes that have been refused, even if a retry makes them unsaved again.
     pub(crate) fn release_syncs_from(&mut self, tablet: Tablet, refused: &[ChangeId]) {
         let calls = self.apps.get_mut(&tablet).into_iter().flat_map(|app| app.syncs.values_mut());
-        calls.for_each(|call| call.unsaved.retain(|change| !refused.contains(change)));
+        for call in calls {
+            call.unsaved.retain(|change| !refused.contains(change));
+        }
     }
 
     pub(crate) fn tell_app(&mut self, host: Host, event: Event) {
@@ -377,7 +381,9 @@ impl World {
         }
         if let Event::Changed { space, objects, .. } = &event {
             let app = self.apps.get_mut(&Tablet { host, space: *space });
-            app.and_then(|app| app.told.as_mut()).into_iter().for_each(|told| told.extend(objects));
+            if let Some(told) = app.and_then(|app| app.told.as_mut()) {
+                told.extend(objects);
+            }
         }
         match event {
             Event::Durable(durable) => {
@@ -386,7 +392,9 @@ impl World {
                 }
             }
             Event::Changed { space, objects, .. } if self.options.check_each_step => {
-                objects.into_iter().for_each(|object| self.check_object(Tablet { host, space }, object));
+                for object in objects {
+                    self.check_object(Tablet { host, space }, object);
+                }
             }
             Event::Saved { change, .. } => self.note_saved(change, host),
             Event::ContentSynced { space, token } => {

@@ -50,7 +50,9 @@ impl World {
         }
         for batch in written.chunks(BATCH_CHANGES).filter(|batch| batch.len() > 1) {
             let ids: Vec<_> = batch.iter().map(|written| written.change).collect();
-            ids.iter().for_each(|id| _ = self.record.changes.entry(*id).and_modify(|it| it.batch = Some(ids[0])));
+            for id in &ids {
+                _ = self.record.changes.entry(*id).and_modify(|it| it.batch = Some(ids[0]));
+            }
             self.record.batches.insert(ids[0], ids);
         }
         Ok(written)

@@ -42,7 +42,8 @@ impl World {
             }
             seam.extend(&bytes[..reach.min(bytes.len())]);
             let is_here = is_in_use(path) && [bytes, &seam].into_iter().any(|bytes| signature.find(bytes).is_some());
-            (seam, continuation) = (bytes[bytes.len().saturating_sub(reach)..].to_vec(), next_segment(path));
+            seam = bytes[bytes.len().saturating_sub(reach)..].to_vec();
+            continuation = next_segment(path);
             is_here
         })
     }
@@ -134,7 +135,9 @@ impl World {
         let index: instep_store::Result<Vec<_>> = store.types(space).flat_map(|(ty, _)| scan(ty)).collect();
         let serves = self.node(node).space(space).is_some_and(|status| status.serving);
         for (_, stub) in index.iter().flatten().filter(|_| serves) {
-            stub.known.iter().for_each(|head| self.note_saved(*head, node));
+            for head in stub.known.iter() {
+                self.note_saved(*head, node);
+            }
         }
         // After a loss or during a change of map, the fetch of a parent can bring part of a saved batch. The node does not
         // serve before it has the rest.
@@ -165,7 +168,9 @@ impl World {
             return;
         }
         let Some(entries) = self.tolerate(tablet, "list", self.list(tablet)) else { return };
-        entries.iter().for_each(|entry| self.check_entry(tablet, entry));
+        for entry in &entries {
+            self.check_entry(tablet, entry);
+        }
         let status = self.replica(tablet).status(tablet.space, self.clock(tablet));
         let Some(status) = self.tolerate(tablet, "tell its status", status) else { return };
         let (name, corrupted) = (self.name(tablet), self.machines[tablet.host.0].corrupted);

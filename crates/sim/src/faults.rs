@@ -32,7 +32,9 @@ impl World {
         self.abandon_connections(host, how == Crash::Kill);
         let machine = &mut self.machines[host.0];
         if how != Crash::Kill || machine.fails_syncs {
-            self.apps.iter_mut().filter(|(tablet, _)| tablet.host == host).for_each(|(_, app)| app.seen.clear());
+            for (_, app) in self.apps.iter_mut().filter(|(tablet, _)| tablet.host == host) {
+                app.seen.clear();
+            }
         }
         match how {
             Crash::Kill => machine.disk.kill(),
@@ -81,7 +83,9 @@ impl World {
         self.trace(host, format_args!("PAUSED {paused}"));
         self.machines[host.0].paused = paused && self.machines[host.0].process.is_some();
         if !paused {
-            std::mem::take(&mut self.machines[host.0].held_inputs).into_iter().for_each(|held| self.input(host, held));
+            for held in std::mem::take(&mut self.machines[host.0].held_inputs) {
+                self.input(host, held);
+            }
             self.release_jobs(host);
             self.wake_soon(host);
             self.retransmit();
@@ -117,7 +121,9 @@ impl World {
     }
 
     fn release_jobs(&mut self, host: Host) {
-        std::mem::take(&mut self.machines[host.0].held_jobs).into_iter().for_each(|job| self.start_job(host, job));
+        for job in std::mem::take(&mut self.machines[host.0].held_jobs) {
+            self.start_job(host, job);
+        }
     }
 
     /// Leaves this many free bytes on a disk, or any number.
@@ -212,7 +218,9 @@ impl World {
 
     pub(crate) fn check_all_copies(&self, why: std::fmt::Arguments<'_>) {
         if self.options.check_each_step {
-            self.record.saved.iter().for_each(|change| self.check_two_copies(*change, why));
+            for change in &self.record.saved {
+                self.check_two_copies(*change, why);
+            }
         }
     }
 
@@ -283,8 +291,12 @@ impl World {
         self.record.cluster_restored = true;
         self.record.resubscribed.clear();
         let chosen = self.nodes.clone().into_iter().zip(backups).filter(|(node, _)| nodes.contains(node));
-        chosen.for_each(|(node, backup)| self.restore(node, backup, true));
-        self.nodes.clone().into_iter().for_each(|node| self.start(node));
+        for (node, backup) in chosen {
+            self.restore(node, backup, true);
+        }
+        for node in self.nodes.clone() {
+            self.start(node);
+        }
     }
 
     /// Allows a machine whose disk is harmed the failed reads and losses that follow from that.
@@ -317,7 +329,9 @@ impl World {
         let end = len.min(start + self.random.random_range(1..=512));
         self.trace(node, format_args!("FLIP bytes {start} to {end} of {len} in {path}"));
         self.note_corruption(node);
-        (start..end).for_each(|offset| self.disk(node).flip_byte(&path, offset));
+        for offset in start..end {
+            self.disk(node).flip_byte(&path, offset);
+        }
     }
 
     /// The file that has this byte of a node's log, the offset at which that starts, and where the next does.
@@ -379,7 +393,9 @@ impl World {
             false
         });
         assert!(!places.is_empty(), "{} does not have {change:?}", self.name(host));
-        places.into_iter().for_each(|(path, offset)| self.disk(host).flip_byte(&path, offset as u64));
+        for (path, offset) in places {
+            self.disk(host).flip_byte(&path, offset as u64);
+        }
     }
 
     /// Stops a tablet, harms one half of these objects' entries in its store, and starts it again.

@@ -201,7 +201,9 @@ impl World {
         assert!(is_excused, "{} has set apart a log that nobody harmed", self.name(host));
         self.trace(host, format_args!("START {:?}", opened.as_ref().err()));
         let machine = &mut self.machines[host.0];
-        (machine.started_at, machine.wake_at, machine.tick_due) = (self.now, None, false);
+        machine.started_at = self.now;
+        machine.wake_at = None;
+        machine.tick_due = false;
         machine.life += 1;
         machine.starts += 1;
         match opened {

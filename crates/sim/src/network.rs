@@ -168,7 +168,9 @@ impl World {
     }
 
     fn meter(&mut self, ends: [Host; 2], bytes: usize) {
-        ends.into_iter().for_each(|host| *self.network.wire_bytes.entry(host).or_default() += bytes);
+        for host in ends {
+            *self.network.wire_bytes.entry(host).or_default() += bytes;
+        }
     }
 
     /// What a machine's data plan has been charged, if each frame has a packet and an acknowledgement of its own.

@@ -118,7 +118,8 @@ impl World {
         let Some(Process::Operator(operator)) = &mut self.machines[OPERATOR.0].process else {
             panic!("the operator never stops")
         };
-        (operator.nodes, operator.next_attempt_at) = (nodes, Now::ZERO);
+        operator.nodes = nodes;
+        operator.next_attempt_at = Now::ZERO;
         instruct(operator);
         self.wake_soon(OPERATOR);
     }
@@ -229,7 +230,9 @@ impl World {
         let (space, members) = (tablets[0].space, self.edited_members(tablets[0].space));
         let changes = members.edits(&devices, role).into_iter().map(|edit| self.edit_members_as(author, space, edit));
         let change = changes.reduce(|_, later| later).expect("an edit");
-        tablets.iter().for_each(|tablet| self.record.roles.entry(*tablet).or_default().push((change, role)));
+        for tablet in tablets {
+            self.record.roles.entry(*tablet).or_default().push((change, role));
+        }
         change
     }
 

@@ -55,7 +55,9 @@ impl World {
     /// A node loses its disk, or the map begins to change. That can take a copy from the payloads that are on their way.
     pub(crate) fn catch_changes_in_flight(&mut self) {
         let in_flight = self.record.changes.values_mut().filter(|it| it.signature.is_some() && it.awaits_verdict());
-        in_flight.for_each(|written| written.was_caught_in_flight = true);
+        for written in in_flight {
+            written.was_caught_in_flight = true;
+        }
     }
 
     /// A change that is offered while the map changes can have its second copy on an owner that is about to leave.

@@ -94,7 +94,9 @@ impl World {
         }
         let mut bound = self.tablets_to_watch();
         bound.retain(|tablet| self.can_save(*tablet));
-        bound.iter().for_each(|tablet| self.write_any(*tablet, None));
+        for tablet in &bound {
+            self.write_any(*tablet, None);
+        }
         let (mut gone_on, lives) = (0, self.sound_lives());
         let ended = self.run_until(PROGRESS, |world| {
             bound.retain(|tablet| world.can_save(*tablet));
@@ -125,7 +127,11 @@ impl World {
         if waiting.is_empty() && !self.nodes.iter().any(|node| is_hung(self, node)) {
             return 0;
         }
-        waiting.iter().for_each(|tablet| (0..12).for_each(|_| self.write_any(*tablet, Some(8000))));
+        for tablet in &waiting {
+            for _ in 0..12 {
+                self.write_any(*tablet, Some(8000));
+            }
+        }
         self.run_for(WATCH);
         waiting.retain(|tablet| self.is_up(*tablet) && !self.is_in_step(*tablet));
         // A paused device is quiet whatever the faults are, so it must not count as one that has waited.

@@ -201,9 +201,8 @@ impl Record {
 
     /// Stops requiring a device's unsaved writes, because its disk has lost them.
     pub(crate) fn excuse(&mut self, host: Host) {
-        self.changes
-            .values_mut()
-            .filter(|change| change.author.host == host)
-            .for_each(|change| change.required = false);
+        for change in self.changes.values_mut().filter(|change| change.author.host == host) {
+            change.required = false;
+        }
     }
 }

@@ -61,7 +61,9 @@ impl World {
         self.wait_for_repairs(limit);
         self.note_recovery();
         self.retire_removed_nodes();
-        self.spaces.clone().into_iter().for_each(|space| self.check_space(space));
+        for space in self.spaces.clone() {
+            self.check_space(space);
+        }
         self.check_refused_are_on_no_disk();
         for space in Vec::from_iter(self.record.deletions.keys().copied()) {
             self.check_deleted(space, limit);
@@ -127,7 +129,9 @@ impl World {
                 self.wait_until("a damaged tablet can be read in full", limit, |world| {
                     let failures = world.failed_reads.get();
                     // Twice, since the first reading may find in a cache what it then pushes out.
-                    (0..2).for_each(|_| world.check_device(tablet));
+                    for _ in 0..2 {
+                        world.check_device(tablet);
+                    }
                     world.failed_reads.get() == failures && world.is_at_rest()
                 });
             }
@@ -344,6 +348,8 @@ type Index = BTreeMap<TreeId, (TypeName, Heads)>;
 
 fn digest_of(index: &Index) -> Digest {
     let mut types = BTreeMap::<_, SetHash>::new();
-    index.iter().for_each(|(tree, (ty, heads))| types.entry(ty.clone()).or_default().insert(tree, heads));
+    for (tree, (ty, heads)) in index {
+        types.entry(ty.clone()).or_default().insert(tree, heads);
+    }
     space_digest(types.into_iter().map(|(ty, hash)| (ty, hash.digest())))
 }

@@ -157,7 +157,8 @@ impl World {
             let forbidden = device != OPERATOR && self.record.lacks_since(author, Role::Writer).is_some();
             let forbidden_at = forbidden.then(|| self.record.roles_of(author).len());
             self.record.changes.entry(id).and_modify(|written| {
-                (written.signature, written.forbidden_at) = (Some(change.signature), forbidden_at);
+                written.signature = Some(change.signature);
+                written.forbidden_at = forbidden_at;
             });
             if device != OPERATOR {
                 self.check_fsynced_before_offered(id, device);

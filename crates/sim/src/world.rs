@@ -171,7 +171,9 @@ impl World {
         let nodes = (0..world.options.nodes).map(|_| world.add_node_machine()).collect();
         let first_map = if world.options.has_groups { ClusterMap::grouped } else { ClusterMap::new };
         world.maps.push(first_map(&world.admin, nodes).expect("a cluster of at least three nodes"));
-        (0..world.machines.len()).for_each(|host| world.start(Host(host)));
+        for host in 0..world.machines.len() {
+            world.start(Host(host));
+        }
         world.wait_until("a new cluster is ready", secs(30), |world| {
             world.nodes.iter().all(|node| world.try_node(*node).is_some_and(|node| node.status().ready))
         });

@@ -13,7 +13,9 @@ fn reader_left_behind(edits: usize) -> (World, Tablet, [Host; 3]) {
     world.isolate(reader);
     world.drop_connections(reader, None);
     for batch in objects.repeat(edits).chunks(100) {
-        batch.iter().for_each(|object| _ = world.edit(writer, *object));
+        for object in batch {
+            _ = world.edit(writer, *object);
+        }
         world.run_for(ms(50));
     }
     world.sync(writer);
@@ -63,14 +65,24 @@ fn a_crowd_that_catches_up_needs_the_saving_side_for_few_of_its_frames() {
     let crowd = [(); TABLETS].map(|()| world.join(space, &["order"]));
     let objects: Vec<_> = (0..2000).map(|at| world.create(writer, ["order", "photo"][at % 2]).object).collect();
     world.settle();
-    crowd.into_iter().for_each(|tablet| world.isolate(tablet));
-    crowd.into_iter().for_each(|tablet| world.drop_connections(tablet, None));
-    objects.iter().for_each(|object| _ = world.edit(writer, *object));
+    for tablet in crowd {
+        world.isolate(tablet);
+    }
+    for tablet in crowd {
+        world.drop_connections(tablet, None);
+    }
+    for object in &objects {
+        _ = world.edit(writer, *object);
+    }
     world.sync(writer);
     world.heal();
-    crowd.into_iter().for_each(|tablet| world.reach_only(tablet, owner));
+    for tablet in crowd {
+        world.reach_only(tablet, owner);
+    }
     let before = world.node(owner).feed_stats().totals;
-    crowd.into_iter().for_each(|tablet| _ = world.sync(tablet));
+    for tablet in crowd {
+        _ = world.sync(tablet);
+    }
     let after = world.node(owner).feed_stats().totals;
     let (frames, visits) = ((after.sent_bytes - before.sent_bytes) >> 11, after.visiting_turns - before.visiting_turns);
     assert!(frames > 50 * TABLETS as u64 && visits < frames / 4, "{visits} visits for about {frames} frames");
@@ -92,7 +104,9 @@ fn of_a_crowd_in_step_only_the_first_few_need_the_saving_side_for_a_flush() {
     world.run_for(secs(10));
     let before = world.node(owner).feed_stats();
     for _ in 0..20 {
-        objects.iter().for_each(|object| _ = world.edit(writer, *object));
+        for object in &objects {
+            _ = world.edit(writer, *object);
+        }
         world.run_for(ms(100));
     }
     let visits = world.node(owner).feed_stats().totals.visiting_turns - before.totals.visiting_turns;
@@ -103,7 +117,9 @@ fn of_a_crowd_in_step_only_the_first_few_need_the_saving_side_for_a_flush() {
 fn a_cursor_outlives_a_restart_of_every_node() {
     let usual = undisturbed_bytes();
     let (mut world, reader, owners) = reader_left_behind(1);
-    owners.into_iter().for_each(|node| world.crash_for(node, Crash::PowerLoss, ms(100)));
+    for node in owners {
+        world.crash_for(node, Crash::PowerLoss, ms(100));
+    }
     world.run_for(secs(5));
     let bytes = catch_up(&mut world, reader, |_| {});
     assert!(bytes < usual + usual / 10, "{bytes} against {usual}");

@@ -131,8 +131,12 @@ impl Store {
         };
         // Every stub now points before the start, which reads as holding nothing.
         let start = files.boundary_from(content.end + std::mem::take(&mut content.uncommitted).len() as u64);
-        (content.start, content.end, summary.present) = (start, start, 0);
-        recount.iter_mut().for_each(|recount| recount.tally.summary.present = 0);
+        content.start = start;
+        content.end = start;
+        summary.present = 0;
+        for recount in recount.iter_mut() {
+            recount.tally.summary.present = 0;
+        }
         self.index.drop_dictionary(number);
         self.index.set_strays(number, true);
         self.free_content_before(number, start);

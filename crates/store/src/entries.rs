@@ -201,7 +201,9 @@ impl<S: Side> StoreOf<S> {
     /// Removes all of a space's entries, and on a device its content. Metadata stays.
     pub fn remove_space(&mut self, space: SpaceId) -> Result<()> {
         let numbers: Vec<_> = self.index.catalog.types(space).map(|(number, _)| number).collect();
-        numbers.into_iter().for_each(|number| self.index.remove_type(number));
+        for number in numbers {
+            self.index.remove_type(number);
+        }
         Ok(())
     }
 }

@@ -171,7 +171,9 @@ impl Folder {
     /// Reads the format or a checkpoint, and mends either copy from the other.
     pub fn read_small_file(&self, path: &str) -> Result<Option<Vec<u64>>> {
         let twins = Twins::read(&*self.disk, path)?;
-        twins.iter().filter(|_| self.has_spare_of(path)).for_each(|twins| twins.mend(&*self.disk, path, &self.mends));
+        for twins in twins.iter().filter(|_| self.has_spare_of(path)) {
+            twins.mend(&*self.disk, path, &self.mends);
+        }
         Ok(twins.map(|twins| twins.numbers))
     }
 
@@ -206,7 +208,8 @@ impl Folder {
         let upgrade = upgrade.max(self.upgrade);
         if self.upgrade < upgrade || self.is_marked_earlier {
             self.write_format(upgrade)?;
-            (self.upgrade, self.is_marked_earlier) = (upgrade, false);
+            self.upgrade = upgrade;
+            self.is_marked_earlier = false;
         }
         Ok(())
     }

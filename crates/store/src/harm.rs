@@ -32,7 +32,9 @@ impl<S: Side> StoreOf<S> {
             for key in self.index.root_keys(number, id).rev() {
                 let Some(mut bytes) = self.index.table(table).get(&key, <[u8]>::to_vec)? else { continue };
                 // In a stub this is part of the first head, and in a skip record part of the author or the nonce.
-                bytes.iter_mut().skip(12).take(1).for_each(|byte| *byte ^= 0x55);
+                for byte in bytes.iter_mut().skip(12).take(1) {
+                    *byte ^= 0x55;
+                }
                 self.index.put(table, &key, (harm == Harm::Garble).then_some(&bytes));
                 break;
             }

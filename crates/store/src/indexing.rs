@@ -74,7 +74,8 @@ impl Indexing {
                 && let Some(offset) = self.offsets.pop()
             {
                 let link = store.tree(space, ty, self.tree).visit(offset)?.link;
-                (self.done.last, self.done.length) = (Some(offset), self.done.length + 1);
+                self.done.last = Some(offset);
+                self.done.length += 1;
                 self.done.heads.replace(&link.parents, link.id);
                 store.index.put_place(self.number, &self.done, link.id);
                 continue;
@@ -92,7 +93,8 @@ impl Indexing {
                 return Ok(false);
             }
         }
-        (tip.length, tip.edition) = (self.done.length, self.done.edition);
+        tip.length = self.done.length;
+        tip.edition = self.done.edition;
         Ok(false)
     }
 }

@@ -78,7 +78,9 @@ impl Part {
                 break;
             };
             let stretch = walk(end.offset, (end.ordinal + 1 - next) as usize)?;
-            (next..stop).zip(stretch.into_iter().rev()).for_each(|(ordinal, it)| self.add_newer(ordinal, it));
+            for (ordinal, it) in (next..stop).zip(stretch.into_iter().rev()) {
+                self.add_newer(ordinal, it);
+            }
             next = end.ordinal + 1;
         }
         Ok(())
@@ -223,10 +225,13 @@ impl<P: PlaceIndex> Seeker<'_, P> {
             && let Some(visited) = walk.next()
         {
             let Some(left) = steps.checked_sub(1) else { return Ok(None) };
-            (steps, ordinal) = (left, ordinal.saturating_sub(1));
+            steps = left;
+            ordinal = ordinal.saturating_sub(1);
             let visited = visited?;
             let Link { id, parents, .. } = &visited.link;
-            parents.iter().for_each(|parent| unseen.remove(parent));
+            for parent in parents.iter() {
+                unseen.remove(parent);
+            }
             if covered.has(id) {
                 for parent in parents.iter() {
                     covered.insert(*parent);

@@ -190,7 +190,8 @@ impl Keeper for NodeLog {
         }
         index.commit(reach)?;
         self.deletions.commit(index.commits.end());
-        (self.marked, self.noted_extents) = (mark.unwrap_or(self.marked), extents_end);
+        self.marked = mark.unwrap_or(self.marked);
+        self.noted_extents = extents_end;
         Ok(())
     }
 
@@ -436,7 +437,8 @@ impl Store {
         let created = old.as_ref().map_or(first.end, |old| old.created);
         let (mut held, changed) = old.as_ref().map(|old| (old.held.clone(), old.changed)).unwrap_or_default();
         for next in run.filter(|next| next.end > changed) {
-            (held.last, held.heads) = (next.tip.last, next.tip.heads.clone());
+            held.last = next.tip.last;
+            held.heads = next.tip.heads.clone();
             self.note_place(number, id, &mut held, next.id)?;
         }
         let new = Stub { id, known: held.heads.clone(), held, created, changed: logged.end };
@@ -452,7 +454,8 @@ impl Store {
         self.index = Index::create(&self.index.folder, self.index.commits.end())?;
         self.index.era += era + 1;
         self.index.revision += revision + 1;
-        (self.side.marked, self.side.noted_extents) = (0, 0);
+        self.side.marked = 0;
+        self.side.noted_extents = 0;
         self.side.deletions = DeletionList::default();
         (self.backlog, self.suspects, self.scrub) = Default::default();
         self.list_deletions_of_packs()

@@ -176,7 +176,9 @@ impl<'a> Address<'a> {
         out.extend_from_slice(&logged.tree.0);
         let is_crowded = logged.tip.heads.len() > FEW_HEADS;
         out.push((HAS_NONCE * u8::from(logged.root.is_some())) | (CROWDED * u8::from(is_crowded)));
-        logged.root.iter().for_each(|root| out.extend_from_slice(&root.nonce));
+        if let Some(root) = &logged.root {
+            out.extend_from_slice(&root.nonce);
+        }
         match logged.tip.heads.len() {
             _ if is_crowded => {}
             1 => out.push(0),

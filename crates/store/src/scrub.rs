@@ -203,7 +203,8 @@ impl<S: Side> StoreOf<S> {
     pub(crate) fn suspect_lost_commit(&mut self) {
         self.suspect_everything(true);
         locked(&self.suspects).damage.insert(Damage::Commit);
-        (self.scrub.lost_commit, self.index.doubts_places) = (true, true);
+        self.scrub.lost_commit = true;
+        self.index.doubts_places = true;
     }
 
     /// Whether [`Damage::Commit`] is yet to be taken. Until then too, entries may be older than they were.
@@ -299,7 +300,9 @@ impl<S: Side> StoreOf<S> {
             self.rollback();
             // What was mended has been undone.
             let again = urgent.into_iter().chain(self.scrub.urgent.take());
-            again.filter(|_| !S::IS_NODE).for_each(|number| self.suspect_type(number));
+            for number in again.filter(|_| !S::IS_NODE) {
+                self.suspect_type(number);
+            }
         }
         self.scrub.idle.0 = self.committed();
         match ended {
@@ -508,7 +511,9 @@ impl<S: Side> StoreOf<S> {
             locked(&self.suspects).types.extend(others);
         }
         if ended {
-            self.index.catalog.edit(number).into_iter().for_each(|state| state.recount = None);
+            if let Some(state) = self.index.catalog.edit(number) {
+                state.recount = None;
+            }
             self.adopt(number, recount, witness)?;
         } else if let Some(state) = self.index.catalog.edit(number) {
             state.recount = Some(Box::new(recount));
@@ -591,7 +596,9 @@ impl<S: Side> StoreOf<S> {
             }
         } else if !agrees || dropped {
             if let Some(state) = self.index.edit(number) {
-                (state.summary, state.hash, state.digest) = (summary, Some(hash.into()), Default::default());
+                state.summary = summary;
+                state.hash = Some(hash.into());
+                state.digest = Default::default();
             }
             self.index.settle_next();
             self.note_loss(number);

@@ -50,7 +50,8 @@ impl<S: Side> StoreOf<S> {
     /// A store around an index that has just been opened.
     pub(crate) fn resume(index: Index, side: S, opened_damaged: bool) -> Self {
         let mut store = Self::around(index, side);
-        (store.scrub, store.opened_damaged) = (Scrub::resume(&store.index), opened_damaged);
+        store.scrub = Scrub::resume(&store.index);
+        store.opened_damaged = opened_damaged;
         store
     }
 

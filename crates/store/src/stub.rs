@@ -131,7 +131,9 @@ impl Stub {
         let mut stub = Self::read(id, &mut Reader::new(bytes))?;
         if bytes[0] & RELATIVE != 0 {
             let offsets = stub.held.last.iter_mut().chain([&mut stub.created, &mut stub.changed]);
-            offsets.for_each(|offset| *offset = offset.saturating_add(content_start));
+            for offset in offsets {
+                *offset = offset.saturating_add(content_start);
+            }
         }
         Ok(stub.narrowed(content_start))
     }
@@ -142,14 +144,16 @@ impl Stub {
         let known = if flags & ONE_HEAD != 0 { Heads::one(ChangeId(input.array()?)) } else { Heads::decode(input)? };
         let mut held = Tip::default();
         if flags & HELD != 0 {
-            (held.last, held.length) = (Some(input.varint()?), 1);
+            held.last = Some(input.varint()?);
+            held.length = 1;
             held.heads = if flags & PRESENT == 0 { Heads::decode(input)? } else { known.clone() };
             held.is_straight = flags & STRAIGHT != 0;
         }
         let (created, changed) = if flags & LOGGED != 0 { (input.varint()?, input.varint()?) } else { (0, 0) };
         if flags & COUNTED != 0 {
             let count = input.varint()?;
-            (held.length, held.has_tombstone) = (count % TOMBSTONE, count >= TOMBSTONE);
+            held.length = count % TOMBSTONE;
+            held.has_tombstone = count >= TOMBSTONE;
         }
         if flags & INDEXED != 0 {
             held.edition = Edition::new(u64::from_le_bytes(input.array()?));

@@ -121,8 +121,12 @@ impl Difference {
     /// The heads at the later cut, if it fits `known`.
     pub fn apply(&self, known: &Heads) -> Option<Heads> {
         let mut heads = known.clone();
-        self.removed.iter().for_each(|id| heads.remove(id));
-        self.added.iter().for_each(|id| heads.insert(*id));
+        for id in self.removed.iter() {
+            heads.remove(id);
+        }
+        for id in self.added.iter() {
+            heads.insert(*id);
+        }
         (HeadSum::of(&heads) == self.sum).then_some(heads)
     }
 }

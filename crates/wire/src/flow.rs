@@ -269,7 +269,8 @@ impl Credit {
         if until < self.until + step && 2 * frame_bytes > self.frame_bytes {
             return None;
         }
-        (self.until, self.frame_bytes) = (until, frame_bytes);
+        self.until = until;
+        self.frame_bytes = frame_bytes;
         Some(ToNode::Credit { until, frame_bytes: frame_bytes as u32 })
     }
 }

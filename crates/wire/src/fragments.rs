@@ -161,7 +161,9 @@ impl Beginnings {
         so_far.truncate(bulk.end);
         let start = bulk.start.min(so_far.len());
         // These lie beyond a gap, but their blocks can be found again.
-        ahead.iter().for_each(|(_, bytes)| so_far.extend_from_slice(bytes));
+        for (_, bytes) in &ahead {
+            so_far.extend_from_slice(bytes);
+        }
         let bytes = Bytes::from(so_far).slice(start..);
         let Some(name) = Name::of(&bytes) else { return };
         let mut older_bytes = 0;

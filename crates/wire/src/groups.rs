@@ -28,7 +28,9 @@ impl Groups {
 
     fn with_count(count: usize, types: Vec<(TypeName, Digest)>) -> Self {
         let mut groups = vec![Vec::new(); count];
-        types.into_iter().for_each(|entry| groups[group_of(&entry.0, count)].push(entry));
+        for entry in types {
+            groups[group_of(&entry.0, count)].push(entry);
+        }
         Self(groups.into_iter().map(space_digest).collect())
     }
 

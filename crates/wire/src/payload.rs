@@ -184,7 +184,8 @@ impl PayloadMessage {
             if len <= fitting && fitting < 2 * len && fitting < rest.len() || len == fitting {
                 break;
             }
-            (len, packed) = (fitting, pack(fitting));
+            len = fitting;
+            packed = pack(fitting);
         }
         let Some(packed) = packed.filter(|packed| packed.len() <= frame_bytes + frame_bytes / 4) else {
             let bytes = rest.split_to(len_for(frame_bytes));

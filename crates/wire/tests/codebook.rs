@@ -52,7 +52,9 @@ fn reports(places: std::ops::Range<u64>) -> Vec<Change> {
 
 fn write(changes: &[Change], codebook: Option<&Arc<Codebook>>) -> Bytes {
     let mut batch = BatchWriter::with_codebook(codebook.cloned());
-    changes.iter().for_each(|change| batch.change(change, false));
+    for change in changes {
+        batch.change(change, false);
+    }
     batch.finish()
 }
 

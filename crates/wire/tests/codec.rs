@@ -94,7 +94,9 @@ fn a_batch_gives_back_every_kind_of_item() {
 /// The prefixes of so many trees, in order, and a batch with a head for every tenth.
 fn tenth_of(trees: u64, mut batch: BatchWriter) -> (Vec<Prefix>, Bytes) {
     let mut prefixes: Vec<_> = (0..trees).map(|at| Prefix(xxhash_rust::xxh3::xxh3_64(&at.to_le_bytes()))).collect();
-    prefixes.iter().step_by(10).for_each(|prefix| batch.heads(TreeRef::Prefix(*prefix), &Heads::one(head_of(*prefix))));
+    for prefix in prefixes.iter().step_by(10) {
+        batch.heads(TreeRef::Prefix(*prefix), &Heads::one(head_of(*prefix)));
+    }
     prefixes.sort_unstable();
     (prefixes, batch.finish())
 }
@@ -106,7 +108,9 @@ fn head_of(prefix: Prefix) -> ChangeId {
 #[test]
 fn a_stub_takes_under_39_bytes_and_with_a_brief_name_about_33_and_a_root_with_its_head_under_49() {
     let (root, mut roots) = (tree(1).0, BatchWriter::default());
-    (0..1000).for_each(|_| roots.root(&root.author, &root.nonce, &Heads::one(ChangeId::default())));
+    for _ in 0..1000 {
+        roots.root(&root.author, &root.nonce, &Heads::one(ChangeId::default()));
+    }
     let stubs = [BatchWriter::default(), BatchWriter::with_brief_names(10_000)].map(|batch| tenth_of(10_000, batch).1);
     assert_eq!([stubs[0].len(), stubs[1].len(), roots.finish().len()].map(|bytes| bytes / 100), [389, 330, 480]);
 }
@@ -185,9 +189,13 @@ fn records_follow_each_other() {
         .map(|change| Record { ty: ty(), nonce: change.is_first().then_some(root.nonce), change })
         .collect();
     let mut bytes = Vec::new();
-    records.iter().for_each(|record| record.encode(&mut bytes));
+    for record in &records {
+        record.encode(&mut bytes);
+    }
     let input = &mut Reader::new(&bytes);
-    records.iter().for_each(|record| assert_eq!(Record::decode(input, SPACE).as_ref(), Ok(record)));
+    for record in &records {
+        assert_eq!(Record::decode(input, SPACE).as_ref(), Ok(record));
+    }
     assert!(input.is_empty());
     assert_eq!(records[0].root(SPACE), Some(root));
 }

@@ -107,7 +107,8 @@ fn at_one_instant(
                 if let Some(history) = history.filter(|_| object.entry.held_heads == entry.held_heads) {
                     return Ok((entry, history, Some(object.value)));
                 }
-                (entry, value) = (object.entry, Some(object.value));
+                entry = object.entry;
+                value = Some(object.value);
             }
         }
     }

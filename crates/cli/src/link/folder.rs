@@ -102,7 +102,9 @@ impl Folder {
             // Where this fails, as on a file system without modes, the token is no better kept.
             drop(keep_like(&locks, &path.join("token")));
             // A client that must not write in the folder cannot make these, and takes turns too.
-            [Turn::Select, Turn::Import].iter().for_each(|turn| drop(open_to_write(&locks.join(turn.file()))));
+            for turn in &[Turn::Select, Turn::Import] {
+                drop(open_to_write(&locks.join(turn.file())));
+            }
         }
         Ok(Self { path: path.into(), token: token.trim().into(), read_only, locks, own: Own::default() })
     }

@@ -247,7 +247,9 @@ impl Link {
             }
         };
         let mut host = Host::start(&self.folder, hosting, listener, Arc::new(count_refusals), self.is_offline)?;
-        self.last_synced.get().into_iter().for_each(|space| host.end_on_sync(*space));
+        if let Some(space) = self.last_synced.get() {
+            host.end_on_sync(*space);
+        }
         Ok(host)
     }
 

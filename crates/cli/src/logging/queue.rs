@@ -86,7 +86,9 @@ fn a_pipe_that_nobody_reads_costs_lines_and_they_are_counted() {
     static DROPPED: AtomicU64 = AtomicU64::new(0);
     let (reader, writer) = io::pipe().unwrap();
     let queue = Queue::start(writer, |lines| _ = DROPPED.fetch_add(lines, SeqCst)).unwrap();
-    (0..100_000).for_each(|number| (&*queue).write_all(format!("{number:0200}\n").as_bytes()).unwrap());
+    for number in 0..100_000 {
+        (&*queue).write_all(format!("{number:0200}\n").as_bytes()).unwrap();
+    }
     assert!(!queue.drain());
     let mut numbers = io::BufReader::new(reader).lines().map(|line| line.unwrap().parse::<u64>().unwrap());
     let mut read = Vec::new();

@@ -144,7 +144,8 @@ fn options(run: &Run) -> Result<Options> {
     if files.devices < wanted {
         tracing::warn!(limit, devices = files.devices, "the limit on open files leaves room for only so many devices");
     }
-    (options.config.max_devices, options.callers) = (wanted.min(files.devices), files.callers);
+    options.config.max_devices = wanted.min(files.devices);
+    options.callers = files.callers;
     if let Some(seconds) = run.pledge_after {
         options.config.pledge_after = std::time::Duration::from_secs(seconds.into());
     }

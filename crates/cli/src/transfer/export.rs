@@ -92,7 +92,8 @@ fn to_folder(wanted: &Holdings, folder: &Path) -> Result<Summary> {
         if let Some(written) = writer.write(id, path, fill).filter(|written| written != path) {
             note(format_args!("wrote {path:?} as {written:?}: its name was taken or unsafe"));
         }
-        (files, bytes) = (files + 1, bytes + size);
+        files += 1;
+        bytes += size;
     };
     wanted.each("exporting", |content| {
         FileLabel::ensure_has_bytes(content)?;

@@ -51,7 +51,9 @@ struct Draft {
 
 impl Drop for FolderWriter {
     fn drop(&mut self) {
-        self.drafts.iter().for_each(|draft| drop(self.root.remove_file(&draft.name)));
+        for draft in &self.drafts {
+            drop(self.root.remove_file(&draft.name));
+        }
     }
 }
 
@@ -118,7 +120,9 @@ impl FolderWriter {
         let unsynced = folders.chunks(GROUP_FILES).flat_map(|group| side_by_side(group, sync)).next();
         let files = count(self.failures.len() as u64, "file");
         let Some(last) = self.failures.pop() else { return unsynced.map_or(Ok(()), Err) };
-        self.failures.iter().chain(&unsynced).for_each(|error| note(format_args!("error: cannot write {error:#}")));
+        for error in self.failures.iter().chain(&unsynced) {
+            note(format_args!("error: cannot write {error:#}"));
+        }
         Err(last.context(format!("{files} could not be written")))
     }
 

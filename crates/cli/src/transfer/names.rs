@@ -90,7 +90,9 @@ impl Names {
     /// Removes the claims, and returns the folders in which any were made.
     pub fn release(&mut self) -> Vec<PathBuf> {
         let folders = std::mem::take(&mut self.folders);
-        folders.iter().for_each(|folder| drop(leftovers::remove_all(&self.root, &folder.join(&self.mark.name))));
+        for folder in &folders {
+            drop(leftovers::remove_all(&self.root, &folder.join(&self.mark.name)));
+        }
         folders.iter().map(|folder| Path::new(".").join(folder)).collect()
     }
 
@@ -197,7 +199,9 @@ fn exports_at_once_share_their_folders() {
     let export = || {
         let root = Dir::open_ambient_dir(folder.path(), cap_std::ambient_authority()).unwrap();
         let names = Names::new(root, Mark::new(folder.path()).unwrap());
-        (0..5000).for_each(|number| names.make_folder(Path::new(&number.to_string())).unwrap());
+        for number in 0..5000 {
+            names.make_folder(Path::new(&number.to_string())).unwrap();
+        }
     };
     std::thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(export))));
 }

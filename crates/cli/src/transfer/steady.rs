@@ -96,7 +96,9 @@ fn a_file_that_is_rewritten_is_never_read_to_its_end_and_one_that_grows_is() {
         file.write_all_at(b"aaaa", 0).and_then(|()| file.set_modified(SystemTime::UNIX_EPOCH)).unwrap();
         let (mut steady, mut bytes) = (Steady::new(file.try_clone().unwrap()).unwrap(), vec![0; 2]);
         steady.read_exact(&mut bytes).unwrap();
-        writes.iter().for_each(|(at, text)| file.write_all_at(text.as_bytes(), *at).unwrap());
+        for (at, text) in writes {
+            file.write_all_at(text.as_bytes(), *at).unwrap();
+        }
         // As after writes through a memory map.
         if keeps_time {
             file.set_modified(SystemTime::UNIX_EPOCH).unwrap();

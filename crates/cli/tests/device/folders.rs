@@ -97,7 +97,9 @@ fn verify_changes_a_damaged_folder_only_when_asked() {
     let mut cluster = Cluster::start();
     let device = cluster.device("tablet", "--all");
     device.pipe("put - --type scan --wait", [b"axle".into(), noise_bytes("scan", 100_000)].concat()).text();
-    cluster.nodes.iter_mut().for_each(|node| assert_eq!(node.stop(Signal::TERM), Some(0)));
+    for node in &mut cluster.nodes {
+        assert_eq!(node.stop(Signal::TERM), Some(0));
+    }
     let mut damaged = 0;
     for name in ["tablet", "node-0", "node-1", "node-2"] {
         let folder = cluster.path(name);
@@ -157,7 +159,9 @@ fn a_folder_that_is_read_only_or_anothers_is_read_and_left_as_it_is() {
     set_modes(|mode| mode | 0o200);
     // Only root can give a folder away, or read another's.
     if geteuid().is_root() {
-        paths_in(&folder).for_each(|path| chown(path, Some(65_534), None).unwrap());
+        for path in paths_in(&folder) {
+            chown(path, Some(65_534), None).unwrap();
+        }
         only_reads("belongs to another user");
         let files = "--cluster cluster/cluster.toml --key cluster/node-0.key --data tablet";
         cluster.run(&format!("node run {files} --listen 127.0.0.1:0")).fails(2, "belongs to another user");

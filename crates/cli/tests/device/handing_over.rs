@@ -27,7 +27,9 @@ use crate::{
 fn a_put_that_waits_holds_up_no_host_and_goes_on_with_the_next() {
     let mut cluster = Cluster::start();
     cluster.device("tablet", "--all");
-    cluster.nodes.iter().for_each(|node| kill_process(Pid::from_child(&node.0), Signal::STOP).unwrap());
+    for node in &cluster.nodes {
+        kill_process(Pid::from_child(&node.0), Signal::STOP).unwrap();
+    }
     fs::write(cluster.path("order.json"), "{}").unwrap();
     let mut put = Process::start(&mut cluster.command("put order.json -t order --wait --timeout 1h -d tablet"));
     wait_for("the write", || (!cluster.run("unsaved -d tablet").text().is_empty()).then_some(()));
@@ -36,7 +38,9 @@ fn a_put_that_waits_holds_up_no_host_and_goes_on_with_the_next() {
     let serving = thread::spawn(move || lines.next());
     wait_for("`device run` to take over", || serving.is_finished().then_some(()));
     assert_eq!(run.stop(Signal::TERM), Some(0));
-    cluster.nodes.iter_mut().for_each(|node| kill_process(Pid::from_child(&node.0), Signal::CONT).unwrap());
+    for node in &mut cluster.nodes {
+        kill_process(Pid::from_child(&node.0), Signal::CONT).unwrap();
+    }
     assert!(put.0.wait().unwrap().success());
 }
 
@@ -304,7 +308,9 @@ fn a_long_history_is_listed_whole_although_its_host_ends() {
     let mut api = device.serve();
     let id = api.patch("/objects?type=order", "{}").0;
     let edits = serde_json::json!({"writes": vec![serde_json::json!({"object": id, "patch": {}}); 4000]}).to_string();
-    (0..6).for_each(|_| drop(api.send("POST /batch", JSON, &edits).json(200)));
+    for _ in 0..6 {
+        drop(api.send("POST /batch", JSON, &edits).json(200));
+    }
     let mut log = Process::start(&mut device.command(&format!("log {id}")));
     let mut lines = log.lines().map(Result::unwrap);
     lines.next().unwrap();
@@ -350,7 +356,9 @@ fn a_host_whose_folder_is_gone_gives_its_address_to_no_other_at_that_path() {
     // The host may be making a file in it.
     wait_for("the removal", || fs::remove_dir_all(cluster.path("removed")).ok());
     let others = ["moved/api", "removed/api"].map(|name| cluster.path(name));
-    others.iter().for_each(|other| fs::create_dir_all(other).unwrap());
+    for other in &others {
+        fs::create_dir_all(other).unwrap();
+    }
     thread::sleep(Duration::from_millis(1200));
     assert_eq!(others.map(|other| other.join("address").exists()), [false; 2]);
 }

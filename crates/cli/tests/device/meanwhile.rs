@@ -175,7 +175,9 @@ fn content_is_of_one_instant_while_objects_are_deleted() {
             }
         };
         thread::scope(|scope| {
-            (0..4).for_each(|_| drop(scope.spawn(read_until_deleted)));
+            for _ in 0..4 {
+                drop(scope.spawn(read_until_deleted));
+            }
             reading.wait();
             api.call(&format!("DELETE /objects/{id}")).json(200);
         });
@@ -191,7 +193,9 @@ fn input_that_ends_because_of_ctrl_c_is_not_stored() {
         let mut put = Process::start(device.command("put - --type log").stderr(Stdio::null()));
         // More than a pipe holds, so `put` is reading once this returns.
         put.0.stdin.as_ref().unwrap().write_all(&[b'x'; 100_000]).unwrap();
-        [Signal::STOP, Signal::INT].into_iter().for_each(|it| signal(&put, it));
+        for it in [Signal::STOP, Signal::INT] {
+            signal(&put, it);
+        }
         drop(put.0.stdin.take());
         assert_eq!(put.stop(Signal::CONT), Some(130));
     }
@@ -236,11 +240,15 @@ fn a_refusal_fails_a_waiting_import_although_an_older_one_is_discarded() {
         cluster.admin(&format!("grant depot {} --role writer", device.id));
         device.sync();
         cluster.admin(&format!("grant depot {} --role reader", device.id));
-        cluster.nodes.iter().for_each(|node| signal(node, Signal::STOP));
+        for node in &cluster.nodes {
+            signal(node, Signal::STOP);
+        }
     };
     demote_unheard();
     let older = device.pipe("put - --type order --json", "{}").json()["change"].take();
-    cluster.nodes.iter().for_each(|node| signal(node, Signal::CONT));
+    for node in &cluster.nodes {
+        signal(node, Signal::CONT);
+    }
     device.run("sync").fails(5, "refused");
     demote_unheard();
     let run = device.serve();
@@ -248,6 +256,8 @@ fn a_refusal_fails_a_waiting_import_although_an_older_one_is_discarded() {
     let mut import = Process::start(&mut device.command("import --records in.jsonl --type order --wait"));
     wait_for("the write", || (run.call("GET").json(200)["unsaved"] == 1).then_some(()));
     device.run(&format!("refused --discard {}", older.as_str().unwrap())).text();
-    cluster.nodes.iter().for_each(|node| signal(node, Signal::CONT));
+    for node in &cluster.nodes {
+        signal(node, Signal::CONT);
+    }
     assert_eq!(import.0.wait().unwrap().code(), Some(5));
 }

@@ -21,7 +21,9 @@ fn an_edit_goes_to_the_twin_that_is_exported_under_the_name() {
     let cluster = Cluster::start();
     let device = cluster.device("office", "--all");
     write_files(&cluster.path("in"), &files([("axle.md", "320 Nm")]));
-    (0..3).for_each(|_| drop(device.run("import in --always-new").text()));
+    for _ in 0..3 {
+        drop(device.run("import in --always-new").text());
+    }
     for text in ["280 Nm", "320 Nm"] {
         write_files(&cluster.path("in"), &files([("axle.md", text)]));
         assert_eq!(device.run("import in --json").json()["changed"], 1);
@@ -131,7 +133,9 @@ fn what_a_killed_export_left_is_not_imported_and_is_cleared_away() {
         ("deep/.instep-1-00112233445566ff-3", "of 0.7.0"),
     ]);
     let live = files([(".instep-ffffffffffffffff.lock", ""), ("deep/.instep-ffffffffffffffff-00112233445566ff-0", "")]);
-    [&own, &dead, &live].into_iter().for_each(|files| write_files(&cluster.path("copy"), files));
+    for files in [&own, &dead, &live] {
+        write_files(&cluster.path("copy"), files);
+    }
     let lock = File::open(cluster.path("copy/.instep-ffffffffffffffff.lock")).unwrap();
     lock.lock().unwrap();
     assert_eq!(device.run("import copy --always-new --json").json()["imported"], 2);
@@ -144,7 +148,9 @@ fn an_empty_pipe_is_no_edit_and_a_cleared_record_is_exported() {
     let cluster = Cluster::offline();
     let device = cluster.device("tablet", "--all");
     let id = device.pipe("put - --type order", "{}").text();
-    ["", "\n"].iter().for_each(|input| device.pipe(&format!("put - --object {id}"), input).fails(2, "empty"));
+    for input in &["", "\n"] {
+        device.pipe(&format!("put - --object {id}"), input).fails(2, "empty");
+    }
     device.pipe(&format!("put - --object {id} --as json"), "null").text();
     assert_eq!(device.run("export --records - --type order").text(), "null");
     device.run("export out").text();
@@ -176,7 +182,9 @@ fn a_change_is_any_prefix_that_only_one_has() {
     let edit = || {
         device.pipe(&format!("put - --object {id} --parents {head:.8}"), format!("{{\"n\":{}}}", rand::random::<u64>()))
     };
-    (0..2).for_each(|_| drop(edit().text()));
+    for _ in 0..2 {
+        drop(edit().text());
+    }
     let log = device.run(&format!("log {id} --since {head:.8} --json")).json();
     assert_eq!(json!([log["changes"][0]["parents"], log["changes"][1]["parents"]]), json!([[head], [head]]));
     device.run(&format!("log {id} --since {head},xyz")).fails(2, "xyz");

@@ -385,7 +385,9 @@ fn a_loss_is_accepted_for_the_node_that_is_named_alone_and_even_if_its_removal_h
     let (start, _ports) = three_nodes(&shell);
     let (mut nodes, _port) = replacing_node_2(&shell, &start);
     assert!(nodes.iter().all(|node| signal("STOP", node.child.id())));
-    nodes.iter_mut().for_each(|node| _ = node.end_with("KILL"));
+    for node in &mut nodes {
+        _ = node.end_with("KILL");
+    }
     let _survivors = [0, 1].map(&start);
     until_status_has(&shell, 2, "only copy");
     in_shell(&shell, "echo 'removed, not replaced' | tee c/node-7.removed >c/node-2.removed");
@@ -404,7 +406,9 @@ fn a_loss_is_accepted_for_the_node_that_is_named_alone_and_even_if_its_removal_h
 fn crashed_while_replacing_node_2(shell: &Shell, start: impl Fn(usize) -> Running) -> impl Sized {
     let (mut nodes, port) = replacing_node_2(shell, start);
     assert!(nodes.iter().all(|node| signal("STOP", node.child.id())));
-    nodes.iter_mut().for_each(|node| _ = node.end_with("KILL"));
+    for node in &mut nodes {
+        _ = node.end_with("KILL");
+    }
     in_shell(shell, "mv d0 c/node-0; mv d1 c/node-1");
     port
 }

@@ -119,7 +119,8 @@ fn main() {
         report("cached rateless IBLT", changed, &riblt_cached::<32>(&device, &node, changed));
         // As instep would use it: find 8-byte hashes, send back those that are new, and get a 40-byte stub for each.
         let mut short = riblt_cached::<8>(&device, &node, changed);
-        (short.bytes, short.rounds) = (short.bytes + 48 * changed, 2);
+        short.bytes += 48 * changed;
+        short.rounds = 2;
         report("cached rateless IBLT of 8-byte hashes, then stubs", changed, &short);
     }
     report("instep, from empty", trees, &settle(&mut Memory::random(0, rng), &mut device.clone(), rng, |_, _| {}));

@@ -28,7 +28,9 @@ impl<const N: usize> Sketch<N> {
 
     pub fn new(len: usize, items: impl Iterator<Item = [u8; N]>) -> Self {
         let mut sketch = Self(vec![Cell([0; N], 0); len]);
-        items.for_each(|item| sketch.toggle(&item, |_| {}));
+        for item in items {
+            sketch.toggle(&item, |_| {});
+        }
         sketch
     }
 
@@ -43,7 +45,9 @@ impl<const N: usize> Sketch<N> {
     /// The items in just one of two sets, and how many symbols it took to find them.
     pub fn difference(&self, other: &Self) -> Option<(Vec<[u8; N]>, usize)> {
         let mut rest = self.clone();
-        rest.0.iter_mut().zip(&other.0).for_each(|(cell, theirs)| cell.add(theirs));
+        for (cell, theirs) in rest.0.iter_mut().zip(&other.0) {
+            cell.add(theirs);
+        }
         let mut found = Vec::new();
         for received in 1..=rest.0.len() {
             let mut candidates = vec![received - 1];
@@ -64,7 +68,9 @@ impl<const N: usize> Sketch<N> {
 
 impl<const N: usize> Cell<N> {
     fn add(&mut self, other: &Self) {
-        self.0.iter_mut().zip(other.0).for_each(|(byte, theirs)| *byte ^= theirs);
+        for (byte, theirs) in self.0.iter_mut().zip(other.0) {
+            *byte ^= theirs;
+        }
         self.1 ^= other.1;
     }
 }

@@ -101,7 +101,9 @@ impl Core {
 
     /// Does all that the replica asks for.
     pub(super) fn drain(&mut self, now: Now) {
-        self.drain_but_fsync(now).into_iter().for_each(|job| self.jobs.spawn(job));
+        if let Some(job) = self.drain_but_fsync(now) {
+            self.jobs.spawn(job);
+        }
     }
 
     /// [`Core::drain`], except that an fsync of the commits is left to the caller. One at most is out at a time.

@@ -453,7 +453,9 @@ impl Shared {
         }) {
             self.give_way(calls, began.elapsed());
             let wake_in = if own_jobs.is_empty() { wake_in } else { Some(Duration::ZERO) };
-            own_jobs.into_iter().for_each(|job| self.signal.guard(|| job.run()));
+            for job in own_jobs {
+                self.signal.guard(|| job.run());
+            }
             let pause = wake_in.map_or(IDLE, |time| time.saturating_sub(began.elapsed()).min(IDLE));
             if pause.is_zero() {
                 // Lets the links that share this thread run between two slices.

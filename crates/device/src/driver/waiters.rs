@@ -108,7 +108,9 @@ impl Waiters {
     pub(super) fn tell(&mut self, told: Told, replica: &Replica, now: Now) {
         match told {
             Told::Durable(durable) => {
-                self.commits.note_durable(durable).into_iter().for_each(|ended| self.end_commit(ended))
+                for ended in self.commits.note_durable(durable) {
+                    self.end_commit(ended);
+                }
             }
             Told::StorageFailed { full, reason } => {
                 tracing::warn!(reason, "the device cannot write to its disk");
@@ -123,7 +125,9 @@ impl Waiters {
                 if !ty.is_members() {
                     self.publish(space, Event::Changed { ty, objects });
                 }
-                topics.into_iter().for_each(|object| self.end(Topic::Changed(object), || Ok(())));
+                for object in topics {
+                    self.end(Topic::Changed(object), || Ok(()));
+                }
             }
             Told::Saved { space, object, change } => {
                 self.publish(space, Event::Saved { object, change });
@@ -167,7 +171,9 @@ impl Waiters {
     pub(crate) fn forget_space(&mut self, space: SpaceId) {
         let Reported { connected, in_step, .. } = self.reported.remove(&space).unwrap_or_default();
         let ends = [(connected, Event::Connected { connected: false }), (in_step, Event::InStep { in_step: false })];
-        ends.into_iter().filter(|(was, _)| *was).for_each(|(_, event)| self.publish(space, event));
+        for (_, event) in ends.into_iter().filter(|(was, _)| *was) {
+            self.publish(space, event);
+        }
         self.log.break_off(space);
         for topic in Vec::from_iter(self.waits.keys().map(|(topic, _)| *topic)) {
             match topic {
@@ -217,7 +223,9 @@ impl Waiters {
 
 impl Drop for Waiters {
     fn drop(&mut self) {
-        self.commits.give_up().into_iter().for_each(|ended| self.end_commit(ended));
+        for ended in self.commits.give_up() {
+            self.end_commit(ended);
+        }
         self.log.close();
     }
 }

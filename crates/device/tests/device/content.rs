@@ -150,7 +150,9 @@ fn without_a_node_fetch_gives_what_is_held_as_unchecked_and_denies_nothing() {
     let note = tablet.create("note", numbered(7)).unwrap().id;
     tablet.sync(WAIT).unwrap();
     device.close().unwrap();
-    (0..3).for_each(|node| site.cluster.stop(node));
+    for node in 0..3 {
+        site.cluster.stop(node);
+    }
 
     for options in [Options::default(), offline(), Options { read_only: true, ..Options::default() }] {
         let device = Device::open_with(site.folder("tablet"), options).unwrap();

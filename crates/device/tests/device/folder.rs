@@ -74,7 +74,9 @@ fn what_is_not_a_device_folder_is_left_alone() {
 fn a_stray_file_in_any_of_its_folders_does_no_harm() {
     fn strew(folder: &std::path::Path) {
         let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
-        entries.filter(|path| path.is_dir()).for_each(|path| strew(&path));
+        for path in entries.filter(|path| path.is_dir()) {
+            strew(&path);
+        }
         fs::write(folder.join(".DS_Store"), "clutter").unwrap();
     }
     let site = Site::start();

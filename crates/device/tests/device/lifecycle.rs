@@ -52,7 +52,9 @@ fn closing_finishes_submitted_writes_and_ends_every_wait() {
     thread::scope(|scope| {
         let waits = [scope.spawn(|| space.sync(Duration::MAX)), scope.spawn(|| space.wait_saved(&note, Duration::MAX))];
         device.close().unwrap();
-        waits.into_iter().for_each(|wait| assert!(matches!(wait.join().unwrap(), Err(Error::Closed))));
+        for wait in waits {
+            assert!(matches!(wait.join().unwrap(), Err(Error::Closed)));
+        }
     });
 
     assert_eq!(told.try_recv(), Ok(true));
@@ -151,7 +153,9 @@ fn exactly_the_writes_that_succeed_are_kept_after_an_abort_or_a_callbacks_panic(
         let (_, space) = reopen(&folder);
         let outcomes = Vec::from_iter(told.try_iter());
         assert_eq!(outcomes.len(), written.len() - if panics { 101 } else { 0 });
-        outcomes.into_iter().for_each(|(n, is_ok)| assert_eq!(space.get(written[n].id).is_ok(), is_ok, "write {n}"));
+        for (n, is_ok) in outcomes {
+            assert_eq!(space.get(written[n].id).is_ok(), is_ok, "write {n}");
+        }
     }
 }
 

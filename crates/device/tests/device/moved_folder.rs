@@ -11,7 +11,9 @@ fn a_device_whose_folder_is_gone_takes_no_writes_and_still_has_its_outbox_saved(
     let mut site = Site::start();
     let (_device, space) = site.open("tablet", only(["note"]));
     space.sync(WAIT).unwrap();
-    (0..3).for_each(|node| site.cluster.stop(node));
+    for node in 0..3 {
+        site.cluster.stop(node);
+    }
     let written: Vec<_> = (0..20).flat_map(|_| create_many(&space, "note", 500)).collect();
     let folder = site.folder("tablet");
     fs::remove_dir_all(&folder).unwrap();
@@ -19,7 +21,9 @@ fn a_device_whose_folder_is_gone_takes_no_writes_and_still_has_its_outbox_saved(
         let error = space.create("note", numbered(0)).unwrap_err().to_string();
         assert!(error.contains("was removed, moved or replaced"), "{error}");
     }
-    (0..3).for_each(|node| site.cluster.restart(node));
+    for node in 0..3 {
+        site.cluster.restart(node);
+    }
     let objects = || site.cluster.space(0, site.space).map(|space| space.objects);
     wait_for("the outbox to be saved", || (objects() == Some(written.len() as u64)).then_some(()));
     assert!(space.status().unwrap().problem.is_some() && !folder.exists());
@@ -30,11 +34,15 @@ fn a_device_whose_folder_is_moved_still_uploads_its_large_payloads() {
     let mut site = Site::start();
     let (_device, space) = site.open("tablet", only(["photo"]));
     space.sync(WAIT).unwrap();
-    (0..3).for_each(|node| site.cluster.stop(node));
+    for node in 0..3 {
+        site.cluster.stop(node);
+    }
     let photo = space.create("photo", instep_device::Content::bytes(noise(300_000))).unwrap();
     let folder = site.folder("tablet");
     fs::rename(&folder, folder.with_extension("moved")).unwrap();
-    (0..3).for_each(|node| site.cluster.restart(node));
+    for node in 0..3 {
+        site.cluster.restart(node);
+    }
     space.wait_saved(&photo, WAIT).unwrap();
 }
 
@@ -56,12 +64,16 @@ fn it_reads_them_after_they_are_saved_too() {
     let mut site = Site::start();
     let (_device, space) = site.open("tablet", only(["photo"]));
     space.sync(WAIT).unwrap();
-    (0..3).for_each(|node| site.cluster.stop(node));
+    for node in 0..3 {
+        site.cluster.stop(node);
+    }
     let bytes = noise(300_000);
     let photo = space.create("photo", instep_device::Content::bytes(bytes.clone())).unwrap();
     let folder = site.folder("tablet");
     fs::rename(&folder, folder.with_extension("moved")).unwrap();
-    (0..3).for_each(|node| site.cluster.restart(node));
+    for node in 0..3 {
+        site.cluster.restart(node);
+    }
     space.wait_saved(&photo, WAIT).unwrap();
     // The feed brings the change back meanwhile.
     for _ in 0..40 {

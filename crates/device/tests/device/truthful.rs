@@ -69,7 +69,9 @@ fn a_change_is_not_found_under_another_object_or_space() {
     let (device, space) = site.open("tablet", only(["note"]));
     space.sync(WAIT).unwrap();
     check(&device, &saved);
-    saved.iter().for_each(|written| space.wait_saved(written, Duration::ZERO).unwrap());
+    for written in &saved {
+        space.wait_saved(written, Duration::ZERO).unwrap();
+    }
     device.close().unwrap();
 
     let (device, space) = site.open_with("tablet", only(["note"]), offline());

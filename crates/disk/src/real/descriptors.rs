@@ -216,7 +216,9 @@ impl State {
                 return Some((entry.clone(), slot.file.clone()?));
             } else {
                 slot.closed_as = slot.file.take().and_then(|file| Likeness::of(&file));
-                slot.path.iter().filter(|_| slot.is_done()).for_each(|path| self.forget(path, &entry));
+                for path in slot.path.iter().filter(|_| slot.is_done()) {
+                    self.forget(path, &entry);
+                }
             }
         }
         None
@@ -303,7 +305,9 @@ impl Drop for Handle {
     fn drop(&mut self) {
         let (mut state, mut slot) = (locked(&self.descriptors.state), locked(&self.entry.slot));
         slot.handles -= 1;
-        slot.path.iter().filter(|_| slot.is_done()).for_each(|path| state.forget(path, &self.entry));
+        for path in slot.path.iter().filter(|_| slot.is_done()) {
+            state.forget(path, &self.entry);
+        }
     }
 }
 
@@ -323,7 +327,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let disk = RealDisk::open(folder.path()).unwrap().keeping_open(8);
         let files: Vec<_> = (0..200).map(|number| disk.create(&format!("{}/{number}", number % 50)).unwrap()).collect();
-        (0..).zip(&files).for_each(|(number, file)| file.write_at(0, &[number as u8]).unwrap());
+        for (number, file) in (0..).zip(&files) {
+            file.write_at(0, &[number as u8]).unwrap();
+        }
         assert_eq!(open_now(&disk), 8);
         disk.remove("0/0").unwrap();
         disk.create("0/0").unwrap().sync().unwrap();

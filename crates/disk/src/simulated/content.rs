@@ -51,7 +51,9 @@ impl Content {
     pub(super) fn truncate(&mut self, len: usize) {
         self.visible.resize(len, 0);
         self.unreadable.retain(|bad| bad.start < len);
-        self.weak_spots.iter_mut().for_each(|spot| spot.truncate(len as u64));
+        for spot in &mut self.weak_spots {
+            spot.truncate(len as u64);
+        }
         self.unsynced.push(Write::Length(len));
     }
 

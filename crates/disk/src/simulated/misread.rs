@@ -33,7 +33,9 @@ impl WeakSpot {
         } else if self.when.times > 0 && random.random_ratio(self.when.percent, 100) {
             self.when.times -= 1;
             let part = &mut buffer[(start - offset) as usize..(end - offset) as usize];
-            part.iter_mut().for_each(|byte| *byte ^= random.random_range(1..=u8::MAX));
+            for byte in part.iter_mut() {
+                *byte ^= random.random_range(1..=u8::MAX);
+            }
         }
     }
 

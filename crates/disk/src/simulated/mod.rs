@@ -168,13 +168,15 @@ impl SimDisk {
     /// Limits the sum of the files' lengths, or lifts the limit.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         let mut state = locked(&self.0);
-        (state.capacity_bytes, state.is_quota) = (bytes, false);
+        state.capacity_bytes = bytes;
+        state.is_quota = false;
     }
 
     /// [`SimDisk::set_capacity`], with a limit that only a failed write reveals.
     pub fn set_quota(&self, bytes: u64) {
         let mut state = locked(&self.0);
-        (state.capacity_bytes, state.is_quota) = (Some(bytes), true);
+        state.capacity_bytes = Some(bytes);
+        state.is_quota = true;
     }
 
     /// Whether it has a capacity or a quota.
@@ -235,13 +237,17 @@ impl SimDisk {
     /// Ends every [`SimDisk::misread`], and every [`SimDisk::fail_reads`] too.
     pub fn end_read_faults(&self) {
         self.end_misreads();
-        locked(&self.0).names.values().for_each(|inode| locked(inode).unreadable.clear());
+        for inode in locked(&self.0).names.values() {
+            locked(inode).unreadable.clear();
+        }
     }
 
     /// Ends every [`SimDisk::misread`].
     pub fn end_misreads(&self) {
         let state = locked(&self.0);
-        state.names.values().chain(state.durable_names.values()).for_each(|inode| locked(inode).weak_spots.clear());
+        for inode in state.names.values().chain(state.durable_names.values()) {
+            locked(inode).weak_spots.clear();
+        }
     }
 
     /// An independent, fully durable copy of all that is readable now, as a backup would take it.
@@ -441,7 +447,9 @@ impl File for SimFile {
             buffer.fill(0xee);
             return Err(crate::forgiving::bad_sector());
         }
-        content.weak_spots.iter_mut().for_each(|spot| spot.garble(offset, buffer, &mut state.random));
+        for spot in &mut content.weak_spots {
+            spot.garble(offset, buffer, &mut state.random);
+        }
         Ok(())
     }
 

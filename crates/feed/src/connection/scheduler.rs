@@ -84,7 +84,8 @@ impl Scheduler {
         let queue = waiting.min_by_key(|queue| self.used[*queue].max(self.floor))?;
         self.floor = self.floor.max(self.used[queue]);
         let conn = self.queues[queue].pop_front()?;
-        (self.last_queue, self.turn) = (queue, Some((conn, 0)));
+        self.last_queue = queue;
+        self.turn = Some((conn, 0));
         Some((class_of(queue), conn))
     }
 
@@ -102,7 +103,9 @@ impl Scheduler {
             *spent += cost;
             if *spent >= TURN_BYTES {
                 let queue = &mut self.queues[self.last_queue];
-                queue.pop_front_if(|first| first == conn).into_iter().for_each(|conn| queue.push_back(conn));
+                if let Some(conn) = queue.pop_front_if(|first| first == conn) {
+                    queue.push_back(conn);
+                }
                 self.turn = None;
             }
         }
@@ -116,7 +119,9 @@ mod tests {
     #[test]
     fn a_device_with_small_frames_keeps_up_with_a_crowd_with_large_ones() {
         let mut scheduler = Scheduler::default();
-        (0..100).for_each(|conn| scheduler.push(Class::CatchUp, ConnId(conn), false));
+        for conn in 0..100 {
+            scheduler.push(Class::CatchUp, ConnId(conn), false);
+        }
         let mut frames = [0; 100];
         for _ in 0..10 * (99 + 16) {
             let (class, conn) = scheduler.pop(|_| true).unwrap();
@@ -131,7 +136,9 @@ mod tests {
     fn a_crowd_that_widens_is_ahead_of_no_other_device_in_any_class() {
         for class in Class::ALL {
             let mut scheduler = Scheduler::default();
-            (1..1000).for_each(|conn| scheduler.push(class, ConnId(conn), true));
+            for conn in 1..1000 {
+                scheduler.push(class, ConnId(conn), true);
+            }
             scheduler.push(class, ConnId(0), false);
             let mut own_turns = 0;
             for _ in 0..100 {
@@ -147,7 +154,9 @@ mod tests {
     #[test]
     fn every_class_keeps_its_share_under_overload() {
         let mut scheduler = Scheduler::default();
-        Class::ALL.into_iter().for_each(|class| scheduler.push(class, ConnId(0), false));
+        for class in Class::ALL {
+            scheduler.push(class, ConnId(0), false);
+        }
         let mut frames = [0; 3];
         for _ in 0..2100 {
             let (class, conn) = scheduler.pop(|_| true).unwrap();

@@ -189,7 +189,9 @@ impl Feed {
                 return Ok(());
             }
             ToNode::Pause { channel, is_paused } => {
-                connection.sessions.get_mut(&channel).into_iter().for_each(|it| it.pause(is_paused, self.now));
+                if let Some(it) = connection.sessions.get_mut(&channel) {
+                    it.pause(is_paused, self.now);
+                }
                 self.flush_by(self.now);
                 return Ok(());
             }

@@ -11,7 +11,9 @@ impl Feed {
     /// How many subscriptions each space has, those of relays included.
     pub fn subscriptions(&self) -> BTreeMap<SpaceId, usize> {
         let mut counts = self.device_counts();
-        self.relays.supplied().for_each(|space| *counts.entry(space).or_default() += 1);
+        for space in self.relays.supplied() {
+            *counts.entry(space).or_default() += 1;
+        }
         counts
     }
 

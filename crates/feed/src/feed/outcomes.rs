@@ -24,7 +24,9 @@ impl Feed {
             self.rings.retry();
         }
         self.pass_on(awaited, |feed, conn, channel, (key, run)| {
-            feed.session(conn, channel).into_iter().for_each(|session| session.run_made(&key, &run));
+            if let Some(session) = feed.session(conn, channel) {
+                session.run_made(&key, &run);
+            }
             feed.schedule(conn);
         });
     }
@@ -39,7 +41,9 @@ impl Feed {
             let known = feed.spaces.peek(space);
             let cut =
                 |offset| known.map_or_else(|| origin.node.cut(space, offset), |it| origin.cut_between(it, offset));
-            places.into_iter().for_each(|(ty, offset)| session.place(&ty, cut(offset)));
+            for (ty, offset) in places {
+                session.place(&ty, cut(offset));
+            }
             feed.wake(conn, channel);
         });
     }

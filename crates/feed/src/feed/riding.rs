@@ -26,7 +26,9 @@ impl Feed {
         match self.connections.get(&conn).map(|connection| connection.port.answer(now)) {
             Some(Call::Close(reason)) => self.disconnect(conn, reason),
             Some(Call::Unseat(channels)) => {
-                channels.into_iter().for_each(|channel| self.alight(conn, channel, now + REST));
+                for channel in channels {
+                    self.alight(conn, channel, now + REST);
+                }
                 self.schedule(conn);
             }
             None => {}
@@ -61,7 +63,9 @@ impl Feed {
                 if !revoked.is_empty() {
                     // Their sessions say why. The ring goes on once they are off.
                     rings.note(id, Advance::HasMore);
-                    revoked.into_iter().for_each(|(conn, channel, _)| self.alight(conn, channel, now));
+                    for (conn, channel, _) in revoked {
+                        self.alight(conn, channel, now);
+                    }
                     continue;
                 }
             }

@@ -73,7 +73,8 @@ impl Feed {
                     session.flush(space, &self.config, now);
                 }
                 next = next.into_iter().chain([session.next_flush(now)]).min();
-                (is_flushed, is_awake) = (true, is_awake || !session.is_under_way(now));
+                is_flushed = true;
+                is_awake = is_awake || !session.is_under_way(now);
             });
             if is_flushed {
                 self.schedule(conn);
@@ -84,7 +85,9 @@ impl Feed {
             }
         }
         let for_rings = self.rings.flush(&mut self.spaces, now);
-        next.into_iter().chain(for_rings).for_each(|next| self.flush_by(next.min(now + TIDY)));
+        for next in next.into_iter().chain(for_rings) {
+            self.flush_by(next.min(now + TIDY));
+        }
         // The line moves as answers come, unless the devices that they were for have gone.
         self.call_next_in_line();
         if self.desk.answering.has_line() {

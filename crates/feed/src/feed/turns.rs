@@ -86,7 +86,9 @@ impl Feed {
     /// Gives a connection its turn, or passes that on to a visit. Returns the bytes that it has come to.
     pub(crate) fn serve(&mut self, class: Class, conn: ConnId, node: Option<&mut dyn Source>) -> usize {
         let unfit = self.connections.get(&conn).map(|connection| connection.unfit_seats(&self.spaces));
-        unfit.into_iter().flatten().for_each(|channel| self.alight(conn, channel, self.now));
+        for channel in unfit.into_iter().flatten() {
+            self.alight(conn, channel, self.now);
+        }
         let (now, Some(connection)) = (self.now, self.connections.get_mut(&conn)) else { return 0 };
         let (visit, mut bytes) = (&mut Visit(node.map(|node| Origin { node, relays: &mut self.relays })), 0);
         let mut stop = None;

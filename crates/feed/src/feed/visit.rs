@@ -75,7 +75,8 @@ impl Feed {
         let is_flush = self.next_flush.take_if(|time| *time <= now).is_some();
         if is_flush {
             self.spaces.take_cuts(source, now);
-            (self.flushed_at, self.is_flush_due) = (now, true);
+            self.flushed_at = now;
+            self.is_flush_due = true;
         }
         if let Some(elapsed) = self.time_to_tidy() {
             self.measure_loads(source.me(), elapsed);
@@ -95,7 +96,9 @@ impl Feed {
                 }
             }
         }
-        revoked.into_iter().for_each(|(conn, channel)| self.end_session(conn, channel, End::NotAMember));
+        for (conn, channel) in revoked {
+            self.end_session(conn, channel, End::NotAMember);
+        }
     }
 
     fn pass_barriers(&mut self, source: &mut impl Source, conn: ConnId, channel: Channel) {
@@ -111,7 +114,9 @@ impl Feed {
                 if !messages.is_empty() && std::mem::take(&mut connection.is_stranger) {
                     source.set_stranger(conn, false);
                 }
-                messages.iter().for_each(|message| connection.push(message));
+                for message in &messages {
+                    connection.push(message);
+                }
             }
             Err(why) => self.turn_away(conn, channel, why),
         }

@@ -76,9 +76,11 @@ impl Chunks {
         }
         let Some((_, end, last)) = self.chunks.back_mut() else { return };
         let (last, bytes) = (Arc::make_mut(last), entry.memory_bytes());
-        (*end, self.next) = (entry.end, self.next + 1);
+        *end = entry.end;
+        self.next += 1;
         last.content_bytes += entry.content_bytes();
-        (last.memory_bytes, self.memory_bytes) = (last.memory_bytes + bytes, self.memory_bytes + bytes);
+        last.memory_bytes += bytes;
+        self.memory_bytes += bytes;
         last.ends.push(entry.end);
         last.entries.push(entry);
         if last.entries.len() == 1 << PLACE_BITS || last.content_bytes >= CHUNK_CONTENT_BYTES {
@@ -116,7 +118,8 @@ impl Chunks {
         let chunk = Arc::make_mut(chunk);
         let count = chunk.ends.drain(..chunk.ends.partition_point(|end| *end <= offset)).count();
         let bytes: usize = chunk.entries.drain(..count).map(|entry| entry.memory_bytes()).sum();
-        (chunk.memory_bytes, self.memory_bytes) = (chunk.memory_bytes - bytes, self.memory_bytes - bytes);
+        chunk.memory_bytes -= bytes;
+        self.memory_bytes -= bytes;
         *first += count as Serial;
         chunk.seal();
     }
@@ -209,14 +212,18 @@ impl Excerpt {
                 continue;
             }
             let from = chunk.order.partition_point(|key| key >> PLACE_BITS < *slice.start());
-            chunk.order[from..].iter().take_while(|key| *key >> PLACE_BITS <= *slice.end()).for_each(|key| add(*key));
+            for key in chunk.order[from..].iter().take_while(|key| *key >> PLACE_BITS <= *slice.end()) {
+                add(*key);
+            }
         }
         keys.sort_unstable();
         let entry = |key: &u64| &self.0[(key >> PLACE_BITS) as u32 as usize].0.entries[place(*key as u32)];
         let mut entries: Vec<_> = keys.iter().map(entry).collect();
         // Only trees that share their leading bits are still out of order.
         let alike = entries.chunk_by_mut(|a, b| bits(a.tree.prefix()) == bits(b.tree.prefix()));
-        alike.for_each(|alike| alike.sort_by_key(|entry| &entry.tree));
+        for alike in alike {
+            alike.sort_by_key(|entry| &entry.tree);
+        }
         entries
     }
 }

@@ -39,13 +39,17 @@ pub(crate) fn copy_out(entry: &Entry, change: Option<&Change>, out: &mut Vec<u8>
         out.extend_from_slice(&author.0);
         out.extend_from_slice(nonce);
     }
-    heads.iter().for_each(|heads| heads.encode(out));
+    if let Some(heads) = &heads {
+        heads.encode(out);
+    }
     if let Tips::Many(step) = &entry.tips {
         out.extend_from_slice(&step.id.0);
         step.parents.encode(out);
         put_varint(out, step.sum.0);
     }
-    change.iter().for_each(|change| change.encode(out));
+    if let Some(change) = &change {
+        change.encode(out);
+    }
 }
 
 /// Reads what [`copy_out`] wrote.
@@ -53,7 +57,8 @@ pub(crate) fn copy_in(input: &mut Reader<'_>) -> Result<Entry, Malformed> {
     let ([flags, replaced], tree, end) = (input.array()?, TreeId(input.array()?), input.varint()?);
     let has = |flag: u8| flags & flag != 0;
     let mut entry = Entry { replaced, ..Entry::new(tree, (None, end), Tips::Unknown, has(AMBIGUOUS)) };
-    (entry.has_large_payload, entry.is_tied) = (has(HAS_LARGE_PAYLOAD), has(IS_TIED));
+    entry.has_large_payload = has(HAS_LARGE_PAYLOAD);
+    entry.is_tied = has(IS_TIED);
     entry.is_purge = has(IS_PURGE);
     if has(HAS_ROOT) {
         entry.root = Some(Arc::new((DeviceId(input.array()?), input.array()?)));

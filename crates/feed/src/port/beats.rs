@@ -80,7 +80,8 @@ impl Beats {
                 if is_joined { &mut added } else { &mut removed }.push(*channel);
             }
             if is_joined {
-                (oldest, is_owed) = (oldest.min(stream.current_at), is_owed || was_taken);
+                oldest = oldest.min(stream.current_at);
+                is_owed = is_owed || was_taken;
             }
             is_joined || now < stream.heard_at + FORGOTTEN
         });
@@ -101,7 +102,9 @@ mod tests {
     fn idle() -> Beats {
         let mut beats = Beats::default();
         for now in (1..=3).map(Now::from_secs) {
-            (0..50).for_each(|channel| _ = beats.takes(&beat(channel, 1, true, now), now));
+            for channel in 0..50 {
+                _ = beats.takes(&beat(channel, 1, true, now), now);
+            }
             beats.next(false, now);
         }
         beats
@@ -125,7 +128,9 @@ mod tests {
         let mut beats = idle();
         for (second, removed, age_ms) in [(4, vec![], 1100), (5, vec![0], 100)] {
             let now = Now::from_secs(second);
-            (1..50).for_each(|channel| _ = beats.takes(&beat(channel, 1, true, now), now));
+            for channel in 1..50 {
+                _ = beats.takes(&beat(channel, 1, true, now), now);
+            }
             let expected = ToDevice::Beats { added: vec![], removed, age_ms, stamp: Stamp::of(now) };
             assert_eq!(beats.next(false, now), Some(expected));
         }

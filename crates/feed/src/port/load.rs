@@ -92,7 +92,8 @@ impl Load {
         let (mut head, mut head_bytes, mut rest) = ([parts[0][0]; MOST_HEAD_BYTES], 1, channel);
         while head_bytes == 1 || rest > 0 {
             head[head_bytes] = rest as u8 & 0x7f | u8::from(rest >= 0x80) << 7;
-            (head_bytes, rest) = (head_bytes + 1, rest >> 7);
+            head_bytes += 1;
+            rest >>= 7;
         }
         self.bytes += head_bytes + parts.iter().map(|part| part.len()).sum::<usize>() - PIECE_HEAD_BYTES;
         self.items.push(Item::Piece { slot: self.slots.len() - 1, at, head, head_bytes });

@@ -284,7 +284,9 @@ impl Port {
                     None => seat += 1,
                 }
             } else if state.unfinished.bytes_left() > 0 || !state.queued.is_empty() {
-                state.next_frame(now).into_iter().for_each(|frame| state.send(frame, &mut load));
+                if let Some(frame) = state.next_frame(now) {
+                    state.send(frame, &mut load);
+                }
                 // A seat may have been waiting for that frame.
                 seat = 0;
             } else {
@@ -370,7 +372,9 @@ impl Port {
         state.bulk_bytes += if is_bulk { frame.len() } else { 0 };
         self.queue(state, frame, false);
         let frames = state.begun + state.queued.len() as u64;
-        state.seats.iter_mut().filter(|seat| seat.pass.channel == channel).for_each(|seat| seat.wait_for(frames));
+        for seat in state.seats.iter_mut().filter(|seat| seat.pass.channel == channel) {
+            seat.wait_for(frames);
+        }
     }
 
     fn push_frame(&self, frame: Frame, is_urgent: bool) {

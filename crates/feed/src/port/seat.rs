@@ -80,7 +80,10 @@ impl Seat {
             match self.slot.pieces.get(self.passed) {
                 Some((audience, piece)) if self.pass.is_in(*audience) => break (*audience, piece),
                 Some(_) => self.passed += 1,
-                None => (self.slot, self.passed) = (self.slot.next.get()?.clone(), 0),
+                None => {
+                    self.slot = self.slot.next.get()?.clone();
+                    self.passed = 0;
+                }
             }
         };
         let (Pass { channel, device, token, codebooks, .. }, before) = (&mut self.pass, load.bytes());
@@ -94,7 +97,9 @@ impl Seat {
                     self.is_refused = true;
                     return None;
                 }
-                lacked.into_iter().for_each(|(codebook, place)| codebooks[place] = Some(codebook.name()));
+                if let Some((codebook, place)) = lacked {
+                    codebooks[place] = Some(codebook.name());
+                }
                 match own {
                     Some(frame) => load.add_frame(frame),
                     None => load.add_piece(&self.slot, self.passed, *channel),
@@ -126,7 +131,8 @@ impl Seat {
 fn bringing(frame: &Frame, codebook: &Codebook, channel: Channel) -> Frame {
     let mut message = instep_wire::decode(&frame.clone().joined()).expect("a ring's own frames parse");
     if let ToDevice::Feed { channel: own, batch, .. } = &mut message {
-        (*own, *batch) = (channel, codebook.send_with(batch));
+        *own = channel;
+        *batch = codebook.send_with(batch);
     }
     Frame::of(&message)
 }

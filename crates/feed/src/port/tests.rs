@@ -160,6 +160,8 @@ fn only_bulk_that_waits_for_a_thread_holds_back_further_bulk_and_the_feed_is_cal
     assert!(all.are_writers_behind());
     let calls = ports.iter().filter(|port| !written(port).is_empty() && port.calls(NOW)).count();
     assert_eq!((calls, all.are_writers_behind()), (1, false));
-    fill(u64::MAX, true).iter().for_each(|port| port.close());
+    for port in &fill(u64::MAX, true) {
+        port.close();
+    }
     assert!(!all.are_writers_behind());
 }

@@ -116,7 +116,9 @@ impl Copy {
         }
         self.add_pending(space)?;
         let stint = self.stints.last().ok_or(Malformed("a cut before the stream began"))?;
-        reached.cut.position(stint.owner).into_iter().for_each(|own| stint.note_boot(own.boot));
+        if let Some(own) = reached.cut.position(stint.owner) {
+            stint.note_boot(own.boot);
+        }
         space.log = stint.log();
         let (offset, last) = (stint.shift(reached.offset), space.cuts.newest());
         if last.is_none_or(|last| last.offset < offset) {
@@ -147,7 +149,9 @@ impl Copy {
                 history.push(entry);
             }
             history.lack_content_through(bare_through);
-            state.into_iter().for_each(|state| history.note_state(state));
+            if let Some(state) = state {
+                history.note_state(state);
+            }
         }
         Ok(())
     }

@@ -180,7 +180,9 @@ mod tests {
         // Each device wants 100 bytes a second, and one that is behind gets 30.
         for (in_step, bytes_per_s) in [(10, 1000), (1, 1000), (0, 300)] {
             let mut meter = Meter::default();
-            (0..10).for_each(|at| if at < in_step { meter.add(false, 200, 0) } else { meter.add(true, 0, 60) });
+            for at in 0..10 {
+                if at < in_step { meter.add(false, 200, 0) } else { meter.add(true, 0, 60) }
+            }
             assert_eq!((meter.devices, meter.bytes_per_s(Duration::from_secs(2))), (10, bytes_per_s));
         }
     }
@@ -197,7 +199,9 @@ mod tests {
         let mut strain = Strain { busy_percent: 20, ..Strain::default() };
         strain.note_lateness(Duration::from_secs(1));
         assert_eq!(strain.percent(), 25);
-        (0..20).for_each(|_| strain.note_lateness(Duration::from_millis(40)));
+        for _ in 0..20 {
+            strain.note_lateness(Duration::from_millis(40));
+        }
         assert_eq!(strain.percent(), 100);
     }
 }

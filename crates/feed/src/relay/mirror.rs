@@ -265,7 +265,8 @@ impl Mirror {
     fn ask_for_barrier(&mut self, outbox: &mut Outbox) {
         let Barriers { wanted, asked, passed, .. } = self.barriers;
         if wanted > asked && passed >= asked {
-            (self.barriers.asked, self.barriers.asked_at) = (wanted, self.now);
+            self.barriers.asked = wanted;
+            self.barriers.asked_at = self.now;
             self.send(Up::Barrier(wanted), outbox);
         }
     }
@@ -330,8 +331,10 @@ impl Mirror {
         let last = owners.iter().position(|owner| Some(*owner) == self.tried).filter(|_| !is_homing);
         let mut next = owners.iter().cycle().skip(last.map_or(0, |last| last + 1)).take(owners.len());
         let Some(&owner) = next.find(|owner| Some(**owner) != self.owner() && is_in_reach(*owner)) else { return };
-        (self.numbered, self.attempts) = (self.numbered + 1, self.attempts + 1);
-        (self.tried, self.home_at) = (Some(owner), now + HOMING);
+        self.numbered += 1;
+        self.attempts += 1;
+        self.tried = Some(owner);
+        self.home_at = now + HOMING;
         self.retry_at = if (self.attempts as usize) < owners.len() { now } else { now + QUIET / 4 };
         let id = StreamId(self.numbered);
         self.rival = Some((Stream { owner, id, notes: 0, read_bytes: 0, told_bytes: 0, progress_at: now }, is_homing));
@@ -374,7 +377,8 @@ impl Mirror {
             }
         }
         let Some(stream) = self.stream.as_mut().filter(|stream| is_named(stream)) else { return Ok(()) };
-        (stream.notes, stream.read_bytes) = (stream.notes + 1, stream.read_bytes + down.bytes());
+        stream.notes += 1;
+        stream.read_bytes += down.bytes();
         if stream.notes != number || matches!(down, Down::Ended) {
             self.leave(|node| node == owner, outbox);
             return Ok(());
@@ -391,7 +395,9 @@ impl Mirror {
         }
         self.apply(space, owner, down, outbox)?;
         if self.may_ask() {
-            std::mem::take(&mut self.held).into_iter().for_each(|(it, asked)| _ = self.forward(it, asked, outbox));
+            for (it, asked) in std::mem::take(&mut self.held) {
+                _ = self.forward(it, asked, outbox);
+            }
         }
         Ok(())
     }
@@ -435,10 +441,12 @@ impl Mirror {
             // A new relay's first barrier has waited behind the backlog, and no beat rests on it yet.
             barriers.fresh_at = if is_filled { barriers.asked_at } else { self.now };
             barriers.vouched_at = barriers.asked_at;
-            (barriers.passed, barriers.took) = (barriers.asked, (self.now - barriers.fresh_at).min(QUIET));
+            barriers.passed = barriers.asked;
+            barriers.took = (self.now - barriers.fresh_at).min(QUIET);
             self.followed = self.owner().into_iter().collect();
         }
-        (self.cut_at, self.attempts) = (self.now, 0);
+        self.cut_at = self.now;
+        self.attempts = 0;
         self.ask_for_barrier(outbox);
     }
 

@@ -184,7 +184,9 @@ impl Pool {
     pub fn hear_roster(&mut self, roster: &[(NodeIndex, Load)], now: Now) {
         let me = self.me;
         self.members.retain(|node, _| *node == me || roster.iter().any(|(listed, _)| listed == node));
-        roster.iter().filter(|(node, _)| *node != me).for_each(|(node, load)| self.hear(*node, *load, now));
+        for (node, load) in roster.iter().filter(|(node, _)| *node != me) {
+            self.hear(*node, *load, now);
+        }
         self.wanted = roster.iter().filter(|(_, load)| load.duty != Duty::Owner).map(|(node, _)| *node).collect();
         self.divide(now);
     }
@@ -368,18 +370,23 @@ mod tests {
                     let (devices, busy_percent) = (self.devices[node as usize], self.busy_percent[node as usize]);
                     let duty = if node < 3 { Duty::Owner } else { RELAY };
                     let load = Load { duty, devices, bytes_per_s: devices * each, busy_percent, starved_percent: 0 };
-                    [0, 1, 2, node as usize].iter().for_each(|to| self.pools[*to].hear(node, load, self.now));
+                    for to in &[0, 1, 2, node as usize] {
+                        self.pools[*to].hear(node, load, self.now);
+                    }
                 }
                 for pool in &mut self.pools[..3] {
                     pool.plan(&Config::default(), &[3, 4, 5, 6, 7, 8], Now::ZERO, self.now);
                     pool.wanted.contains(&4).then(|| pool.rest(4, self.now));
                 }
                 let roster = self.pools[0].roster(self.now);
-                self.pools[3..].iter_mut().for_each(|pool| pool.hear_roster(&roster, self.now));
+                for pool in &mut self.pools[3..] {
+                    pool.hear_roster(&roster, self.now);
+                }
                 for (node, pool) in self.pools.iter_mut().enumerate() {
                     for _ in 0..pool.spare() {
                         let Some(to) = pool.hand(Guest::default(), false, self.now) else { break };
-                        (self.devices[node], moves) = (self.devices[node] - 1, moves + 1);
+                        self.devices[node] -= 1;
+                        moves += 1;
                         self.devices[to as usize] += 1;
                     }
                 }

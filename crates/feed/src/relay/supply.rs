@@ -99,7 +99,9 @@ impl Supply {
 
     /// Numbers and counts the next note of the stream.
     pub fn note(&mut self, down: Down, now: Now) -> Note {
-        (self.notes, self.sent_bytes, self.sent_at) = (self.notes + 1, self.sent_bytes + down.bytes(), now);
+        self.notes += 1;
+        self.sent_bytes += down.bytes();
+        self.sent_at = now;
         Note::Down(self.stream, self.notes, down)
     }
 

@@ -139,7 +139,9 @@ impl Ring {
         if self.flushing.is_none() {
             self.flushing = space.cuts.newest().filter(|newest| newest.offset > self.stop.content.offset).cloned();
         }
-        self.round.iter_mut().for_each(|round| round.flush(now));
+        if let Some(round) = &mut self.round {
+            round.flush(now);
+        }
         let has_news = self.flushing.is_some() || self.has_new_members(space);
         let is_due = has_news || self.round.is_some() || now >= self.stop.next_round;
         (is_due && !self.is_closed, if self.is_closed { now + self.beat } else { self.next_flush(now).max(now) })
@@ -211,7 +213,8 @@ impl Ring {
                     places.extend(added.map(|_| place));
                 }
             }
-            (self.stop.content, self.flushing) = (goal, None);
+            self.stop.content = goal;
+            self.flushing = None;
         }
         let Some(mut round) = self.round.take().or_else(|| self.begin_round(turn.space, turn.now)) else {
             return Ok(Advance::Done);
@@ -233,7 +236,8 @@ impl Ring {
     fn begin_round(&mut self, space: &Space, now: Now) -> Option<Round> {
         let late = now.checked_sub(self.stop.next_round)?;
         self.stop.next_round += self.beat * (late.as_nanos() / self.beat.as_nanos() + 1) as u32;
-        (self.stop.heads, self.stop.round) = (self.stop.content.clone(), self.stop.round + 1);
+        self.stop.heads = self.stop.content.clone();
+        self.stop.round += 1;
         let mut round = Round::new(0, self.stop.heads.clone(), now);
         round.aim_at(self.stop.heads.clone(), Aim::Heads);
         round.pace(self.streams.skipped_changes(space, self.stop.heads.offset), self.beat);
@@ -282,7 +286,8 @@ impl Ring {
             fed.content.as_ref().map(|run| (run.writers.clone(), run.codebook.clone())).unwrap_or_default();
         let frame = Frame::of(&fed.message(0, &turn.space.types[place].ty));
         let bytes = frame.len();
-        (draft.bytes, draft.sent_bytes) = (draft.bytes + bytes, draft.sent_bytes + bytes * stream.seats);
+        draft.bytes += bytes;
+        draft.sent_bytes += bytes * stream.seats;
         draft.pieces.push((
             (audience, Piece::Feed { frame, writers, codebook }),
             Effect::Track(place, stream.track.clone().into()),

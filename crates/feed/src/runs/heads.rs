@@ -94,7 +94,9 @@ fn put(batch: &mut BatchWriter, &Changed { id, stub, changes }: &Changed<'_>, ha
     let whole = earlier.last().map_or_else(|| stub.map(|stub| stub.heads.clone()), |entry| entry.tips.whole());
     let (is_whole, mut heads) = (whole.is_some(), whole.unwrap_or_default());
     let steps = steps.iter().filter_map(|entry| if let Tips::Many(step) = &entry.tips { Some(step) } else { None });
-    steps.clone().for_each(|step| heads.replace(&step.parents, step.id));
+    for step in steps.clone() {
+        heads.replace(&step.parents, step.id);
+    }
     match (last.map(|last| &last.tips), root) {
         (_, Some((author, nonce))) if is_whole => batch.root(author, nonce, &heads),
         _ if is_whole => batch.heads(tree, &heads),

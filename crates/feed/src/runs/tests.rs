@@ -77,12 +77,18 @@ impl Twins {
     }
 
     fn write_or_trim(&mut self) {
-        (0..self.random.random_range(0..60)).for_each(|_| self.write());
+        for _ in 0..self.random.random_range(0..60) {
+            self.write();
+        }
         let state = TypeState { digest: Default::default(), trees: self.index.len() as u64 };
-        [&mut self.whole, &mut self.trimmed.types[0]].into_iter().for_each(|history| history.note_state(state));
+        for history in [&mut self.whole, &mut self.trimmed.types[0]] {
+            history.note_state(state);
+        }
         self.earlier.push((self.whole.changed, self.index.clone()));
         if self.random.random_ratio(1, 4) {
-            (0..self.random.random_range(0..20)).for_each(|_| self.trimmed.types[0].shrink());
+            for _ in 0..self.random.random_range(0..20) {
+                self.trimmed.types[0].shrink();
+            }
         }
     }
 

@@ -92,7 +92,8 @@ impl Session {
         let earlier = if walk.aim == Aim::Content { 0..walk.place.min(self.tracks.len()) } else { 0..0 };
         let mut due = (walk.place..self.tracks.len()).chain(earlier).filter(has_news);
         let next = if walk.aim == Aim::Content { self.most_wanted(space, &walk.goal, due) } else { due.next() };
-        (walk.place, walk.is_through) = (next.unwrap_or(self.tracks.len()), next.is_none());
+        walk.place = next.unwrap_or(self.tracks.len());
+        walk.is_through = next.is_none();
         next.is_some()
     }
 
@@ -120,7 +121,8 @@ impl Session {
     }
 
     pub(super) fn begin_round(&mut self, space: &Space, goal: Arc<Mark>, now: Now) -> Round {
-        (self.flushing, self.flushed) = (None, goal.offset);
+        self.flushing = None;
+        self.flushed = goal.offset;
         let mut round = self.new_round(space, self.token, goal, now);
         if self.next_round.1 && !self.is_awaited {
             round.pace(self.changes_to(space, &round.walk.goal), self.beat);
@@ -133,7 +135,8 @@ impl Session {
         let changes = self.changes_to(space, &goal);
         let is_long = changes >= self.long_round_changes;
         let mut round = Round::new(token, goal, now);
-        (round.is_awaited, round.is_untold) = (self.is_awaited, self.behind);
+        round.is_awaited = self.is_awaited;
+        round.is_untold = self.behind;
         round.is_long = is_long;
         round.is_to_share = is_long;
         let slots = changes / LONG_ROUNDS_PER_SLOT / self.long_round_changes.max(1);

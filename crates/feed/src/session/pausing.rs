@@ -26,7 +26,8 @@ const NAMED_TYPES: usize = 16;
 
 impl Session {
     pub fn pause(&mut self, is_paused: bool, now: Now) {
-        (self.paused_at, self.withheld) = (is_paused.then_some(now), (None, now + WITHHELD_EVERY));
+        self.paused_at = is_paused.then_some(now);
+        self.withheld = (None, now + WITHHELD_EVERY);
         if !is_paused {
             self.next_round.0 = self.next_round.0.min(now);
         }
@@ -72,7 +73,9 @@ impl Session {
             withheld.has_skipped |= changes > 0 && !is_selected;
             if changes > 0 && is_selected {
                 withheld.bulk_types.take_if(|types| heads < history.only_large_from || types.len() >= NAMED_TYPES);
-                withheld.bulk_types.iter_mut().for_each(|types| types.push(history.ty.clone()));
+                if let Some(types) = &mut withheld.bulk_types {
+                    types.push(history.ty.clone());
+                }
             }
         }
         (withheld.changes > 0).then_some(withheld)

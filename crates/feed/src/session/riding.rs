@@ -51,13 +51,19 @@ impl Session {
     /// Goes on from where its seat has left it. It takes no other before `rests_until`.
     pub fn alight(&mut self, Ridden { effects, codebooks, furthest }: Ridden, rests_until: Now) {
         assert!(self.ring.take().is_some(), "it had a seat");
-        (self.furthest, self.rests_until) = (self.furthest.max(furthest), Some(rests_until));
+        self.furthest = self.furthest.max(furthest);
+        self.rests_until = Some(rests_until);
         for effect in effects {
             match effect {
                 Effect::Track(place, track) => self.tracks[place] = *track,
-                Effect::Beat { goal, next_round } => (self.rounded, self.next_round) = (goal, (next_round, true)),
+                Effect::Beat { goal, next_round } => {
+                    self.rounded = goal;
+                    self.next_round = (next_round, true);
+                }
             }
         }
-        self.tracks.iter_mut().zip(codebooks).for_each(|(track, name)| track.codebook = name);
+        for (track, name) in self.tracks.iter_mut().zip(codebooks) {
+            track.codebook = name;
+        }
     }
 }

@@ -30,7 +30,9 @@ impl Session {
     /// Takes the cursor that a sample has led to.
     pub fn place(&mut self, ty: &TypeName, cut: Cut) {
         let mut cursors = self.opening.iter_mut().flat_map(|(cursors, _)| cursors);
-        cursors.find(|(other, _)| other == ty).into_iter().for_each(|(_, cursor)| *cursor = cut.clone().into());
+        if let Some((_, cursor)) = cursors.find(|(other, _)| other == ty) {
+            *cursor = cut.clone().into();
+        }
     }
 
     /// Keeps it from starting until [`Session::preparation_ended`].
@@ -74,9 +76,12 @@ impl Session {
                     break;
                 }
             }
-            spaces.get(self.space).into_iter().for_each(|space| origin.vouch(space));
+            if let Some(space) = spaces.get(self.space) {
+                origin.vouch(space);
+            }
             self.barriers.pop_front();
-            (self.token, self.next_round) = (token, (now, false));
+            self.token = token;
+            self.next_round = (now, false);
         }
         Ok(started)
     }
@@ -86,8 +91,12 @@ impl Session {
         round.hurry();
         if now < round.young_until && (round.walk.aim == Aim::Content || self.behind) {
             round.aim_at(origin.take_cut(space, now)?, Aim::Content);
-            (round.token, round.is_awaited, round.is_untold, round.is_resumed) = (token, true, true, false);
-            (round.is_to_share, round.resumes_at) = (round.is_long, now);
+            round.token = token;
+            round.is_awaited = true;
+            round.is_untold = true;
+            round.is_resumed = false;
+            round.is_to_share = round.is_long;
+            round.resumes_at = now;
         }
         Ok(())
     }

@@ -232,7 +232,8 @@ impl Session {
     /// The device is being told what has become of changes of its own.
     pub fn note_verdict(&mut self, now: Now) {
         if self.echo_until.take().is_some_and(|until| now < until) && self.paused_at.is_none() {
-            (self.is_awaited, self.next_round) = (true, (now, false));
+            self.is_awaited = true;
+            self.next_round = (now, false);
         }
     }
 

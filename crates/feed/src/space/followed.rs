@@ -120,7 +120,8 @@ impl Space {
     }
 
     pub fn note_followed(&mut self, now: Now) {
-        (self.followed_at, self.followed_types) = (now, self.types.len());
+        self.followed_at = now;
+        self.followed_types = self.types.len();
     }
 
     pub fn place(&self, ty: &TypeName) -> Option<usize> {

@@ -61,7 +61,9 @@ impl Spaces {
     }
 
     pub fn begin_large(&mut self, types: impl Fn(SpaceId) -> Vec<(TypeName, Offset)>, now: Now) {
-        std::mem::take(&mut self.large).into_iter().for_each(|id| _ = self.begin(&types, id, now));
+        for id in std::mem::take(&mut self.large) {
+            _ = self.begin(&types, id, now);
+        }
     }
 
     /// Has the node record the changes of exactly the spaces that are here. A visit ends with this.
@@ -115,7 +117,9 @@ impl Spaces {
         for space in self.spaces.values_mut() {
             space.cuts.sweep(now);
             let oldest_cut = space.cuts.oldest().map_or(0, |mark| mark.offset);
-            space.types.iter_mut().for_each(|history| history.sweep(oldest_cut));
+            for history in &mut space.types {
+                history.sweep(oldest_cut);
+            }
         }
         let unfollowed = self.spaces.values_mut().flat_map(|space| &mut space.types[space.followed_types..]);
         fit(unfollowed.collect(), budget_bytes / UNFOLLOWED_SHARE);
@@ -146,7 +150,9 @@ fn shrink_by_age(histories: Vec<&mut &mut History>) {
     let (oldest, newest) =
         spans.fold((Offset::MAX, 0), |(oldest, newest), (from, to)| (oldest.min(from), newest.max(to)));
     let through = oldest.saturating_add(newest.saturating_sub(oldest) / 8);
-    histories.into_iter().for_each(|history| history.drop_through(through));
+    for history in histories {
+        history.drop_through(through);
+    }
 }
 
 #[cfg(test)]
@@ -167,7 +173,9 @@ mod tests {
         spaces.tell(recorder);
         recorder.showing(store, logged);
         if let Some(Notice::Shown(shown)) = recorder.take() {
-            shown.entries.into_iter().for_each(|(id, ty, entry)| spaces.record(id, &ty, entry, Now::ZERO));
+            for (id, ty, entry) in shown.entries {
+                spaces.record(id, &ty, entry, Now::ZERO);
+            }
             spaces.large.extend(shown.large);
         }
         spaces.begin_large(|id| last_changes(store, id), Now::ZERO);
@@ -179,7 +187,9 @@ mod tests {
         let (space, ty, id) = (SpaceId::default(), TypeName::new("reading").unwrap(), ChangeId::default());
         let root =
             |at: u64| Root { space, ty: ty.clone(), author: DeviceId::default(), nonce: u128::from(at).to_le_bytes() };
-        (0..LARGE_TYPE_TREES).for_each(|at| _ = store.insert(&root(at), Heads::one(id)).unwrap());
+        for at in 0..LARGE_TYPE_TREES {
+            _ = store.insert(&root(at), Heads::one(id)).unwrap();
+        }
         let tip = Tip { last: Some(0), heads: Heads::one(id), ..Tip::default() };
         let logged = Logged {
             space,
@@ -205,11 +215,13 @@ mod tests {
         let (part, all) = (80_000..=100_000, 500_000..=600_000);
         for (followed, expected) in [(None, &part), (Some(&before_the_type), &part), (Some(&store), &all)] {
             let mut spaces = Spaces::default();
-            followed
-                .into_iter()
-                .for_each(|store| _ = spaces.follow(|id| last_changes(store, id), logged.space, Now::ZERO));
+            if let Some(store) = followed {
+                _ = spaces.follow(|id| last_changes(store, id), logged.space, Now::ZERO);
+            }
             let recorder = &mut Recorder::default();
-            (1..10_000).for_each(|end| show(&mut spaces, recorder, &store, &Logged { end, ..logged.clone() }));
+            for end in 1..10_000 {
+                show(&mut spaces, recorder, &store, &Logged { end, ..logged.clone() });
+            }
             spaces.tidy(budget_bytes, LINGER / 2);
             assert!(expected.contains(&spaces.memory_bytes), "{}", spaces.memory_bytes);
         }
@@ -241,9 +253,9 @@ mod tests {
             if is_followed {
                 spaces.follow(|id| last_changes(&store, id), space, Now::ZERO);
             }
-            [1, 2]
-                .into_iter()
-                .for_each(|end| show(&mut spaces, &mut recorder, &store, &Logged { end, ..logged.clone() }));
+            for end in [1, 2] {
+                show(&mut spaces, &mut recorder, &store, &Logged { end, ..logged.clone() });
+            }
             assert_eq!(spaces.get(space).map(|space| space.history(&ty, 0).count(1, 2)), is_kept.then_some(1));
         }
     }

@@ -55,7 +55,8 @@ pub(crate) struct Overtaking {
 
 impl Overtaking {
     pub fn account(&mut self, place: usize, bytes: usize) {
-        (self.has_happened, self.place) = (true, place + 1);
+        self.has_happened = true;
+        self.place = place + 1;
         self.lead_bytes += bytes;
     }
 }

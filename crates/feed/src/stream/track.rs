@@ -113,7 +113,9 @@ impl Track {
         self.trailing = cursor.content.as_ref().and_then(locate).filter(|_| self.selected).map(|at| at.min(heads));
         cursor.partial.take_if(|_| self.partial.is_none());
         cursor.content.take_if(|_| self.trailing.is_none());
-        (self.heads, self.cursor, self.shared) = (heads, cursor, true);
+        self.heads = heads;
+        self.cursor = cursor;
+        self.shared = true;
     }
 
     pub fn select(&mut self, selected: bool) {
@@ -121,7 +123,8 @@ impl Track {
         if !selected {
             // The device fetches nothing while it expects more content, so a frame has to say that none follows.
             self.stated &= self.trailing.is_none();
-            (self.trailing, self.cursor.content) = (None, None);
+            self.trailing = None;
+            self.cursor.content = None;
         }
     }
 
@@ -158,7 +161,8 @@ impl Track {
             // A device takes content that trails only within heads whose digest it has checked.
             Some(_) => self.stated && aim == Aim::Content,
             None if aim == Aim::Heads && !is_little(history, (self.heads, goal.offset), piece_bytes) => {
-                (self.trailing, self.cursor.content) = (Some(self.heads), Some(self.cursor.heads.clone()));
+                self.trailing = Some(self.heads);
+                self.cursor.content = Some(self.cursor.heads.clone());
                 false
             }
             None => true,
@@ -198,7 +202,8 @@ impl Track {
     }
 
     pub(super) fn reach(&mut self, goal: &Mark) {
-        (self.heads, self.stated) = (self.heads.max(goal.offset), true);
+        self.heads = self.heads.max(goal.offset);
+        self.stated = true;
         (self.partial, self.cursor.partial, self.span, self.run) = Default::default();
         self.cursor.heads.advance(&goal.cut);
     }

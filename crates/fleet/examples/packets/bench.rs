@@ -77,7 +77,9 @@ pub fn run() -> Result<()> {
         match of_row.collect::<Result<Vec<_>, _>>() {
             Ok(outcomes) => {
                 print_row(row, &outcomes, return_bytes);
-                outcomes.iter().filter(|_| timelines).for_each(|outcome| print_timeline(row, outcome));
+                for outcome in outcomes.iter().filter(|_| timelines) {
+                    print_timeline(row, outcome);
+                }
             }
             Err(error) => {
                 println!("{:19}FAILED: {error:#}", row.name);

@@ -88,7 +88,9 @@ impl Wire {
             let arrivals = arrivals.lock().expect("nothing panics");
             let mut tenths = vec![0; since.elapsed().as_millis() as usize / 100 + 1];
             for (at, bytes) in arrivals.iter() {
-                tenth(*at).into_iter().for_each(|tenth| tenths[tenth] += *bytes as u64);
+                if let Some(tenth) = tenth(*at) {
+                    tenths[tenth] += *bytes as u64;
+                }
             }
             tenths
         })

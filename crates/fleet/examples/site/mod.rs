@@ -60,6 +60,8 @@ impl Site {
 
 impl Drop for Site {
     fn drop(&mut self) {
-        self.cluster.processes().for_each(|(_, process)| process.retire());
+        for (_, process) in self.cluster.processes() {
+            process.retire();
+        }
     }
 }

@@ -159,6 +159,8 @@ async fn carry(listener: TcpListener, link: Arc<Link>, address: String) -> Resul
 
 impl Drop for Site {
     fn drop(&mut self) {
-        self.cluster.processes().for_each(|(_, process)| process.stop());
+        for (_, process) in self.cluster.processes() {
+            process.stop();
+        }
     }
 }

@@ -139,7 +139,8 @@ impl Merged {
                 if self.parts.insert(part.index, false).is_some() {
                     bail!("part {} is given twice", part.index);
                 }
-                (self.part, self.part_alive) = (part, Time::ZERO);
+                self.part = part;
+                self.part_alive = Time::ZERO;
             }
             Entry::Alive { at } => self.part_alive = at,
             Entry::Late { at, by } => self.machine().late.push((at, by)),

@@ -163,7 +163,8 @@ impl Follower<'_, '_> {
                 )
             });
         }
-        (seen.at, seen.heads) = (at, sighting.known.clone());
+        seen.at = at;
+        seen.heads = sighting.known.clone();
         self.seen.insert(sighting.tree, seen);
     }
 

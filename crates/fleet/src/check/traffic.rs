@@ -55,11 +55,15 @@ pub(super) fn tally(run: &Merged, saves: &[Vec<Save>], lives: &[Life], tally: &m
             .map(|&device| &run.plan.devices[device])
             .filter(|device| !device.light);
         let totals: Vec<_> = real.map(|device| (device, total(run, &lives[device.index], saves))).collect();
-        totals.into_iter().for_each(|(device, traffic)| tally.count_traffic(device, traffic));
+        for (device, traffic) in totals {
+            tally.count_traffic(device, traffic);
+        }
         let stock = Stock::of(&run.plan, index);
         let devices = space.devices.par_iter().map(|&device| &run.plan.devices[device]);
         let fills = devices.map(|device| (device, fills::list(run, device, &lives[device.index], &stock, saves)));
-        fills.collect::<Vec<_>>().into_iter().for_each(|(device, fills)| tally.count_fills(device, fills));
+        for (device, fills) in fills.collect::<Vec<_>>() {
+            tally.count_fills(device, fills);
+        }
     }
 }
 

@@ -75,7 +75,8 @@ impl NodeProcess {
             command.args(["node", "run", "--cluster"]).arg(cluster_file).args(&self.arguments);
             let child = command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).spawn();
             state.child = Some(child.with_context(|| format!("cannot start {}", self.program.display()))?);
-            (state.paused, state.last) = (false, Usage::default());
+            state.paused = false;
+            state.last = Usage::default();
         }
         Ok(())
     }

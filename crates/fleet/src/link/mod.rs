@@ -255,7 +255,9 @@ impl Link {
                 let bytes = piece.len() as u64;
                 to.deliver(piece).await?;
                 lane.delivered.fetch_add(bytes, Relaxed);
-                tap.iter().for_each(|tap| tap.arrived(bytes));
+                if let Some(tap) = &tap {
+                    tap.arrived(bytes);
+                }
             }
             tap.iter().for_each(Tap::hung_up);
             to.close().await

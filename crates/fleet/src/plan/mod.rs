@@ -309,7 +309,9 @@ fn deal(total: u64, weights: &[f64]) -> Vec<u64> {
     let mut order: Vec<usize> = (0..weights.len()).collect();
     order.sort_by(|&a, &b| exact[b].fract().total_cmp(&exact[a].fract()));
     let left = total.saturating_sub(shares.iter().sum());
-    order.into_iter().take(left as usize).for_each(|index| shares[index] += 1);
+    for index in order.into_iter().take(left as usize) {
+        shares[index] += 1;
+    }
     shares
 }
 

@@ -45,7 +45,9 @@ fn the_twin_of_the_aged_workload_differs_only_in_its_history() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
     let [mut aged, twin] =
         ["aged.toml", "targets/aged-twin.toml"].map(|name| Workload::read(&folder.join(name)).unwrap());
-    aged.types.iter_mut().for_each(|spec| spec.history = [1, 3]);
+    for spec in &mut aged.types {
+        spec.history = [1, 3];
+    }
     assert_eq!(aged.to_json(), twin.to_json());
 }
 

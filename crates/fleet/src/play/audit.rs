@@ -238,8 +238,12 @@ impl NodeReading<'_> {
                 if chunks.len() as u64 == chunk_count(key.len) {
                     let (changes, chunks) = self.large.remove(&key).unwrap_or_default();
                     let mut hasher = Xxh3::new();
-                    chunks.values().for_each(|chunk| hasher.update(chunk));
-                    changes.iter().for_each(|change| self.add(change, Mark(hasher.digest())));
+                    for chunk in chunks.values() {
+                        hasher.update(chunk);
+                    }
+                    for change in &changes {
+                        self.add(change, Mark(hasher.digest()));
+                    }
                 }
             }
         }

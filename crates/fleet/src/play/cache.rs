@@ -87,7 +87,9 @@ impl Cache {
         fs::create_dir_all(&self.folder).with_context(|| format!("cannot create {}", self.folder.display()))?;
         let plan = &stage.plan;
         patterns(plan).into_par_iter().try_for_each(|(name, device)| join(stage, device, &self.folder.join(name)))?;
-        stage.cluster.processes().for_each(|(_, process)| process.stop());
+        for (_, process) in stage.cluster.processes() {
+            process.stop();
+        }
         for (node, process) in stage.cluster.processes().filter(|(node, _)| *node < plan.workload.nodes) {
             clone_folder(process.data(), &self.node(node))?;
         }

@@ -233,8 +233,12 @@ impl Fleet {
     }
 
     fn cue_all(&self, cue: Cue) {
-        self.real.iter().for_each(|real| real.cue(cue));
-        self.light.values().for_each(|light| light.cue(cue));
+        for real in &self.real {
+            real.cue(cue);
+        }
+        for light in self.light.values() {
+            light.cue(cue);
+        }
     }
 
     fn write(&self, job: Option<Job>) {
@@ -395,7 +399,9 @@ fn load(
     })?;
     let start = start.learn(deadline)?;
     std::thread::sleep(start.saturating_duration_since(Instant::now() + WATCH_AHEAD));
-    stage.cluster.processes().for_each(|(_, process)| process.reset_usage());
+    for (_, process) in stage.cluster.processes() {
+        process.reset_usage();
+    }
     stage.recorder.begin_play(if stage.alone { Instant::now() } else { start });
     stage.recorder.note(&Entry::Begin { workload: plan.workload.to_json(), part: stage.part });
     stage.playing.store(true, SeqCst);
@@ -437,7 +443,9 @@ fn resume(
     faults.replaying = false;
     faults.bring_all_in_line()?;
     writes.skip_before(now);
-    conditions.iter_mut().for_each(|condition| condition.apply(DeviceAction::Crash));
+    for condition in &mut conditions {
+        condition.apply(DeviceAction::Crash);
+    }
     let fleet = Fleet::spawn(stage, &conditions)?;
     fleet.cue_all(Cue::Play);
     fleet.cue_all(Cue::Act(DeviceAction::Restart));
@@ -487,12 +495,16 @@ fn conduct(
     drop(strike);
     // Once every device has been through its queue and given nothing back, all writes have been made.
     loop {
-        fleet.real.iter().for_each(|real| drop(real.space()));
+        for real in &fleet.real {
+            drop(real.space());
+        }
         let returned: Vec<_> = fleet.returned.try_iter().collect();
         if returned.is_empty() {
             break;
         }
-        returned.into_iter().for_each(|job| fleet.write(writes.retry(job)));
+        for job in returned {
+            fleet.write(writes.retry(job));
+        }
     }
     let Ok(faults) = striker.join() else { bail!("striking a node panicked") };
     faults.context("cannot strike a node")

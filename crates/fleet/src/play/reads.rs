@@ -116,7 +116,9 @@ impl Reader {
             let (old, new): (Vec<_>, Vec<_>) = trees.into_iter().partition(is_old);
             let note = |sightings: Vec<Sighting>| {
                 let (device, at) = (self.device.index, recorder.now());
-                sightings.into_iter().for_each(|sighting| recorder.note(&Entry::Sighting { device, at, sighting }));
+                for sighting in sightings {
+                    recorder.note(&Entry::Sighting { device, at, sighting });
+                }
             };
             // A tree that the device has stored in play is read by itself, which also takes its root.
             let each = || new.into_iter().try_for_each(|tree| self.read(kind, tree).map(|it| note(vec![it])));
@@ -268,7 +270,9 @@ mod tests {
     fn a_trail_gives_every_touch_between_two_times_and_the_latest_first() {
         let trail = Trail { touched: Mutex::default(), created: Mutex::default() };
         let at = |nth: usize| Time::from_millis(nth as u64);
-        (0..4 * TOUCHES_PER_LOCK).for_each(|nth| trail.touch(at(nth), nth, TreeId([0; 32])));
+        for nth in 0..4 * TOUCHES_PER_LOCK {
+            trail.touch(at(nth), nth, TreeId([0; 32]));
+        }
         for touches in [0, 1, TOUCHES_PER_LOCK, 2 * TOUCHES_PER_LOCK + 1] {
             let given = trail.back_from(at(7 + touches), at(7)).map(|(nth, _)| nth);
             assert!(given.eq((7..7 + touches).rev()), "{touches}");

@@ -97,11 +97,9 @@ pub fn wait(stage: &Stage, fleet: &Fleet, aftermath: Aftermath) -> Result<Outcom
         for &space in &spaces {
             for node in map.owners(&plan.spaces[space].id) {
                 let digest = |answer| promised_digest(answer, plan.spaces[space].id, refilled.contains(&node.into()));
-                answers
-                    .get(&node)
-                    .and_then(digest)
-                    .into_iter()
-                    .for_each(|it| see(space, Replica::Node(node.into()), it));
+                if let Some(it) = answers.get(&node).and_then(digest) {
+                    see(space, Replica::Node(node.into()), it);
+                }
                 if !serves(node, space) {
                     open.push(format!("node {node} does not serve {}", plan.spaces[space].name));
                 }
@@ -137,7 +135,9 @@ pub fn wait(stage: &Stage, fleet: &Fleet, aftermath: Aftermath) -> Result<Outcom
             return Ok(Outcome::Settled);
         }
         if now > drained_by.max(last_write + SETTLE_LIMIT) + if stage.alone { Duration::ZERO } else { QUIET } {
-            open.into_iter().for_each(|what| recorder.violation(Broken::TimedOut, what));
+            for what in open {
+                recorder.violation(Broken::TimedOut, what);
+            }
             return Ok(Outcome::Settled);
         }
         std::thread::sleep(stage.poll_pause(POLL, 40));

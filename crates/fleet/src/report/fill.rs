@@ -39,7 +39,8 @@ pub(super) fn widened_trees_per_s<'a>(fills: impl Iterator<Item = &'a Fill>) -> 
     let (mut trees, mut first_ms, mut last_ms) = (0, f64::MAX, 0.0_f64);
     for fill in fills.filter(|fill| !fill.is_join) {
         trees += fill.trees;
-        (first_ms, last_ms) = (first_ms.min(fill.began_ms), last_ms.max(fill.began_ms + fill.ms));
+        first_ms = first_ms.min(fill.began_ms);
+        last_ms = last_ms.max(fill.began_ms + fill.ms);
     }
     if last_ms > first_ms { trees as f64 * 1_000.0 / (last_ms - first_ms) } else { 0.0 }
 }

@@ -118,7 +118,8 @@ impl Tally {
         if let Some((_, stall)) = self.stalls.range_mut(..at).next_back()
             && milliseconds(waited) > stall.worst_save_ms
         {
-            (stall.worst_save_ms, stall.worst_save) = (milliseconds(waited), Some(describe()));
+            stall.worst_save_ms = milliseconds(waited);
+            stall.worst_save = Some(describe());
         }
     }
 
@@ -169,10 +170,14 @@ impl Tally {
         }
         let mut shares = vec![0.0; self.timeline.len()];
         for (during, share) in &machine.busy {
-            overlaps(during, shares.len()).for_each(|(second, overlap)| shares[second] += share * overlap);
+            for (second, overlap) in overlaps(during, shares.len()) {
+                shares[second] += share * overlap;
+            }
         }
         for (second, share) in self.timeline.iter_mut().zip(shares) {
-            machine.nodes.iter().for_each(|&node| second.node_machine_busy[node] = share);
+            for &node in &machine.nodes {
+                second.node_machine_busy[node] = share;
+            }
             if machine.has_devices {
                 second.runner_machine_busy = second.runner_machine_busy.max(share);
             }
@@ -184,7 +189,9 @@ impl Tally {
         let mut is_calm = vec![true; self.timeline.len().min(plan.workload.duration_s as usize)];
         for wait in self.returns.iter().filter(|wait| !wait.widening) {
             let during = Time::from_secs_f64(wait.at_s)..Time::from_secs_f64(wait.at_s + wait.ms / 1_000.0);
-            overlaps(&during, is_calm.len()).for_each(|(second, _)| is_calm[second] = false);
+            for (second, _) in overlaps(&during, is_calm.len()) {
+                is_calm[second] = false;
+            }
         }
         let calm: Vec<_> = self.timeline.iter().zip(is_calm).filter(|(_, is_calm)| *is_calm).collect();
         let sum = |node: usize| calm.iter().fold(0.0, |sum, (second, _)| sum + second.node_cores[node]);
@@ -196,7 +203,9 @@ impl Tally {
         for (at, what) in &run.faults {
             self.second(*at).faults.push(what.clone());
         }
-        run.machines.values().for_each(|machine| self.count_machine(machine, run.ended));
+        for machine in run.machines.values() {
+            self.count_machine(machine, run.ended);
+        }
         for (worker, during, busy_s) in &run.busy {
             self.count_work(*worker, during, *busy_s);
         }
@@ -209,7 +218,9 @@ impl Tally {
             for (key, ms) in &group.type_ms {
                 all.type_ms.entry(*key).or_default().extend(ms);
             }
-            group.ms.iter().for_each(|(key, ms)| all.ms.entry(*key).or_default().extend(ms));
+            for (key, ms) in &group.ms {
+                all.ms.entry(*key).or_default().extend(ms);
+            }
         }
         let usage: Vec<Usage> =
             (0..plan.all_nodes()).map(|node| run.usage.get(&node).copied().unwrap_or_default()).collect();

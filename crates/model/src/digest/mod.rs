@@ -46,7 +46,9 @@ impl SetHash {
 
     /// Adds all the trees of another set.
     pub fn add(&mut self, other: &Self) {
-        self.0.iter_mut().zip(other.0.iter()).for_each(|(lane, more)| *lane = lane.wrapping_add(*more));
+        for (lane, more) in self.0.iter_mut().zip(other.0.iter()) {
+            *lane = lane.wrapping_add(*more);
+        }
     }
 
     /// The short form, which replicas exchange.
@@ -57,7 +59,9 @@ impl SetHash {
     /// The stored form.
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
-        bytes.as_chunks_mut().0.iter_mut().zip(self.0.iter()).for_each(|(pair, lane)| *pair = lane.to_le_bytes());
+        for (pair, lane) in bytes.as_chunks_mut().0.iter_mut().zip(self.0.iter()) {
+            *pair = lane.to_le_bytes();
+        }
         bytes
     }
 
@@ -94,17 +98,19 @@ impl SetHash {
         let mut hasher = rscrypto::Blake3::new_keyed(&Domain::Entry.key());
         if heads.len() < PIECE_IDS / 4 {
             hasher.update(&tree.0);
-            heads.iter().for_each(|head| hasher.update(&head.0));
+            for head in heads.iter() {
+                hasher.update(&head.0);
+            }
         } else {
             let mut piece = Vec::with_capacity(PIECE_IDS);
             piece.push(tree.0);
-            heads.iter().for_each(|head| {
+            for head in heads.iter() {
                 piece.push(head.0);
                 if piece.len() == PIECE_IDS {
                     hasher.update(piece.as_flattened());
                     piece.clear();
                 }
-            });
+            }
             hasher.update(piece.as_flattened());
         }
         hasher.finalize_xof()
@@ -167,7 +173,9 @@ mod tests {
             let (mut hash, mut hasher, mut expected) =
                 (SetHash::default(), Domain::Entry.hasher(), [0; SetHash::BYTES]);
             hash.insert(&tree, &heads);
-            std::iter::once(tree.0).chain(heads.iter().map(|head| head.0)).for_each(|id| _ = hasher.update(&id));
+            for id in std::iter::once(tree.0).chain(heads.iter().map(|head| head.0)) {
+                _ = hasher.update(&id);
+            }
             hasher.finalize_xof().fill(&mut expected);
             assert_eq!(hash.to_bytes(), expected);
             SetHash::hash_many(&tree, &heads).squeeze(&mut expected);

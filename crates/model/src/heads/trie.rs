@@ -78,7 +78,9 @@ impl Trie {
             }
             Shape::Fork { stem, bit, halves } if shared_bits(stem, &id) >= *bit => {
                 Arc::make_mut(&mut halves[bit_of(&id, *bit)]).insert(id);
-                (self.len, self.sum, self.hash) = (self.len + 1, self.sum.wrapping_add(sum(&[id])), OnceLock::new());
+                self.len += 1;
+                self.sum = self.sum.wrapping_add(sum(&[id]));
+                self.hash = OnceLock::new();
             }
             Shape::Fork { stem, .. } => {
                 let bit = shared_bits(stem, &id);
@@ -98,8 +100,9 @@ impl Trie {
                     *self = Self::clone(&halves[1 - side]);
                 } else {
                     Arc::make_mut(&mut halves[side]).remove(id);
-                    (self.len, self.sum, self.hash) =
-                        (self.len - 1, self.sum.wrapping_sub(sum(&[*id])), OnceLock::new());
+                    self.len -= 1;
+                    self.sum = self.sum.wrapping_sub(sum(&[*id]));
+                    self.hash = OnceLock::new();
                 }
             }
             _ => *self = Self::new(&Vec::from_iter(Leaves::of(Some(self)).flatten().copied().filter(|it| it != id))),
@@ -110,9 +113,15 @@ impl Trie {
         self.hash.get_or_init(|| {
             let mut bytes = Vec::with_capacity(1 + size_of::<ChangeId>() * LEAF_IDS);
             match &self.shape {
-                Shape::Leaf(ids) => ids.iter().for_each(|id| bytes.extend_from_slice(&id.0)),
+                Shape::Leaf(ids) => {
+                    for id in ids {
+                        bytes.extend_from_slice(&id.0);
+                    }
+                }
                 Shape::Fork { halves, .. } => {
-                    halves.iter().for_each(|half| bytes.extend_from_slice(half.hash().as_bytes()));
+                    for half in halves {
+                        bytes.extend_from_slice(half.hash().as_bytes());
+                    }
                     // No leaf has an odd length.
                     bytes.push(0);
                 }
@@ -231,7 +240,9 @@ mod tests {
         assert!(known.is_same(&held));
         for new in (30_000..30_100).map(id) {
             let before = known.clone();
-            [&mut known, &mut held].into_iter().for_each(|trie| trie.insert(new));
+            for trie in [&mut known, &mut held] {
+                trie.insert(new);
+            }
             assert!(known.unhashed() + held.unhashed() < 3 * LEAF_IDS);
             assert!(known.is_same(&held) && difference(Some((&held, &before))).eq([&new]));
         }

@@ -187,8 +187,10 @@ impl Session {
             match event {
                 LinkEvent::Connected(_) => {
                     let round_trip = self.opened.elapsed() / 2;
-                    (self.is_up, self.round_trip) = (true, round_trip);
-                    (self.heard, self.moved) = (Instant::now(), Instant::now());
+                    self.is_up = true;
+                    self.round_trip = round_trip;
+                    self.heard = Instant::now();
+                    self.moved = Instant::now();
                     measure(&self.client, |it, _| (it.round_trip, it.timeouts) = (Some(self.round_trip), 0));
                     self.count(|_, downlink, _| downlink.dialled(round_trip));
                     self.silence.as_mut().reset(self.heard + node_silence(self.round_trip));
@@ -196,7 +198,8 @@ impl Session {
                 }
                 LinkEvent::Hello(hello) => self.hello = Some(hello),
                 LinkEvent::Arriving(bytes) => {
-                    (self.heard, self.moved) = (Instant::now(), Instant::now());
+                    self.heard = Instant::now();
+                    self.moved = Instant::now();
                     self.count(|credit, downlink, now| credit.arriving(downlink, bytes, round_trip, now));
                 }
                 LinkEvent::Frame(frame) => {

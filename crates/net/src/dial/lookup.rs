@@ -91,7 +91,8 @@ fn begin(
     std::thread::Builder::new().name("instep-lookup".into()).spawn(move || {
         let answer = ask(&address).map_err(|error| (error.kind(), error.to_string()));
         names.with(&address, |name| {
-            (name.running, name.last_found) = (None, answer.clone().ok().or(name.last_found.take()));
+            name.running = None;
+            name.last_found = answer.clone().ok().or(name.last_found.take());
         });
         answered.send_replace(Some(answer));
     })?;

@@ -212,7 +212,7 @@ impl Taking {
 
     fn end(&mut self, log: &Log, ready: &mut Ready, number: u64, now: Now) {
         let Some(mut transfer) = self.transfers.remove(&number) else { return };
-        for space in transfer.spaces.iter() {
+        for space in &transfer.spaces {
             self.shown.remove(space);
         }
         self.heads_first.ended(number, now);
@@ -301,7 +301,7 @@ impl Taking {
         }
         if !plan.streams.is_empty() {
             tracing::warn!(spaces = plan.streams.len(), "no owner can give a copy; reading their logs instead");
-            for space in plan.streams.iter() {
+            for space in &plan.streams {
                 self.sources.remove(space);
             }
             replication.stop_withholding(log, ledger, ready, &plan.streams, now);

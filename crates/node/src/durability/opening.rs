@@ -185,7 +185,7 @@ fn replay(log: &mut Log, ledger: &mut Ledger, ledger_file: &mut LedgerFile, anew
     })? {
         // Once the index is past the spaces that have moved away, nothing else shows that they are here.
         if left.len() > noted {
-            for space in left.iter() {
+            for space in &left {
                 ledger.keep_leftovers(*space, log.end());
             }
             ledger.synced = log.synced();

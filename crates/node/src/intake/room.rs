@@ -132,7 +132,7 @@ impl Intake {
             }
             self.answers.turn_away(Vec::from_iter(self.uploads.remove(name)), Rebuff::NoRoom);
         } else {
-            for key in awaited.iter() {
+            for key in &awaited {
                 self.not_held(ledger, replication, link, key, now);
             }
         }

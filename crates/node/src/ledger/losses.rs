@@ -254,7 +254,7 @@ impl Losses {
 
     /// Takes in what a peer knows of births and closures.
     pub fn merge(&mut self, theirs: &Self) {
-        for (node, birth) in theirs.births.iter() {
+        for (node, birth) in &theirs.births {
             self.note_birth(*node, *birth);
         }
         self.empty_starts = self.empty_starts.union(&theirs.empty_starts).copied().take(EMPTY_STARTS).collect();

@@ -37,7 +37,7 @@ impl Links {
         let floors = ledger.floors.entry(lane).or_default();
         if floors.others.is_none() {
             floors.others = Some(inventory.end);
-            for (space, _) in inventory.spaces.iter() {
+            for (space, _) in &inventory.spaces {
                 floors.spaces.entry(*space).or_default();
             }
         }

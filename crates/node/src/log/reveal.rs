@@ -61,7 +61,7 @@ impl Log {
         (indexing.and_then(|()| self.store.put_meta(INDEXED, &indexed)))
             .and_then(|()| self.store.commit())
             .inspect_err(|_| self.store.rollback())?;
-        for &(space, count) in counts.iter() {
+        for &(space, count) in &counts {
             self.drop_indexed(space, count);
         }
         Ok(Revealed { count: counts.iter().map(|(_, count)| count).sum(), more: saved.iter().any(|it| *it > share) })

@@ -84,7 +84,7 @@ pub(crate) fn close_spaces_of_a_late_backup(
             && !was_checked(log, ledger, space).unwrap_or(false)
     };
     let returning = Vec::from_iter(theirs.creations.iter().filter(is_returning).map(|(space, _)| *space));
-    for space in returning.iter() {
+    for space in &returning {
         close_by_name(log, ledger, ready, *space, now);
     }
 }

@@ -512,7 +512,7 @@ impl Payloads {
                 it.bringers.is_empty() && it.starts.iter().all(|start| self.is_third_copy(ledger, (key.space, *start)))
             };
             let thirds = Vec::from_iter(self.missing.iter().filter(is_third).map(|(key, _)| key.clone()));
-            for key in thirds.iter() {
+            for key in &thirds {
                 self.put_aside(key, true);
             }
         }
@@ -531,7 +531,7 @@ impl Payloads {
         // A fetch that has no room, or nobody to ask, meets no further setbacks. One of a lost payload meets few.
         let is_idle = |key: &&PayloadKey| self.fetcher.is_idle(key) || self.witness.testifies(key, &ledger.layout);
         let idle = Vec::from_iter(self.missing.keys().filter(is_idle).cloned());
-        for key in idle.iter() {
+        for key in &idle {
             self.search(ledger, ready, replication, key, now);
         }
 
@@ -600,7 +600,7 @@ fn ask_holders(
     // Payloads are spread over the sources by their hashes.
     let first = usize::from(key.hash.0[0]) % conns.len().max(1);
     conns.rotate_left(first);
-    for conn in conns.iter() {
+    for conn in &conns {
         fetcher.want(key, *conn, is_urgent);
     }
     conns.first().copied()

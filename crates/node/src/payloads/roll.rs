@@ -201,7 +201,10 @@ impl Roll {
                 self.is_called_again = false;
                 self.scan_from(0);
             }
-            Some(page) if page.is_empty() && from == 0 => (self.call, self.is_called_again) = (None, false),
+            Some(page) if page.is_empty() && from == 0 => {
+                self.call = None;
+                self.is_called_again = false;
+            }
             Some(page) => self.call = Some(Call { from, look: Some(page.look_for(ready, files)) }),
         }
         Vec::new()

@@ -41,7 +41,7 @@ impl Payloads {
         let place = ledger.place(key.space);
         let links = Vec::from_iter(place.holders().filter_map(|peer| Some((peer, replication.links().link_to(peer)?))));
         missing.search.begin_round(holders(&place, |node| links.iter().any(|(peer, _)| *peer == node)));
-        for (_, conn) in links.iter() {
+        for (_, conn) in &links {
             ready.send(*conn, &Message::WhetherHeld(key.clone()));
         }
         self.end_round(ledger, ready, replication, key, now);
@@ -152,7 +152,7 @@ impl Payloads {
             self.witness.forget(key);
             forget_lost_payloads(ledger, ready, key.space);
         }
-        for start in missing.starts.iter() {
+        for start in &missing.starts {
             self.lacks.set(key.space, *start, finding);
         }
         missing.search_at = now + if finding.excuses(others) { LONG_PAUSE } else { PAUSE };

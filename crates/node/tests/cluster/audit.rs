@@ -31,7 +31,9 @@ fn an_owner_fetches_the_objects_edits_and_payloads_that_it_was_never_sent() {
     cluster.run(seconds(10));
     let mut history = vec![cluster.client.edit(&old[7], 3000)];
     // More than one answer holds.
-    (0..150).for_each(|at| history.push(cluster.client.edit(&history[at].clone(), 3000)));
+    for at in 0..150 {
+        history.push(cluster.client.edit(&history[at].clone(), 3000));
+    }
     let photo = cluster.client.create(&writer(), space, 100_000);
     let mut missed = saved_past_node_2(&mut cluster, |it| {
         it.save(0, space, &[&history[..], std::slice::from_ref(&photo)].concat());
@@ -59,8 +61,12 @@ fn a_space_that_an_owner_never_heard_of_is_found_by_the_next_link() {
     cluster.create_space("yard");
     cluster.run(seconds(1));
     assert!(cluster.node(2).space(space).is_none());
-    (0..3).for_each(|node| cluster.stop(node));
-    (0..3).for_each(|node| cluster.start(node));
+    for node in 0..3 {
+        cluster.stop(node);
+    }
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until("the owners agree", seconds(15), |it| !digests_differ(it, space));
     assert_eq!(cluster.agree(space), 5);
     assert_eq!(cluster.node(2).short_trees(), 6);
@@ -73,7 +79,9 @@ fn a_short_tree_whose_history_is_damaged_is_fetched_all_the_same() {
     let mut history = cluster.write(0, space, 1, 100);
     for _ in 0..6 {
         let from = history.len();
-        (0..100).for_each(|_| history.push(cluster.client.edit(&history[history.len() - 1].clone(), 15_000)));
+        for _ in 0..100 {
+            history.push(cluster.client.edit(&history[history.len() - 1].clone(), 15_000));
+        }
         cluster.save(0, space, &history[from..]);
     }
     cluster.run(seconds(3));

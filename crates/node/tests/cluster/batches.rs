@@ -15,7 +15,9 @@ use crate::{
 };
 
 fn encoded(records: &[Record], mut bytes: Vec<u8>) -> Vec<u8> {
-    records.iter().for_each(|record| record.encode(&mut bytes));
+    for record in records {
+        record.encode(&mut bytes);
+    }
     bytes
 }
 
@@ -174,7 +176,9 @@ fn a_log_that_is_torn_or_damaged_inside_an_unsaved_batch_keeps_none_of_it() {
         let space = cluster.create_space("depot");
         cluster.agree(space);
         // The co-owners answer rounds, and lose all that they are sent.
-        (1..3).for_each(|node| cluster.machines[node].disk_hangs = true);
+        for node in 1..3 {
+            cluster.machines[node].disk_hangs = true;
+        }
         let batch = cluster.batch(space, 4, 10);
         cluster.offer_batch(0, space, &batch);
         cluster.run(Duration::from_millis(20));
@@ -183,9 +187,13 @@ fn a_log_that_is_torn_or_damaged_inside_an_unsaved_batch_keeps_none_of_it() {
             cluster.offer(0, space, &[later]);
             cluster.run(Duration::from_millis(20));
         }
-        (0..3).for_each(|node| cluster.stop(node));
+        for node in 0..3 {
+            cluster.stop(node);
+        }
         damage(&cluster, 0, &batch[harmed]);
-        (0..3).for_each(|node| cluster.start(node));
+        for node in 0..3 {
+            cluster.start(node);
+        }
         assert_eq!(cluster.watch(space, &batch, seconds(1)), 0);
         cluster.until_ready();
         assert_eq!(cluster.agree(space), u64::from(is_followed));
@@ -202,8 +210,12 @@ fn a_power_cut_at_any_moment_leaves_all_of_a_batch_or_none() {
         let batch = cluster.batch(space, 200, 1000);
         cluster.offer_batch(0, space, &batch);
         cluster.watch(space, &batch, Duration::from_millis(moment));
-        victims.clone().for_each(|node| cluster.stop(node));
-        victims.for_each(|node| cluster.start(node));
+        for node in victims.clone() {
+            cluster.stop(node);
+        }
+        for node in victims {
+            cluster.start(node);
+        }
         cluster.watch(space, &batch, Duration::from_millis(100));
         cluster.until_ready();
         assert!([0, 200].contains(&cluster.agree(space)));
@@ -214,8 +226,11 @@ fn a_power_cut_at_any_moment_leaves_all_of_a_batch_or_none() {
 fn an_owner_that_reads_a_log_with_a_damaged_batch_gets_no_piece_of_it() {
     for harmed in 0..4 {
         let mut cluster = Cluster::cold(3, 0);
-        (cluster.machines[0].config.shipment_bytes, cluster.machines[0].config.recent_bytes) = (Some(0), Some(0));
-        (0..3).for_each(|node| cluster.start(node));
+        cluster.machines[0].config.shipment_bytes = Some(0);
+        cluster.machines[0].config.recent_bytes = Some(0);
+        for node in 0..3 {
+            cluster.start(node);
+        }
         cluster.until_ready();
         let space = cluster.create_space("depot");
         let reader = cluster.subscribe(2, space);

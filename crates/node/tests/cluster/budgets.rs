@@ -11,8 +11,12 @@ use crate::{
 #[test]
 fn two_full_disks_leave_room_for_a_space_with_two_sound_owners() {
     let mut cluster = Cluster::cold(4, 0);
-    cluster.machines.iter_mut().for_each(|machine| machine.config.unsaved_bytes = 1 << 20);
-    (0..4).for_each(|node| cluster.start(node));
+    for machine in &mut cluster.machines {
+        machine.config.unsaved_bytes = 1 << 20;
+    }
+    for node in 0..4 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     let [stuck, sound] = [1, 3].map(|other| {
         let is_without = |name: &String| !cluster.owners(SpaceId::named(&admin().id(), name)).contains(&other);
@@ -32,6 +36,8 @@ fn two_full_disks_leave_room_for_a_space_with_two_sound_owners() {
     };
     assert!((0..5).any(|_| is_crowded(&mut cluster)));
     let unsaved = cluster.status(0).unsaved;
-    (0..3).for_each(|_| drop(cluster.write(0, sound, 10, 100)));
+    for _ in 0..3 {
+        drop(cluster.write(0, sound, 10, 100));
+    }
     assert!(is_crowded(&mut cluster) && cluster.status(0).unsaved == unsaved);
 }

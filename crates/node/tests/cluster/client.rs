@@ -131,7 +131,9 @@ impl Cluster {
     pub fn offer_on(&mut self, conn: ConnId, space: SpaceId, records: &[Record]) {
         for part in records.chunks(500) {
             let mut bytes = Vec::new();
-            part.iter().for_each(|record| record.encode(&mut bytes));
+            for record in part {
+                record.encode(&mut bytes);
+            }
             self.send(conn, encode(&ToNode::Offer { space, standing: None, records: bytes.into() }));
         }
     }

@@ -17,14 +17,18 @@ fn a_small_space_is_served_while_a_large_one_is_still_being_copied() {
     let mut cluster = Cluster::new(3);
     let [small, large] = ["small", "large"].map(|name| cluster.create_space(name));
     cluster.write(0, small, 10, 100);
-    (0..4).for_each(|_| drop(cluster.write(0, large, 5000, 4000)));
+    for _ in 0..4 {
+        drop(cluster.write(0, large, 5000, 4000));
+    }
     cluster.agree(large);
     cluster.wipe(2);
     cluster.start(2);
     while !cluster.node(2).store().spaces().any(|space| space == small) || cluster.node(2).space(large).is_none() {
         cluster.step();
     }
-    (0..2).for_each(|node| cluster.machines[node].held_label = Some("read records"));
+    for node in 0..2 {
+        cluster.machines[node].held_label = Some("read records");
+    }
     cluster.run(seconds(1));
     assert_eq!((cluster.read(2, small), cluster.read(2, large)), (Ok(10), Err(End::Unavailable)));
     cluster.write(2, small, 1, 100);
@@ -33,7 +37,9 @@ fn a_small_space_is_served_while_a_large_one_is_still_being_copied() {
     cluster.until("the digests agree", seconds(1), |it| digests_agree(it, [0, 2], large));
     assert!(!cluster.status(2).ready && cluster.status(2).recovering);
 
-    (0..2).for_each(|node| cluster.machines[node].held_label = None);
+    for node in 0..2 {
+        cluster.machines[node].held_label = None;
+    }
     cluster.until_ready();
     assert_eq!((cluster.read(2, small), cluster.read(2, large)), (Ok(11), Ok(20_003)));
 }
@@ -51,14 +57,19 @@ fn the_bytes_before_the_digest_and_the_nodes_own_work_do_not_grow_with_the_histo
         }
         cluster.agree(space);
         cluster.wipe(node);
-        (cluster.machines[node].config.scrub_trees_per_s, cluster.machines[node].config.overlay_bytes) = (0, None);
+        cluster.machines[node].config.scrub_trees_per_s = 0;
+        cluster.machines[node].config.overlay_bytes = None;
         cluster.start(node);
         let own_reads = |it: &Cluster| it.machines[node].disk.reads() - it.machines[node].job_reads;
         let (bytes, reads) = (cluster.node_bytes, own_reads(&cluster));
-        cluster.machines.iter_mut().for_each(|machine| machine.held_label = Some("read records"));
+        for machine in &mut cluster.machines {
+            machine.held_label = Some("read records");
+        }
         cluster.until("the digest is current", seconds(1), |it| digests_agree(it, [source, node], space));
         let bytes = cluster.node_bytes - bytes;
-        cluster.machines.iter_mut().for_each(|machine| machine.held_label = None);
+        for machine in &mut cluster.machines {
+            machine.held_label = None;
+        }
         cluster.until_ready();
         assert_eq!((cluster.status(node).counters.visible, cluster.agree(space)), (0, 1000));
         (bytes, own_reads(&cluster) - reads)
@@ -88,11 +99,17 @@ fn a_copy_moves_many_megabytes_in_each_turn_of_busy_nodes() {
     const GAP: Duration = Duration::from_millis(20);
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
-    (0..8).for_each(|_| drop(cluster.write(0, space, 1000, 16_000)));
-    (0..8).for_each(|_| drop(cluster.write(0, space, 8, 500_000)));
+    for _ in 0..8 {
+        drop(cluster.write(0, space, 1000, 16_000));
+    }
+    for _ in 0..8 {
+        drop(cluster.write(0, space, 8, 500_000));
+    }
     cluster.agree(space);
     cluster.wipe(2);
-    cluster.machines.iter_mut().for_each(|machine| machine.turn_gap = GAP);
+    for machine in &mut cluster.machines {
+        machine.turn_gap = GAP;
+    }
     cluster.start(2);
     // At two mebibytes a turn, the records alone would take 63.
     cluster.until("it is ready", 50 * GAP, |it| it.status(2).ready);
@@ -111,7 +128,9 @@ fn copies_from_many_givers_all_show_their_digests_and_bring_their_records_a_few_
         }
     }
     cluster.wipe(0);
-    cluster.machines.iter_mut().for_each(|machine| machine.held_label = Some("read records"));
+    for machine in &mut cluster.machines {
+        machine.held_label = Some("read records");
+    }
     cluster.start(0);
     cluster.run(seconds(1));
     assert!(spaces.iter().all(|(space, digest)| cluster.node(0).space(*space).map(|it| it.digest) == *digest));
@@ -120,7 +139,9 @@ fn copies_from_many_givers_all_show_their_digests_and_bring_their_records_a_few_
     assert!(drafts > 3 && reading(&cluster) == 3, "{} of {drafts} copies", reading(&cluster));
     // Givers whose disks hang hold the others up only for a while.
     cluster.until("all are reading", seconds(6), |it| reading(it) == drafts);
-    cluster.machines.iter_mut().for_each(|machine| machine.held_label = None);
+    for machine in &mut cluster.machines {
+        machine.held_label = None;
+    }
     cluster.until_ready();
     assert!(spaces.iter().all(|(space, _)| cluster.read(0, *space) == Ok(3)));
 }

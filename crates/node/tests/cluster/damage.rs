@@ -70,7 +70,9 @@ fn the_scrub_finds_a_damaged_change_and_a_peer_mends_it() {
 fn a_long_history_is_damaged_in_the_middle_and_comes_back_whole() {
     let (mut cluster, space) = reading_from_disk();
     let mut history = cluster.write(0, space, 1, 10);
-    (0..4000).for_each(|at| history.push(cluster.client.edit(&history[at].clone(), 10)));
+    for at in 0..4000 {
+        history.push(cluster.client.edit(&history[at].clone(), 10));
+    }
     cluster.save(0, space, &history);
     cluster.run(seconds(2));
     damage(&cluster, 0, &history[2500]);
@@ -105,9 +107,13 @@ fn a_node_is_not_taken_to_have_what_lay_in_a_peers_hole() {
     cluster.stop(2);
     let records = cluster.write(0, space, 3, 100);
     cluster.run(seconds(2));
-    (0..2).for_each(|node| cluster.stop(node));
+    for node in 0..2 {
+        cluster.stop(node);
+    }
     damage(&cluster, 0, &records[1]);
-    [0, 2].into_iter().for_each(|node| cluster.start(node));
+    for node in [0, 2] {
+        cluster.start(node);
+    }
     cluster.run(seconds(5));
     assert!(cluster.read(2, space).is_err());
     cluster.start(1);
@@ -179,7 +185,9 @@ fn a_start_counts_the_payloads_that_have_gone_and_not_those_that_never_came() {
     cluster.run(seconds(4));
     for gone in [0, 2] {
         cluster.stop(2);
-        photos[..gone].iter().for_each(|it| disk.remove(&cluster.payload_file(2, it).unwrap()).unwrap());
+        for it in &photos[..gone] {
+            disk.remove(&cluster.payload_file(2, it).unwrap()).unwrap();
+        }
         cluster.start(2);
         cluster.run(seconds(5));
         let status = cluster.status(2);
@@ -191,7 +199,9 @@ fn a_start_counts_the_payloads_that_have_gone_and_not_those_that_never_came() {
 fn a_log_that_was_set_apart_is_still_counted_once_it_is_gone() {
     let (mut cluster, _, history) = with_history();
     cluster.stop(1);
-    history.iter().for_each(|record| damage(&cluster, 1, record));
+    for record in &history {
+        damage(&cluster, 1, record);
+    }
     cluster.start(1);
     cluster.until("it is set apart", seconds(20), |it| has_set_apart(it, 1));
     cluster.until("it is mended", seconds(20), |it| is_mended(it, 1));
@@ -227,7 +237,9 @@ fn verify_tells_of_a_missing_payload_after_one_that_is_lost_everywhere() {
     let space = cluster.create_space("depot");
     let lost = cluster.write(0, space, 1, 100_000).remove(0);
     cluster.run(seconds(2));
-    (0..3).for_each(|node| cluster.machines[node].disk.remove(&cluster.payload_file(node, &lost).unwrap()).unwrap());
+    for node in 0..3 {
+        cluster.machines[node].disk.remove(&cluster.payload_file(node, &lost).unwrap()).unwrap();
+    }
     cluster.until("it is found lost", seconds(20), |it| (0..3).all(|node| it.status(node).lost_payloads == 1));
     let later = cluster.write(0, space, 1, 100_000).remove(0);
     cluster.run(seconds(4));
@@ -290,7 +302,9 @@ fn what_is_acknowledged_after_a_failed_fsync_outlives_a_power_cut() {
     cluster.machines[1].disk.lose_unsynced();
     cluster.stop(1);
     cluster.wipe(0);
-    (0..3).for_each(|node| cluster.start(node));
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     assert_eq!(cluster.read(2, space), Ok(records.len() as u64));
 }

@@ -24,7 +24,9 @@ fn opens_whole(harm: impl FnOnce(&SimDisk)) -> Cluster {
     assert_eq!(instep_node::verify(disk.snapshot().shared()).unwrap().problems, [""; 0]);
     harm(&disk);
     cluster.machines[0].config.parity_after = Some(seconds(1));
-    (0..3).for_each(|node| cluster.start(node));
+    for node in 0..3 {
+        cluster.start(node);
+    }
     assert!(!has_set_apart(&cluster, 0) && !cluster.status(0).recovering);
     assert_eq!(cluster.within(seconds(5), |it| has_set_apart(it, 0)), None);
     cluster.until_ready();

@@ -17,8 +17,12 @@ fn with_space() -> (Cluster, SpaceId) {
 
 /// The nodes are all down for a moment.
 fn restart(cluster: &mut Cluster, nodes: &[usize]) {
-    nodes.iter().for_each(|node| cluster.stop(*node));
-    nodes.iter().for_each(|node| cluster.start(*node));
+    for node in nodes {
+        cluster.stop(*node);
+    }
+    for node in nodes {
+        cluster.start(*node);
+    }
 }
 
 /// Node 0 then has changes that node 1 has no room for.
@@ -255,7 +259,9 @@ fn spaces_go_on_saving_if_a_dead_new_node_is_removed_beside_a_dead_old_one() {
     cluster.stop(3);
     cluster.propose(0, &[0, 1, 2]);
     cluster.run(seconds(45));
-    spaces.iter().for_each(|space| assert_saves(&mut cluster, 0, *space));
+    for space in &spaces {
+        assert_saves(&mut cluster, 0, *space);
+    }
 }
 
 /// It could lose its folder, and would then vote a second time without asking the dead one what it had voted for.
@@ -330,7 +336,9 @@ fn a_new_node_that_had_not_started_is_removed_once_it_or_an_empty_node_with_the_
         cluster.wipe(node);
         cluster.start(node);
         cluster.until_changed();
-        spaces.iter().for_each(|space| assert_saves(&mut cluster, 0, *space));
+        for space in &spaces {
+            assert_saves(&mut cluster, 0, *space);
+        }
     }
 }
 
@@ -360,5 +368,7 @@ fn a_new_node_that_dies_beside_a_dead_one_can_be_replaced() {
     cluster.propose(0, &[0, 1, 4]);
     cluster.start(4);
     cluster.until_changed();
-    spaces.iter().for_each(|space| assert_saves(&mut cluster, 4, *space));
+    for space in &spaces {
+        assert_saves(&mut cluster, 4, *space);
+    }
 }

@@ -18,7 +18,9 @@ fn a_node_that_falls_behind_on_a_link_that_stays_up_is_neither_current_nor_ready
     assert_eq!((lack(&cluster, 2, space), cluster.status(2).spaces_behind), (None, 0));
     cluster.cut(1, 2);
     cluster.slow = Some((0, 2));
-    (0..40).for_each(|_| drop(cluster.write(0, space, 1, 10)));
+    for _ in 0..40 {
+        drop(cluster.write(0, space, 1, 10));
+    }
     cluster.run(seconds(4));
     let status = cluster.status(2);
     assert_eq!((lack(&cluster, 2, space), status.spaces_behind, status.ready), (Some(Lack::Changes), 1, false));
@@ -69,11 +71,15 @@ fn a_digest_that_is_ahead_of_the_records_is_marked_and_does_not_go_back_when_its
     cluster.machines[2].held_label = Some("sync log");
     cluster.start(2);
     cluster.until("it has the heads", seconds(5), |it| digest(it, 2) == current);
-    (0..2).for_each(|node| cluster.stop(node));
+    for node in 0..2 {
+        cluster.stop(node);
+    }
     cluster.machines[2].held_label = None;
     cluster.run(seconds(5));
     assert_eq!((digest(&cluster, 2), lack(&cluster, 2, space)), (current, Some(Lack::Content)));
-    (0..2).for_each(|node| cluster.start(node));
+    for node in 0..2 {
+        cluster.start(node);
+    }
     cluster.until("it is current", seconds(10), |it| lack(it, 2, space).is_none());
     assert_eq!((digest(&cluster, 2), cluster.read(2, space)), (current, Ok(1000)));
 }

@@ -73,7 +73,9 @@ fn what_lay_in_one_peers_hole_comes_from_the_other_peers_memory() {
     cluster.run(seconds(2));
     cluster.freeze(late);
     let lost = cluster.write(holed, space, 3, 100).remove(1);
-    (0..2).for_each(|_| drop(cluster.write(holed, other.unwrap(), 5000, 4000)));
+    for _ in 0..2 {
+        drop(cluster.write(holed, other.unwrap(), 5000, 4000));
+    }
     cluster.run(seconds(2));
     damage(&cluster, holed, &lost);
     cluster.isolate(sound);
@@ -125,16 +127,22 @@ pub fn damage_for_a_while(cluster: &Cluster, node: usize, record: &Record) -> im
 /// Flips every byte from one change's signature to another's, as a bad sector would. That takes in record headers.
 pub fn damage_between(cluster: &Cluster, node: usize, first: &Record, last: &Record) {
     let ((path, start), (_, end)) = (find(cluster, node, first), find(cluster, node, last));
-    (start..=end).for_each(|at| cluster.machines[node].disk.flip_byte(&path, at));
+    for at in start..=end {
+        cluster.machines[node].disk.flip_byte(&path, at);
+    }
 }
 
 /// `count` changes that node 0 has on its disk alone, with its paced scrub a long way off, as in a large store.
 /// The `absent` nodes are frozen first.
 fn with_old_changes(count: usize, absent: &[usize]) -> (Cluster, instep_model::SpaceId, Vec<Record>) {
     let (mut cluster, space) = reading_from_disk();
-    absent.iter().for_each(|node| cluster.freeze(*node));
+    for node in absent {
+        cluster.freeze(*node);
+    }
     let records = cluster.write(0, space, count, 100);
-    (0..2).for_each(|_| drop(cluster.write(0, space, 5000, 4000)));
+    for _ in 0..2 {
+        drop(cluster.write(0, space, 5000, 4000));
+    }
     cluster.run(seconds(5));
     (cluster, space, records)
 }
@@ -143,7 +151,9 @@ fn with_old_changes(count: usize, absent: &[usize]) -> (Cluster, instep_model::S
 fn bad_sector(met: &[usize]) {
     let (mut cluster, space, records) = with_old_changes(3, &[2]);
     damage_between(&cluster, 0, &records[0], &records[2]);
-    met.iter().for_each(|at| assert!(!cluster.shows(0, space, &records[*at])));
+    for at in met {
+        assert!(!cluster.shows(0, space, &records[*at]));
+    }
     cluster.run(seconds(2));
     cluster.isolate(1);
     cluster.thaw(2);
@@ -188,7 +198,9 @@ fn what_the_disk_has_lost_and_memory_still_has_reaches_the_late_owner() {
 fn a_log_that_was_made_afresh_can_be_damaged_again() {
     let (mut cluster, space, records) = with_old_changes(8, &[]);
     for holes in [&[(0, 1), (5, 6)][..], &[(2, 4)]] {
-        holes.iter().for_each(|(first, last)| damage_between(&cluster, 0, &records[*first], &records[*last]));
+        for (first, last) in holes {
+            damage_between(&cluster, 0, &records[*first], &records[*last]);
+        }
         cluster.wipe(2);
         cluster.start(2);
         cluster.cut(1, 2);
@@ -262,8 +274,12 @@ fn a_hole_is_not_given_up_while_the_peer_that_has_its_change_is_slow() {
 pub fn reading_from_disk() -> (Cluster, instep_model::SpaceId) {
     let mut cluster = Cluster::cold(3, 0);
     let config = &mut cluster.machines[0].config;
-    (config.recent_bytes, config.shipment_bytes, config.scrub_trees_per_s) = (Some(0), Some(0), 0);
-    (0..3).for_each(|node| cluster.start(node));
+    config.recent_bytes = Some(0);
+    config.shipment_bytes = Some(0);
+    config.scrub_trees_per_s = 0;
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     let space = cluster.create_space("depot");
     cluster.run(seconds(2));
@@ -310,9 +326,13 @@ fn lost_for_good() -> (Cluster, instep_model::SpaceId, [Record; 2]) {
     cluster.save(0, space, &[lost.clone(), child.clone()]);
     cluster.write(0, space, 5, 100);
     cluster.run(seconds(2));
-    (1..3).for_each(|node| cluster.wipe(node));
+    for node in 1..3 {
+        cluster.wipe(node);
+    }
     damage(&cluster, 0, &lost);
-    (1..3).for_each(|node| cluster.start(node));
+    for node in 1..3 {
+        cluster.start(node);
+    }
     cluster.until("all ready", seconds(60), |it| (0..3).all(|node| it.status(node).ready));
     cluster.open();
     (cluster, space, [lost, child])
@@ -371,7 +391,9 @@ fn a_damaged_tree_that_was_never_saved_and_is_dropped_no_longer_counts_as_damage
     assert_eq!(cluster.status(0).unsaved, 3);
     cluster.stop(1);
     cluster.loses_shipments = None;
-    (1..3).for_each(|node| cluster.start(node));
+    for node in 1..3 {
+        cluster.start(node);
+    }
     cluster.until("nothing is damaged", seconds(30), |it| it.status(0).damaged_trees == 0 && is_mended(it, 0));
     assert_eq!(cluster.agree(space), 1);
 }
@@ -398,12 +420,16 @@ fn a_hole_that_no_owner_can_fill_is_given_up_in_the_end() {
     let records = cluster.write(0, space, 2000, 1);
     cluster.write(0, space, 1, 1);
     cluster.run(seconds(2));
-    (1..3).for_each(|node| cluster.wipe(node));
+    for node in 1..3 {
+        cluster.wipe(node);
+    }
     let ((path, start), (_, end)) = (find(&cluster, 0, &records[0]), find(&cluster, 0, &records[1999]));
     let log = cluster.machines[0].disk.open(&path).unwrap();
     log.write_at(start, &vec![0xff; (end - start) as usize]).and_then(|()| log.sync()).unwrap();
     cluster.machines[0].turn_gap = seconds(1) / 10;
-    (1..3).for_each(|node| cluster.start(node));
+    for node in 1..3 {
+        cluster.start(node);
+    }
     cluster.run(seconds(5));
     assert!(cluster.status(1).awaited.contains(&0), "the disk may yet give what no other owner has");
     cluster.until("the hole is given up", seconds(1200), |it| it.status(1).ready);

@@ -28,12 +28,16 @@ fn start_in_turn(cluster: &mut Cluster, nodes: impl Iterator<Item = usize>) {
 fn reviews_do_not_grow_with_the_news_as_many_nodes_start_are_left_out_and_return() {
     let count = 40;
     let mut cluster = Cluster::cold(count, 0);
-    cluster.machines.iter_mut().for_each(|machine| machine.config.pledge_after = Duration::from_millis(200));
+    for machine in &mut cluster.machines {
+        machine.config.pledge_after = Duration::from_millis(200);
+    }
     cluster.start(0);
     let starting = pairs_per_millisecond(&mut cluster, |it| start_in_turn(it, 1..count));
 
     let away = count * 2 / 3..count;
-    away.clone().for_each(|node| cluster.stop(node));
+    for node in away.clone() {
+        cluster.stop(node);
+    }
     cluster.run(seconds(1));
     let returning = pairs_per_millisecond(&mut cluster, |it| {
         start_in_turn(it, away);
@@ -76,7 +80,9 @@ fn a_node_hears_from_each_peer_only_a_few_times_what_it_knows_of_a_change_of_map
     let mut cluster = Cluster::new(count);
     // As on a busy machine, no two nodes take a step at the same moment.
     let heard = messages_per_node(&mut cluster, AGREEMENT, |it| {
-        (count / 4..count).for_each(|node| it.freeze(node));
+        for node in count / 4..count {
+            it.freeze(node);
+        }
         it.propose(0, &Vec::from_iter(0..=count));
         for node in count / 4..count {
             it.thaw(node);

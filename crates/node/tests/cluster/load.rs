@@ -41,7 +41,9 @@ fn spaces(cluster: &mut Cluster, count: usize) -> Vec<SpaceId> {
 fn a_busy_space_among_many_keeps_up_although_turns_are_rare() {
     let mut cluster = Cluster::new(3);
     let spaces = spaces(&mut cluster, 20);
-    cluster.machines.iter_mut().for_each(|machine| machine.turn_gap = 30 * STEP);
+    for machine in &mut cluster.machines {
+        machine.turn_gap = 30 * STEP;
+    }
     let longest = longest_save(&mut cluster, &spaces, seconds(2));
     assert!(longest < 400 * STEP, "{longest:?}");
 }
@@ -50,7 +52,9 @@ fn a_busy_space_among_many_keeps_up_although_turns_are_rare() {
 fn spaces_take_turns_when_more_wait_than_a_turn_serves() {
     let mut cluster = Cluster::new(3);
     let spaces = spaces(&mut cluster, 30);
-    cluster.machines.iter_mut().for_each(|machine| machine.turn_gap = 2 * STEP);
+    for machine in &mut cluster.machines {
+        machine.turn_gap = 2 * STEP;
+    }
     let offer = |(_, space): (u8, &SpaceId)| {
         let mut records: Vec<_> = (0..32).map(|_| cluster.client.create(&writer(), *space, 10)).collect();
         (cluster.offer(0, *space, &records), records.remove(0))
@@ -60,7 +64,9 @@ fn spaces_take_turns_when_more_wait_than_a_turn_serves() {
     let (firsts, lasts) = (&offers[..30], &offers[150..]);
     cluster.until("a last offer is saved", seconds(5), |cluster| lasts.iter().any(|it| is_saved(cluster, it)));
     assert!(firsts.iter().all(|it| is_saved(&cluster, it)));
-    spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 6 * 32));
+    for space in &spaces {
+        assert_eq!(cluster.agree(*space), 6 * 32);
+    }
 }
 
 #[test]
@@ -77,7 +83,9 @@ fn owners_that_all_take_writes_pass_few_of_each_others_changes_on() {
         }
         cluster.run(STEP);
     }
-    spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 300));
+    for space in &spaces {
+        assert_eq!(cluster.agree(*space), 300);
+    }
     let copies = (shipped(&cluster) - before) as f64 / offered.len() as f64;
     assert!(copies < 3.0, "each change was shipped {copies} times");
 }
@@ -94,8 +102,12 @@ fn a_peer_that_is_far_behind_delays_no_save() {
         cluster.stop_for_long(2);
         cluster.write(1, spaces[0], 5000, 2000);
         // Restarts leave the missed changes on the disks alone.
-        (0..2).for_each(|node| cluster.stop(node));
-        (0..2).for_each(|node| cluster.start(node));
+        for node in 0..2 {
+            cluster.stop(node);
+        }
+        for node in 0..2 {
+            cluster.start(node);
+        }
         cluster.until_ready();
         let usual = longest_save(&mut cluster, &spaces, 300 * STEP);
         if wiped {
@@ -137,15 +149,23 @@ fn the_log_is_read_back_in_jobs_alone() {
     let space = cluster.create_space("depot");
     cluster.write(0, space, 1000, 1000);
     cluster.stop_for_long(2);
-    (0..2).for_each(|node| cluster.stop(node));
+    for node in 0..2 {
+        cluster.stop(node);
+    }
     cluster.wipe(2);
-    (0..2).for_each(|node| cluster.start(node));
+    for node in 0..2 {
+        cluster.start(node);
+    }
     cluster.until_ready();
-    (0..2).for_each(|node| cluster.machines[node].disk_hangs = true);
+    for node in 0..2 {
+        cluster.machines[node].disk_hangs = true;
+    }
     cluster.start(2);
     cluster.run(seconds(4));
     assert_eq!(cluster.status(2).log_bytes, 0);
-    (0..2).for_each(|node| cluster.machines[node].disk_hangs = false);
+    for node in 0..2 {
+        cluster.machines[node].disk_hangs = false;
+    }
     cluster.until_ready();
     assert_eq!(cluster.agree(space), 1000);
 }
@@ -157,11 +177,15 @@ fn payloads_are_read_for_a_peer_in_jobs_alone() {
     cluster.stop(2);
     let photos = cluster.write(0, space, 20, 300_000);
     cluster.run(seconds(2));
-    (0..2).for_each(|node| cluster.machines[node].disk_hangs = true);
+    for node in 0..2 {
+        cluster.machines[node].disk_hangs = true;
+    }
     cluster.start(2);
     cluster.run(seconds(2));
     assert_eq!(cluster.status(2).missing_payloads, 20);
-    (0..2).for_each(|node| cluster.machines[node].disk_hangs = false);
+    for node in 0..2 {
+        cluster.machines[node].disk_hangs = false;
+    }
     cluster.run(seconds(1));
     assert!(photos.iter().all(|photo| cluster.payload_file(2, photo).is_some()));
 }

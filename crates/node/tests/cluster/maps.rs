@@ -116,7 +116,9 @@ fn a_removed_node_redirects_and_a_space_can_come_back_to_a_former_owner() {
     // Neither a restart nor a refill from a stale cluster file is confused by the records of the earlier ownership.
     cluster.stop(0);
     cluster.wipe(1);
-    (0..2).for_each(|node| cluster.start(node));
+    for node in 0..2 {
+        cluster.start(node);
+    }
     cluster.until_changed();
     cluster.assert_placed(&spaces, 5);
 }
@@ -212,7 +214,9 @@ fn new_owners_do_not_serve_while_an_old_quorum_is_unsealed() {
     cluster.propose(0, &[0, 3, 4]);
     cluster.run(seconds(1));
     cluster.isolate(2);
-    (3..5).for_each(|node| cluster.start(node));
+    for node in 3..5 {
+        cluster.start(node);
+    }
     // The new owners wait 2 s for node 2. Node 0 votes first, so it commits last, and is the first to see the seal chosen.
     cluster.run(Duration::from_millis(1900));
     cluster.blocked.extend([(0, 1), (3, 1), (4, 1)]);
@@ -250,7 +254,9 @@ fn a_change_outlives_a_node_that_dies_and_old_owners_then_keep_their_copies() {
     assert!(spaces.iter().any(|space| copies(&cluster, *space) == 4));
     cluster.start(1);
     cluster.until_changed();
-    spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 3));
+    for space in &spaces {
+        assert_eq!(cluster.agree(*space), 3);
+    }
 }
 
 #[test]
@@ -309,7 +315,9 @@ fn a_cluster_that_has_lost_every_disk_starts_from_its_latest_file() {
     let mut cluster = Cluster::new(4);
     cluster.propose(0, &[0, 1, 2]);
     cluster.until_changed();
-    (0..4).for_each(|node| cluster.wipe(node));
+    for node in 0..4 {
+        cluster.wipe(node);
+    }
     for node in 0..3 {
         cluster.machines[node].config.map = cluster.map.clone();
         cluster.start(node);
@@ -324,7 +332,9 @@ fn a_node_has_not_left_until_two_others_know_that_it_has() {
     cluster.fill(4, 2);
     cluster.propose(0, &[0, 1, 2]);
     cluster.until("sealed", seconds(10), |it| it.status(3).transition.is_some_and(|step| step.sealed));
-    [1, 2].into_iter().for_each(|node| cluster.cut(3, node));
+    for node in [1, 2] {
+        cluster.cut(3, node);
+    }
     cluster.until("the rest are done", seconds(10), |it| (0..3).all(|node| it.status(node).transition.is_none()));
     cluster.run(seconds(5));
     assert!(!cluster.status(3).removed, "for all that it knows, node 0 alone has reached the new map");
@@ -370,7 +380,9 @@ fn a_node_that_slept_through_its_removal_does_not_leave_on_the_word_of_one() {
     cluster.slow = None;
     cluster.run(seconds(1));
     assert!([1, 3].iter().all(|node| cluster.status(*node).transition.is_some()));
-    [1, 3].into_iter().for_each(|node| cluster.cut(2, node));
+    for node in [1, 3] {
+        cluster.cut(2, node);
+    }
     cluster.start(2);
     cluster.run(seconds(2));
     assert!(!cluster.status(2).removed);
@@ -386,12 +398,18 @@ fn a_node_that_slept_through_its_removal_does_not_leave_on_the_word_of_one() {
 fn a_wiped_node_whose_file_has_a_map_that_is_only_proposed_joins_the_one_in_force() {
     let mut cluster = Cluster::new(3);
     let spaces = cluster.fill(3, 5);
-    (0..2).for_each(|node| cluster.stop(node));
+    for node in 0..2 {
+        cluster.stop(node);
+    }
     cluster.wipe(2);
-    (0..2).for_each(|node| cluster.start(node));
+    for node in 0..2 {
+        cluster.start(node);
+    }
     cluster.propose(0, &[0, 1, 2, 3]);
     cluster.machines[2].config.map = cluster.map.clone();
-    (2..4).for_each(|node| cluster.start(node));
+    for node in 2..4 {
+        cluster.start(node);
+    }
     cluster.until_changed();
     cluster.assert_placed(&spaces, 5);
 }
@@ -454,8 +472,12 @@ fn a_split_vote_beside_a_dead_node_ends_in_one_map() {
 fn a_new_node_has_all_its_spaces_before_the_seal_although_an_old_one_dies_before_or_while_it_copies() {
     for dies_after in [None, Some(seconds(1))] {
         let mut cluster = Cluster::cold(3, 0);
-        (0..3).for_each(|node| cluster.machines[node].config.copy_bytes_per_s = 300_000);
-        (0..3).for_each(|node| cluster.start(node));
+        for node in 0..3 {
+            cluster.machines[node].config.copy_bytes_per_s = 300_000;
+        }
+        for node in 0..3 {
+            cluster.start(node);
+        }
         cluster.until_ready();
         let spaces = cluster.fill(16, 200);
         cluster.run(seconds(1));
@@ -515,8 +537,12 @@ fn restart_at_the_seal(restarted: std::ops::Range<usize>) {
         assert!(cluster.now < seconds(70));
         cluster.step();
     }
-    restarted.clone().for_each(|node| cluster.stop(node));
-    restarted.for_each(|node| cluster.start(node));
+    for node in restarted.clone() {
+        cluster.stop(node);
+    }
+    for node in restarted {
+        cluster.start(node);
+    }
     cluster.run(seconds(10));
     let is_of_others = |space: &SpaceId| old.owners(space).iter().all(|owner| *owner < 3);
     let moved = Vec::from_iter(spaces.into_iter().filter(|it| is_of_others(it) && cluster.owners(*it).contains(&new)));
@@ -539,7 +565,9 @@ fn a_change_of_map_beside_a_refill_that_has_no_room_loses_nothing_and_stops_no_s
         cluster.run(seconds(5));
         assert!(!cluster.status(1).ready);
         cluster.propose(0, nodes);
-        (4..cluster.machines.len()).for_each(|node| cluster.start(node));
+        for node in 4..cluster.machines.len() {
+            cluster.start(node);
+        }
         cluster.run(seconds(40));
         for space in &spaces {
             let owners = cluster.status(0).map.owners(space).map(usize::from);
@@ -551,7 +579,9 @@ fn a_change_of_map_beside_a_refill_that_has_no_room_loses_nothing_and_stops_no_s
             cluster.stop(1);
         }
         cluster.until_changed();
-        spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 101));
+        for space in &spaces {
+            assert_eq!(cluster.agree(*space), 101);
+        }
     }
 }
 

@@ -39,7 +39,9 @@ fn the_scrub_looks_again() {
     for (spell, parity_after) in SPELLS.into_iter().zip([None, Some(seconds(1))].into_iter().cycle()) {
         let mut cluster = Cluster::cold(3, 0);
         cluster.machines[0].config.parity_after = parity_after;
-        (0..3).for_each(|node| cluster.start(node));
+        for node in 0..3 {
+            cluster.start(node);
+        }
         cluster.until_ready();
         let space = cluster.create_space("depot");
         fill(&mut cluster, space);
@@ -83,7 +85,9 @@ fn a_start_looks_again() {
         cluster.stop(0);
         let disk = cluster.machines[0].disk.shared();
         let index = cluster.machines[0].disk.files().into_iter().filter(|(path, _)| path.starts_with("store/index"));
-        index.for_each(|(path, _)| disk.remove(&path).unwrap());
+        for (path, _) in index {
+            disk.remove(&path).unwrap();
+        }
         misread(&cluster, spell, after);
         cluster.start(0);
         assert_keeps_its_log(&mut cluster, space);

@@ -115,13 +115,17 @@ impl Cluster {
             dials: Vec::new(),
             serial: seed << 32,
         };
-        (0..count).for_each(|_| _ = cluster.add_machine());
+        for _ in 0..count {
+            _ = cluster.add_machine();
+        }
         cluster
     }
 
     pub fn new(count: usize) -> Self {
         let mut cluster = Self::cold(count, 0);
-        (0..count).for_each(|node| cluster.start(node));
+        for node in 0..count {
+            cluster.start(node);
+        }
         cluster.until_ready();
         cluster
     }
@@ -183,7 +187,8 @@ impl Cluster {
     pub fn stop(&mut self, node: usize) {
         let machine = &mut self.machines[node];
         machine.disk.power_loss();
-        (machine.node, machine.disk_hangs) = (None, false);
+        machine.node = None;
+        machine.disk_hangs = false;
         machine.jobs.clear();
         self.reset_links(node);
     }
@@ -220,7 +225,9 @@ impl Cluster {
     /// Stops a node's process where it stands, and resets its connections. Unlike a restart, that leaves it whole.
     pub fn freeze(&mut self, node: usize) {
         let mut frozen = self.machines[node].node.take().expect("the node is up");
-        self.ends.iter().filter(|(_, end)| end.node == Some(node)).for_each(|(conn, _)| frozen.closed(*conn, self.now));
+        for (conn, _) in self.ends.iter().filter(|(_, end)| end.node == Some(node)) {
+            frozen.closed(*conn, self.now);
+        }
         self.machines[node].frozen = Some(frozen);
         self.reset_links(node);
     }
@@ -232,7 +239,9 @@ impl Cluster {
     fn reset_links(&mut self, node: usize) {
         self.dials.retain(|(from, ..)| *from != node);
         let own: Vec<_> = self.ends.iter().filter(|(_, end)| end.node == Some(node)).map(|(conn, _)| *conn).collect();
-        own.into_iter().for_each(|conn| self.close(conn));
+        for conn in own {
+            self.close(conn);
+        }
     }
 
     pub fn wipe(&mut self, node: usize) {
@@ -249,7 +258,9 @@ impl Cluster {
     }
 
     pub fn isolate(&mut self, node: usize) {
-        (0..self.machines.len()).for_each(|other| self.cut(node, other));
+        for other in 0..self.machines.len() {
+            self.cut(node, other);
+        }
     }
 
     pub fn node(&self, node: usize) -> &Node {
@@ -311,7 +322,9 @@ impl Cluster {
         for conn in self.ends.iter().filter(has_mail).map(|(conn, _)| *conn).collect::<Vec<_>>() {
             self.deliver(conn);
         }
-        (0..self.machines.len()).for_each(|node| self.run_node(node));
+        for node in 0..self.machines.len() {
+            self.run_node(node);
+        }
     }
 
     fn answer_dials(&mut self) {
@@ -360,10 +373,14 @@ impl Cluster {
                 }
                 (None, Some(frame)) => {
                     let reply = self.client.received(conn, &frame);
-                    reply.into_iter().for_each(|reply| self.send(conn, reply));
+                    if let Some(reply) = reply {
+                        self.send(conn, reply);
+                    }
                 }
                 (node, None) => {
-                    node.into_iter().for_each(|node| node.closed(conn, self.now));
+                    if let Some(node) = node {
+                        node.closed(conn, self.now);
+                    }
                     return self.close(conn);
                 }
             }
@@ -412,7 +429,9 @@ impl Cluster {
     }
 
     pub fn run(&mut self, time: Duration) {
-        (0..time.as_millis()).for_each(|_| self.step());
+        for _ in 0..time.as_millis() {
+            self.step();
+        }
     }
 
     /// Runs until `done`, and returns how long that took, or `None` if it took more than `limit`.
@@ -431,7 +450,9 @@ impl Cluster {
     #[track_caller]
     pub fn until(&mut self, what: &str, limit: Duration, done: impl Fn(&Self) -> bool) -> Duration {
         let Some(took) = self.within(limit, done) else {
-            self.live().into_iter().for_each(|node| eprintln!("{}", brief(&self.status(node))));
+            for node in self.live() {
+                eprintln!("{}", brief(&self.status(node)));
+            }
             panic!("not within {limit:?}: {what}");
         };
         took

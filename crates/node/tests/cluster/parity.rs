@@ -13,8 +13,12 @@ const PARITY: &str = "store/parity/00000000";
 /// Its logs have three stripes, with parity.
 fn covered() -> (Cluster, SpaceId) {
     let mut cluster = Cluster::cold(3, 0);
-    cluster.machines.iter_mut().for_each(|machine| machine.config.parity_after = Some(seconds(1)));
-    (0..3).for_each(|node| cluster.start(node));
+    for machine in &mut cluster.machines {
+        machine.config.parity_after = Some(seconds(1));
+    }
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     let space = cluster.create_space("depot");
     cluster.write(0, space, 200, 12_000);
@@ -97,7 +101,9 @@ fn folder_of_0_7_0() -> SimDisk {
     cluster.stop(0);
     let disk = cluster.machines[0].disk.clone();
     let mut store = instep_store::Store::open(disk.shared(), instep_store::Config::node(0)).unwrap();
-    [&b"covered"[..], b"ledger"].iter().for_each(|key| store.remove_meta(key).unwrap());
+    for key in &[&b"covered"[..], b"ledger"] {
+        store.remove_meta(key).unwrap();
+    }
     store.commit_durably().unwrap();
     drop(store);
     assert!(!misses_parity(&disk));
@@ -130,13 +136,17 @@ fn a_copy_that_follows_other_records_bears_eight_bad_pages_in_a_mebibyte() {
     cluster.write(1, second, 200, 12_000);
     cluster.rewind(0, &backup);
     // A node with no cursors asks what it could copy.
-    ["ledger-0", "ledger-1"].iter().for_each(|path| disk.remove(path).unwrap());
+    for path in &["ledger-0", "ledger-1"] {
+        disk.remove(path).unwrap();
+    }
     cluster.start(0);
     cluster.until_ready();
     cluster.run(seconds(3));
     cluster.stop(0);
     let (extent, _) = disk.files().into_iter().find(|(path, _)| path.contains("log/copy-")).unwrap();
-    (0..8).for_each(|page| disk.fail_reads(&extent, page * 5 * 4096..(page * 5 + 1) * 4096));
+    for page in 0..8 {
+        disk.fail_reads(&extent, page * 5 * 4096..(page * 5 + 1) * 4096);
+    }
     cluster.start(0);
     cluster.until("the log is mended", seconds(5), |it| is_mended(it, 0));
     assert!(!has_set_apart(&cluster, 0) && cluster.status(0).counters.mended_blocks == 8);
@@ -160,7 +170,9 @@ fn the_scrub_goes_on_where_parity_cannot_be_written() {
 fn parity_catches_up_with_a_long_log_as_fast_as_that_can_be_read() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
-    (0..12).for_each(|_| _ = cluster.write(0, space, 500, 12_000));
+    for _ in 0..12 {
+        _ = cluster.write(0, space, 500, 12_000);
+    }
     cluster.stop(0);
     cluster.machines[0].config.parity_after = Some(seconds(1));
     cluster.machines[0].config.scrub_trees_per_s = 0;

@@ -19,8 +19,12 @@ fn with_space() -> (Cluster, SpaceId) {
 }
 
 fn restart(cluster: &mut Cluster, nodes: &[usize]) {
-    nodes.iter().for_each(|node| cluster.stop(*node));
-    nodes.iter().for_each(|node| cluster.start(*node));
+    for node in nodes {
+        cluster.stop(*node);
+    }
+    for node in nodes {
+        cluster.start(*node);
+    }
 }
 
 #[test]
@@ -47,8 +51,12 @@ fn beside_a_dead_node_the_other_two_restart_singly_and_together_and_lose_their_d
 #[test]
 fn in_a_large_cluster_every_pair_pledges_and_a_space_waits_for_its_own_owners_alone() {
     let mut cluster = Cluster::cold(12, 0);
-    cluster.machines.iter_mut().for_each(|machine| machine.config.pledge_after = seconds(5));
-    (0..12).for_each(|node| cluster.start(node));
+    for machine in &mut cluster.machines {
+        machine.config.pledge_after = seconds(5);
+    }
+    for node in 0..12 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     let spaces: Vec<_> = (0..60).map(|number| cluster.create_space(&format!("s{number}"))).collect();
     cluster.stop_for_long(11);
@@ -105,7 +113,9 @@ fn a_wiped_node_neither_votes_nor_is_ready_before_it_has_its_payloads() {
             assert!(!cluster.status(2).ready && !cluster.node(2).space(space).is_some_and(|it| it.serving));
             // Payloads are read in jobs, which the peers hold back.
             let is_held_back = cluster.now < seconds(8);
-            (0..2).for_each(|node| cluster.machines[node].held_label = is_held_back.then_some("read payloads"));
+            for node in 0..2 {
+                cluster.machines[node].held_label = is_held_back.then_some("read payloads");
+            }
             if cluster.now.as_millis() == 7000 {
                 assert!(cluster.status(2).waits.iter().all(|wait| wait.cause == cause));
             }
@@ -207,7 +217,9 @@ fn a_pledged_node_saves_nothing_with_the_third_until_its_partner_has_released_it
 }
 
 fn withhold_payloads(cluster: &mut Cluster, is_on: bool) {
-    cluster.machines.iter_mut().for_each(|machine| machine.held_label = is_on.then_some("read payloads"));
+    for machine in &mut cluster.machines {
+        machine.held_label = is_on.then_some("read payloads");
+    }
 }
 
 /// Node 0 logs the photo and ships it to the returning node 2 alone. It is wiped, and has just become whole by node 1's
@@ -302,7 +314,9 @@ fn the_only_possible_holder_of_a_change_is_retired_only_if_the_loss_is_accepted(
 fn a_dead_node_is_replaced_although_the_others_restart_at_every_step() {
     for pause_ms in [0, 5, 50, 500, 2100, 2200, 2400, 3000, 4300] {
         let (mut cluster, space) = with_space();
-        cluster.machines.iter_mut().for_each(|machine| machine.config.pledge_after = seconds(1));
+        for machine in &mut cluster.machines {
+            machine.config.pledge_after = seconds(1);
+        }
         restart(&mut cluster, &[0, 1]);
         cluster.until_ready();
         cluster.write(0, space, 2, 100_000);

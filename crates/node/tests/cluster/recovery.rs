@@ -43,7 +43,9 @@ impl Cluster {
 #[test]
 fn the_first_start_needs_all_three_and_names_the_missing_one() {
     let mut cluster = Cluster::cold(3, 0);
-    (0..2).for_each(|node| cluster.start(node));
+    for node in 0..2 {
+        cluster.start(node);
+    }
     cluster.run(seconds(10));
     let status = cluster.status(0);
     assert_eq!((status.ready, status.awaited), (false, vec![2]));
@@ -58,9 +60,13 @@ fn after_a_power_cut_of_all_three_two_wait_for_the_third() {
     cluster.run(seconds(2));
     cluster.isolate(2);
     let records = cluster.write(0, space, 50, 100);
-    (0..3).for_each(|node| cluster.stop(node));
+    for node in 0..3 {
+        cluster.stop(node);
+    }
     cluster.blocked.clear();
-    (1..3).for_each(|node| cluster.start(node));
+    for node in 1..3 {
+        cluster.start(node);
+    }
     assert_no_quorum(&mut cluster, space);
     assert_eq!(cluster.status(1).waits, [Wait { peer: 0, cause: WaitCause::Log }]);
     cluster.start(0);
@@ -78,7 +84,9 @@ fn a_wiped_node_stays_recovering_across_restarts_until_it_has_read_both_peers() 
     let records = cluster.write(1, space, 3, 100_000);
     cluster.stop(0);
     cluster.wipe(1);
-    (1..3).for_each(|node| cluster.start(node));
+    for node in 1..3 {
+        cluster.start(node);
+    }
     assert_no_quorum(&mut cluster, space);
     cluster.stop(1);
     cluster.start(1);
@@ -115,7 +123,9 @@ fn a_rewound_disk_is_noticed_by_a_peer_that_never_had_the_lost_change() {
 /// Starts nodes 1 and 2, and then node 0.
 #[track_caller]
 fn assert_no_new_recovery(cluster: &mut Cluster) {
-    (1..3).for_each(|node| cluster.start(node));
+    for node in 1..3 {
+        cluster.start(node);
+    }
     cluster.run(seconds(5));
     assert!(!cluster.status(1).recovering);
     cluster.start(0);
@@ -132,7 +142,9 @@ fn a_loss_that_has_been_made_up_for_is_not_taken_for_a_new_one() {
     cluster.start(1);
     cluster.until("recovered", seconds(1), |it| it.status(1).ready);
     // Node 2 comes back remembering node 1 as it was before the wipe.
-    (0..3).for_each(|node| cluster.stop(node));
+    for node in 0..3 {
+        cluster.stop(node);
+    }
     assert_no_new_recovery(&mut cluster);
     assert_eq!(cluster.read(1, space), Ok(0));
 }
@@ -157,7 +169,9 @@ fn nor_is_the_loss_of_an_earlier_boot_that_a_peer_falls_back_on() {
     cluster.start(1);
     cluster.until("recovered", seconds(1), |it| it.status(1).ready);
     cluster.run(seconds(2));
-    (0..3).for_each(|node| cluster.stop(node));
+    for node in 0..3 {
+        cluster.stop(node);
+    }
     assert_no_new_recovery(&mut cluster);
     assert_eq!(cluster.read(1, space), Ok(3));
 }
@@ -173,7 +187,9 @@ fn a_restore_that_nobody_can_notice_is_safe_with_recover() {
     cluster.stop(0);
     cluster.rewind(1, &backup);
     cluster.machines[1].config.recover = true;
-    (1..3).for_each(|node| cluster.start(node));
+    for node in 1..3 {
+        cluster.start(node);
+    }
     assert_no_quorum(&mut cluster, space);
     cluster.start(0);
     cluster.until_ready();
@@ -189,15 +205,25 @@ fn a_whole_cluster_restored_from_backups_of_different_ages_takes_their_union() {
         cluster.machines[node].disk.snapshot()
     });
     let lost = cluster.write(0, space, 5, 10);
-    (0..3).for_each(|node| cluster.rewind(node, &backups[node]));
-    (0..3).for_each(|node| cluster.machines[node].config.recover = true);
-    (0..3).for_each(|node| cluster.start(node));
+    for (node, backup) in backups.iter().enumerate() {
+        cluster.rewind(node, backup);
+    }
+    for node in 0..3 {
+        cluster.machines[node].config.recover = true;
+    }
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     assert_eq!(cluster.agree(space), 30);
     // It stays closed across restarts, and for a node that is wiped meanwhile.
-    (0..3).for_each(|node| cluster.stop(node));
+    for node in 0..3 {
+        cluster.stop(node);
+    }
     cluster.wipe(2);
-    (0..3).for_each(|node| cluster.start(node));
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     for node in 0..3 {
         assert_eq!(cluster.decide(node, space, &lost[..1]), [Verdict::Unavailable]);
@@ -220,7 +246,9 @@ fn an_acknowledgement_from_before_a_wipe_does_not_leave_one_copy() {
     cluster.blocked.insert((1, 0));
     cluster.run(Duration::from_millis(10));
     cluster.wipe(1);
-    (1..3).for_each(|node| cluster.start(node));
+    for node in 1..3 {
+        cluster.start(node);
+    }
     cluster.blocked.clear();
     cluster.until_ready();
     cluster.until("saved", seconds(1), |it| it.verdict(conn, &record) == Some(Verdict::Saved));
@@ -298,7 +326,9 @@ fn a_restore_that_lacks_thousands_of_payloads_becomes_ready_and_takes_them_when_
     const LOST: usize = 5000;
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
-    (0..LOST / 50).for_each(|_| drop(cluster.write(0, space, 50, 16_400)));
+    for _ in 0..LOST / 50 {
+        drop(cluster.write(0, space, 50, 16_400));
+    }
     cluster.write(0, space, 2500, 20);
     cluster.until_ready();
     cluster.run(seconds(2));
@@ -310,7 +340,9 @@ fn a_restore_that_lacks_thousands_of_payloads_becomes_ready_and_takes_them_when_
         assert_eq!(payloads.map(|(path, _)| disk.shared().remove(&path).unwrap()).count(), LOST);
         config.recover = true;
     }
-    (0..3).for_each(|node| cluster.start(node));
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until("all are ready", seconds(60), |it| (0..3).all(|node| it.status(node).ready));
     assert_eq!([0, 1, 2].map(|node| cluster.status(node).missing_payloads), [LOST as u64; 3]);
 

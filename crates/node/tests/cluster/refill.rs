@@ -54,7 +54,8 @@ fn changes_that_both_co_owners_bring_are_not_looked_for_in_the_log() {
     import(&mut cluster, space, 1000, 3);
     let [late, _, node] = cluster.owners(space);
     let config = &mut cluster.machines[node].config;
-    (config.overlay_bytes, config.recent_bytes) = (None, Some(0));
+    config.overlay_bytes = None;
+    config.recent_bytes = Some(0);
     let reads = refill(&mut cluster, &backup, space, |cluster| {
         cluster.cut(late, node);
         cluster.run(seconds(1));
@@ -93,14 +94,18 @@ fn a_stream_that_is_far_behind_another_goes_faster() {
 fn a_space_that_comes_back_to_a_node_is_logged_there_again() {
     let mut cluster = Cluster::new(3);
     let spaces: Vec<_> = (0..8).map(|number| cluster.create_space(&format!("depot {number}"))).collect();
-    spaces.iter().for_each(|space| _ = import(&mut cluster, *space, 5, 2));
+    for space in &spaces {
+        _ = import(&mut cluster, *space, 5, 2);
+    }
     cluster.propose(0, &[0, 1, 2, 3]);
     cluster.start(3);
     cluster.until("the node is added", seconds(20), Cluster::has_changed_map);
     cluster.propose(0, &[0, 1, 2]);
     let is_back = |it: &Cluster, node| it.status(node).map == it.map && it.status(node).transition.is_none();
     cluster.until("the node is removed", seconds(20), |it| (0..3).all(|node| is_back(it, node)));
-    spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 5));
+    for space in &spaces {
+        assert_eq!(cluster.agree(*space), 5);
+    }
 }
 
 #[test]

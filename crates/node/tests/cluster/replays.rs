@@ -14,7 +14,9 @@ use crate::{
 fn remove_index(cluster: &Cluster, node: usize) {
     let disk = &cluster.machines[node].disk;
     let index = disk.files().into_iter().filter(|(path, _)| path.starts_with("store/index-"));
-    index.for_each(|(path, _)| disk.remove(&path).unwrap());
+    for (path, _) in index {
+        disk.remove(&path).unwrap();
+    }
 }
 
 /// Kills the start of node 0 after every `step` writes in turn, and then starts all nodes and has them checked.
@@ -23,13 +25,17 @@ fn kill_each_rebuild(cluster: &mut Cluster, step: usize, check: impl Fn(&mut Clu
     let (disk, backups) =
         (cluster.machines[0].disk.clone(), [0, 1, 2].map(|node| cluster.machines[node].disk.snapshot()));
     for writes in (1..).step_by(step) {
-        (0..3).for_each(|node| cluster.rewind(node, &backups[node]));
+        for (node, backup) in backups.iter().enumerate() {
+            cluster.rewind(node, backup);
+        }
         disk.crash_after(writes);
         if instep_node::Node::open(disk.shared(), cluster.machines[0].config.clone(), 1, cluster.now).is_ok() {
             return assert!(writes > 10, "the rebuild was hardly interrupted");
         }
         disk.kill();
-        (0..3).for_each(|node| cluster.start(node));
+        for node in 0..3 {
+            cluster.start(node);
+        }
         check(cluster, writes);
     }
 }
@@ -43,7 +49,9 @@ fn a_change_in_a_hole_is_not_saved_by_an_acknowledgement_that_passed_it() {
     let records = [(); 3].map(|()| cluster.client.create(&writer(), space, 100));
     log_alone(&mut cluster, space, &records.each_ref().map(std::slice::from_ref));
     damage(&cluster, 0, &records[0]);
-    (1..3).for_each(|node| cluster.start(node));
+    for node in 1..3 {
+        cluster.start(node);
+    }
     cluster.run(seconds(20));
     // The device offers them again, as its outbox does.
     assert_eq!(cluster.decide(0, space, &records), [Verdict::Saved; 3]);
@@ -53,13 +61,17 @@ fn a_change_in_a_hole_is_not_saved_by_an_acknowledgement_that_passed_it() {
 
 /// Node 0 alone logs each of `offers`, and restarts. The others are left stopped.
 fn log_alone(cluster: &mut Cluster, space: instep_model::SpaceId, offers: &[&[Record]]) {
-    (1..3).for_each(|node| cluster.machines[node].disk_hangs = true);
+    for node in 1..3 {
+        cluster.machines[node].disk_hangs = true;
+    }
     for records in offers {
         let conn = cluster.offer(0, space, records);
         cluster.run(seconds(1) / 10);
         assert_eq!(cluster.verdict(conn, &records[0]), None);
     }
-    (1..3).for_each(|node| cluster.stop(node));
+    for node in 1..3 {
+        cluster.stop(node);
+    }
     cluster.run(seconds(3));
     cluster.stop(0);
     cluster.start(0);
@@ -78,7 +90,9 @@ fn dropped_child(restarts: usize, live: bool) {
     log_alone(&mut cluster, space, &[&records[..1], &records[1..]]);
     damage(&cluster, 0, &records[0]);
     if live {
-        (1..3).for_each(|node| cluster.start(node));
+        for node in 1..3 {
+            cluster.start(node);
+        }
         cluster.run(seconds(10));
         assert_eq!(cluster.status(0).unsaved, 0);
     }
@@ -88,7 +102,9 @@ fn dropped_child(restarts: usize, live: bool) {
         cluster.run(seconds(3));
     }
     if !live {
-        (1..3).for_each(|node| cluster.start(node));
+        for node in 1..3 {
+            cluster.start(node);
+        }
     }
     cluster.run(seconds(60));
     assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(0)));
@@ -111,7 +127,9 @@ fn an_unsaved_change_that_only_memory_has_whole_reaches_all() {
     let records = [(); 20].map(|()| cluster.client.create(&writer(), space, 4000));
     log_alone(&mut cluster, space, &[&records]);
     damage(&cluster, 0, &records[3]);
-    (1..3).for_each(|node| cluster.start(node));
+    for node in 1..3 {
+        cluster.start(node);
+    }
     cluster.run(seconds(20));
     assert_eq!(cluster.decide(0, space, &records[3..4]), [Verdict::Saved]);
     cluster.run(seconds(90));
@@ -129,7 +147,9 @@ fn a_rebuild_that_is_killed_beyond_a_hole_still_fetches_what_it_held() {
     let lost = cluster.write(0, space, 3, 100).remove(1);
     cluster.write(0, space, 3000, 10);
     cluster.run(seconds(3));
-    (0..3).for_each(|node| cluster.stop(node));
+    for node in 0..3 {
+        cluster.stop(node);
+    }
     damage(&cluster, 0, &lost);
     kill_each_rebuild(&mut cluster, 5, |cluster, writes| {
         cluster.until_ready();
@@ -150,13 +170,17 @@ fn left_out_at_a_start(saved: bool) {
         // The peers become whole by a disk that has neither change.
         let both = cluster.machines[0].disk.snapshot();
         cluster.rewind(0, &neither);
-        (0..3).for_each(|node| cluster.start(node));
+        for node in 0..3 {
+            cluster.start(node);
+        }
         cluster.until_ready();
         cluster.rewind(0, &both);
         cluster.save(1, space, &records[..1]);
     } else {
         cluster.stop(0);
-        (1..3).for_each(|node| cluster.start(node));
+        for node in 1..3 {
+            cluster.start(node);
+        }
         cluster.run(seconds(5));
     }
     let undo = damage_for_a_while(&cluster, 0, &parent);
@@ -212,7 +236,9 @@ fn the_unsaved_child_of_a_fork_in_a_hole_is_dropped() {
     let records = [fork, child];
     log_alone(&mut cluster, space, &[&records[..1], &records[1..]]);
     damage(&cluster, 0, &records[0]);
-    (1..3).for_each(|node| cluster.start(node));
+    for node in 1..3 {
+        cluster.start(node);
+    }
     cluster.run(seconds(60));
     assert_eq!([0, 1, 2].map(|node| cluster.read(node, space)), [(); 3].map(|()| Ok(1)));
     assert_eq!(cluster.decide(0, space, &records), [Verdict::Saved; 2]);
@@ -264,8 +290,12 @@ fn a_damaged_change_that_a_peer_had_only_in_memory_is_shown_nowhere() {
     damage(&cluster, 0, &lost);
     cluster.offer(0, space, &[sibling]);
     cluster.run(seconds(1) / 2);
-    [2, 0].into_iter().for_each(|node| cluster.stop(node));
-    (0..3).for_each(|node| cluster.start(node));
+    for node in [2, 0] {
+        cluster.stop(node);
+    }
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     cluster.run(seconds(1) / 2);
     assert_eq!([0, 1, 2].map(|node| cluster.shows(node, space, &lost)), [false; 3]);
@@ -332,7 +362,9 @@ fn killed_after_saved_hole(lost: Lost, lagging: bool, repaired: bool) {
     cluster.machines[1].disk_hangs = true;
     cluster.offer(0, space, std::slice::from_ref(&child));
     cluster.run(seconds(1) / 10);
-    cluster.live().into_iter().filter(|node| *node > 0).for_each(|node| cluster.stop(node));
+    for node in cluster.live().into_iter().filter(|node| *node > 0) {
+        cluster.stop(node);
+    }
     cluster.run(seconds(3));
     assert_eq!(cluster.status(0).unsaved, 1);
     cluster.stop(0);
@@ -384,7 +416,9 @@ fn the_feed_is_told_when_the_index_is_built_again() {
     cluster.until("it is served", seconds(1), |it| it.client.streams.get(&session) == Some(&Ok(3000)));
     let disk = cluster.machines[0].disk.clone();
     for (path, len) in disk.files().into_iter().filter(|(path, _)| path.starts_with("store/index-1/stubs")) {
-        (0..len).step_by(500).for_each(|at| disk.flip_byte(&path, at));
+        for at in (0..len).step_by(500) {
+            disk.flip_byte(&path, at);
+        }
     }
     while !disk.files().iter().any(|(path, _)| path.starts_with("store/index-2")) {
         assert!(cluster.now < seconds(60), "the damage is not found");

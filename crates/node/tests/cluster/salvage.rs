@@ -63,7 +63,9 @@ fn a_space_that_was_once_dropped_is_salvaged_too() {
     let records = cluster.write(0, space, 3, 100);
     cluster.write(0, space, 1, 100);
     cluster.run(seconds(2));
-    (1..3).for_each(|node| cluster.wipe(node));
+    for node in 1..3 {
+        cluster.wipe(node);
+    }
     cluster.stop(0);
     damage(&cluster, 0, &records[1]);
     for node in 0..3 {
@@ -86,9 +88,14 @@ fn a_node_that_salvages_beside_pledged_peers_does_not_keep_it_all_in_memory() {
     cluster.stop_for_long(0);
     cluster.stop(1);
     cluster.wipe(2);
-    [(0, 100), (1, 200)].into_iter().for_each(|(node, at)| damage(&cluster, node, &records[at]));
-    (cluster.machines[1].config.recent_bytes, cluster.machines[1].config.scrub_trees_per_s) = (Some(0), 0);
-    (0..3).for_each(|node| cluster.start(node));
+    for (node, at) in [(0, 100), (1, 200)] {
+        damage(&cluster, node, &records[at]);
+    }
+    cluster.machines[1].config.recent_bytes = Some(0);
+    cluster.machines[1].config.scrub_trees_per_s = 0;
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until("node 0 salvages", seconds(10), |it| it.status(0).counters.salvaged > 0);
     cluster.run(seconds(1));
     assert_eq!(cluster.status(0).unsaved, 0);
@@ -144,9 +151,13 @@ fn a_folder_that_0_5_0_has_repaired_opens_whole() {
         let mut cluster = Cluster::cold(3, 0);
         let disk = cluster.machines[0].disk.clone();
         load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/repaired-by-0.5.0"), "", &disk);
-        lost.iter().for_each(|path| disk.remove(path).unwrap());
+        for path in lost {
+            disk.remove(path).unwrap();
+        }
         assert!(instep_node::verify(disk.snapshot().shared()).unwrap().problem_count > 0);
-        (0..3).for_each(|node| cluster.start(node));
+        for node in 0..3 {
+            cluster.start(node);
+        }
         assert!(has_set_apart(&cluster, 0));
         cluster.until("mended", seconds(15), |it| (0..3).all(|node| is_mended(it, node)));
         assert_eq!(cluster.agree(space), 4);

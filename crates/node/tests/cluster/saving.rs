@@ -36,7 +36,9 @@ fn nothing_is_saved_or_shown_before_two_fsyncs() {
         let mut cluster = Cluster::new(3);
         let space = cluster.create_space("depot");
         cluster.agree(space);
-        hanging.iter().for_each(|node| cluster.machines[*node].disk_hangs = true);
+        for node in &hanging {
+            cluster.machines[*node].disk_hangs = true;
+        }
         let record = cluster.client.create(&writer(), space, 10);
         let conn = cluster.offer(0, space, std::slice::from_ref(&record));
         cluster.run(seconds(2));
@@ -285,7 +287,9 @@ fn devices_beyond_the_limit_are_closed_and_peers_still_get_in() {
     cluster.machines[0].config.max_devices = 1;
     cluster.start(0);
     let conns = [cluster.connect(0, key(50).id()), cluster.connect(0, key(51).id())];
-    (1..3).for_each(|node| cluster.start(node));
+    for node in 1..3 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     assert_eq!(conns.map(|conn| cluster.is_open(conn)), [true, false]);
 }
@@ -294,7 +298,9 @@ fn devices_beyond_the_limit_are_closed_and_peers_still_get_in() {
 fn a_full_node_lets_a_device_in_for_one_that_is_no_member_and_not_for_a_member() {
     let mut cluster = Cluster::cold(3, 0);
     cluster.machines[0].config.max_devices = 2;
-    (0..3).for_each(|node| cluster.start(node));
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     let space = cluster.create_space("depot");
     let member = cluster.subscribe(0, space);
@@ -319,7 +325,9 @@ fn overlapping_offers_share_rounds_and_a_lone_writer_waits_for_none() {
     };
     cluster.run(seconds(1));
     let alone = time_write(&mut cluster);
-    (0..20).for_each(|_| assert!(time_write(&mut cluster) <= alone));
+    for _ in 0..20 {
+        assert!(time_write(&mut cluster) <= alone);
+    }
 
     let (syncs, mut offered) = (cluster.status(0).counters.log_syncs, Vec::new());
     for at in 0..600 {
@@ -382,7 +390,9 @@ fn an_old_folder_brings_back_a_refused_write_since_that_may_have_been_saved() {
         cluster.freeze(2);
         cluster.thaw(2);
         cluster.blocked.clear();
-        (0..2).for_each(|node| cluster.start(node));
+        for node in 0..2 {
+            cluster.start(node);
+        }
         assert!(!cluster.status(1).recovering);
         cluster.until_ready();
         assert!((0..3).all(|node| cluster.status(node).closure.is_empty()));

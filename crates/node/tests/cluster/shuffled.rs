@@ -36,11 +36,12 @@ fn play(seed: u64) {
     let mut random = StdRng::seed_from_u64(seed);
     let count = random.random_range(3..6);
     let mut cluster = Cluster::cold(count, seed);
-    cluster
-        .machines
-        .iter_mut()
-        .for_each(|machine| machine.config.pledge_after = seconds([0, 1, 60][seed as usize % 3]));
-    (0..count).for_each(|node| cluster.start(node));
+    for machine in &mut cluster.machines {
+        machine.config.pledge_after = seconds([0, 1, 60][seed as usize % 3]);
+    }
+    for node in 0..count {
+        cluster.start(node);
+    }
     cluster.until_ready();
     let saved = (0..4).map(|number| (cluster.create_space(&format!("s{number}")), Vec::new())).collect();
     let mut run = Run { cluster, random, saved, offers: Vec::new(), reads: Vec::new(), backups: BTreeMap::new() };

@@ -74,8 +74,12 @@ impl Life {
 /// A copy of `disk` on which the files whose paths begin with `part` are those of `backup`.
 fn mixed(disk: &SimDisk, backup: &SimDisk, part: &str) -> SimDisk {
     let (disk, paths) = (disk.snapshot(), |of: &SimDisk| of.files().into_iter().filter(|it| it.0.starts_with(part)));
-    paths(&disk).for_each(|(path, _)| disk.remove(&path).unwrap());
-    paths(backup).for_each(|(path, _)| disk.replace(&path, &backup.read(&path).unwrap().unwrap()).unwrap());
+    for (path, _) in paths(&disk) {
+        disk.remove(&path).unwrap();
+    }
+    for (path, _) in paths(backup) {
+        disk.replace(&path, &backup.read(&path).unwrap().unwrap()).unwrap();
+    }
     disk
 }
 

@@ -23,7 +23,9 @@ fn two_starting_owners_do_not_give_up_the_same_one() {
         disk.remove(&cluster.payload_file(node, &video).unwrap()).unwrap();
         disk.set_capacity(Some(disk.used_bytes() / 3 * 4 + 200_000));
     }
-    [0, 1].into_iter().for_each(|node| cluster.start(node));
+    for node in [0, 1] {
+        cluster.start(node);
+    }
     for _ in 0..seconds(20).div_duration_f32(10 * STEP) as u32 {
         cluster.run(10 * STEP);
         assert!(photos.iter().all(|photo| copies(&cluster, photo) >= 2));

@@ -54,7 +54,9 @@ fn a_node_whose_address_was_taken_over_for_a_while_reads_what_was_saved_before_i
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     let twin = start_twin(&mut cluster);
-    (1..3).for_each(|node| cluster.cut(0, node));
+    for node in 1..3 {
+        cluster.cut(0, node);
+    }
     cluster.routes.extend([((1, 0), twin), ((2, 0), twin)]);
     cluster.until("the twin is ready", seconds(10), |it| it.status(twin).ready);
     cluster.isolate(2);
@@ -139,8 +141,12 @@ fn a_process_from_a_snapshot_of_a_nodes_memory_does_not_count_across_a_partition
     let twin = cluster.machines.len();
     cluster.machines.push(copy.machines.remove(0));
     cluster.routes.insert((2, 0), twin);
-    [(0, 2), (1, twin), (1, 2)].into_iter().for_each(|(a, b)| cluster.cut(a, b));
-    [0, twin].into_iter().for_each(|node| cluster.thaw(node));
+    for (a, b) in [(0, 2), (1, twin), (1, 2)] {
+        cluster.cut(a, b);
+    }
+    for node in [0, twin] {
+        cluster.thaw(node);
+    }
     cluster.run(seconds(5));
     cluster.write(2, space, 1, 100);
     assert_ne!(cluster.read(1, space), Ok(0), "a saved change is hidden");

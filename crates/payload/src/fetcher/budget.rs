@@ -189,8 +189,12 @@ mod tests {
         }));
         let mut budget = Budget::default();
         budget.claim(keys[..40].iter());
-        keys[..21].iter().for_each(|key| budget.note_arriving(key));
-        failed.into_iter().for_each(|at| budget.note_full(&files, &keys[at], 0, Now::ZERO));
+        for key in &keys[..21] {
+            budget.note_arriving(key);
+        }
+        for at in failed {
+            budget.note_full(&files, &keys[at], 0, Now::ZERO);
+        }
         budget.spare_bytes_for(&files, &[])
     }
 

@@ -45,7 +45,9 @@ impl Fetcher {
         if attempts.is_empty() {
             return;
         }
-        attempts.iter().for_each(|attempt| self.unsynced.begin_sync(*attempt));
+        for attempt in &attempts {
+            self.unsynced.begin_sync(*attempt);
+        }
         let (files, keys) =
             (self.files.clone(), Vec::from_iter(attempts.iter().map(|it| self.fetches[it].key.clone())));
         self.start_job(CHECKPOINT_JOB, attempts, move || {
@@ -83,7 +85,11 @@ impl Fetcher {
     pub(super) fn collect_jobs(&mut self, now: Now) {
         for Running { attempts, ticket } in std::mem::take(&mut self.jobs) {
             match ticket.take() {
-                Some(result) => attempts.into_iter().for_each(|attempt| self.job_ended(attempt, &result, now)),
+                Some(result) => {
+                    for attempt in attempts {
+                        self.job_ended(attempt, &result, now);
+                    }
+                }
                 None => self.jobs.push(Running { attempts, ticket }),
             }
         }

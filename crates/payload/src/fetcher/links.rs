@@ -235,7 +235,8 @@ impl Fetcher {
                 link.moved_at = now;
                 self.watch_at.get_or_insert(now + FIRST_PATIENCE);
             }
-            (self.serial, link.has_been_asked) = (self.serial + 1, true);
+            self.serial += 1;
+            link.has_been_asked = true;
             link.overtaker = if has_room { link.overtaker } else { self.serial };
             let flight = link.window.sent(part.bytes(&fetch.key), now);
             link.requests.insert(self.serial, (attempt, part, flight));
@@ -252,9 +253,9 @@ impl Fetcher {
                 unanswered.extend(link.requests.keys().map(|request| (*conn, *request)));
             }
         }
-        unanswered
-            .into_iter()
-            .for_each(|(conn, request)| self.received(conn, PayloadMessage::Missing { request }, now));
+        for (conn, request) in unanswered {
+            self.received(conn, PayloadMessage::Missing { request }, now);
+        }
         let waiting = self.links.values().filter(|link| !link.requests.is_empty());
         self.watch_at = waiting
             .map(|link| link.moved_at + link.patience.min(now.saturating_sub(link.moved_at) + FIRST_PATIENCE))

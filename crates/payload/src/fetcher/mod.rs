@@ -191,14 +191,16 @@ impl Fetcher {
             }),
         };
         let Some(fetch) = self.fetches.get_mut(&attempt) else { return false };
-        (fetch.cancelled, fetch.is_following) = (false, false);
+        fetch.cancelled = false;
+        fetch.is_following = false;
         if !fetch.sources.contains(&source) {
             fetch.sources.truncate(SOURCES - 1);
             fetch.sources.insert(if fetch.setbacks > 0 { 0 } else { fetch.sources.len() }, source);
             fetch.paused = false;
         }
         if urgent && !fetch.urgent {
-            (fetch.urgent, fetch.queued_on) = (true, None);
+            fetch.urgent = true;
+            fetch.queued_on = None;
         }
         self.advance(attempt, false);
         true
@@ -207,12 +209,12 @@ impl Fetcher {
     /// Takes from `source` what it has so far of a payload that it is still getting, so that a later fetch from anywhere
     /// goes on from there. It ends without a word, unless that was all.
     pub fn follow(&mut self, key: &PayloadKey, source: ConnId) {
-        if !self.attempts.contains_key(key) && !self.files.has(key) && self.want(key, source, false) {
-            self.attempts
-                .get(key)
-                .and_then(|it| self.fetches.get_mut(it))
-                .into_iter()
-                .for_each(|it| it.is_following = true);
+        if !self.attempts.contains_key(key)
+            && !self.files.has(key)
+            && self.want(key, source, false)
+            && let Some(it) = self.attempts.get(key).and_then(|it| self.fetches.get_mut(it))
+        {
+            it.is_following = true;
         }
     }
 
@@ -252,7 +254,9 @@ impl Fetcher {
             let Some(link) = self.links.get_mut(conn) else { continue };
             for (_, (_, part, flight)) in link.requests.extract_if(.., |_, (of, ..)| *of == attempt) {
                 link.window.lost(flight);
-                fetch.parts.iter_mut().for_each(|parts| parts.put_back(part));
+                if let Some(parts) = &mut fetch.parts {
+                    parts.put_back(part);
+                }
             }
             self.ready.insert(*conn);
         }
@@ -287,7 +291,9 @@ impl Fetcher {
 
     /// Holds no source's silence until `now` against it, because the link is full of what goes first.
     pub fn excuse(&mut self, now: Now) {
-        self.links.values_mut().for_each(|link| link.moved_at = now);
+        for link in self.links.values_mut() {
+            link.moved_at = now;
+        }
     }
 
     /// The payloads being fetched, in order.

@@ -126,7 +126,9 @@ impl Batches {
     }
 
     pub fn bind(&mut self, binder: &Binder) {
-        binder.batches().for_each(|batch| self.insert(batch.clone()));
+        for batch in binder.batches() {
+            self.insert(batch.clone());
+        }
     }
 
     fn insert(&mut self, batch: Batch) {
@@ -156,7 +158,9 @@ impl Batches {
     /// Lets each change of a batch stand alone, because they are beginning to leave.
     pub fn dissolve(&mut self, store: &mut Store, space: SpaceId, last: Seq) -> Result<()> {
         let Some(batch) = self.by_last.remove(&last) else { return Ok(()) };
-        batch.runs.iter().for_each(|run| _ = self.runs.remove(&run.start));
+        for run in &batch.runs {
+            _ = self.runs.remove(&run.start);
+        }
         TABLES.into_iter().try_for_each(|table| table.remove(store, space, &last.to_be_bytes()))
     }
 }

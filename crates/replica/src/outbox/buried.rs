@@ -27,7 +27,9 @@ pub(super) struct Buried {
 
 fn hash(heads: &Heads) -> [u8; 32] {
     let mut hasher = blake3::Hasher::new();
-    heads.iter().for_each(|head| _ = hasher.update(&head.0));
+    for head in heads.iter() {
+        _ = hasher.update(&head.0);
+    }
     hasher.finalize().into()
 }
 

@@ -10,7 +10,9 @@ impl Local {
         // Without their batch, its tree's other changes may need no verdict, and can leave in the same step.
         if let Some((_, queued)) = outbox.batches.get(last).zip(outbox.changes.get(&seq)) {
             let is_of_tree = |mate: &Seq| outbox.changes.get(mate).is_some_and(|mate| mate.tree == queued.tree);
-            Vec::from_iter(outbox.members(last).filter(is_of_tree)).into_iter().for_each(|it| outbox.note_proof(it));
+            for it in Vec::from_iter(outbox.members(last).filter(is_of_tree)) {
+                outbox.note_proof(it);
+            }
         }
         self.dissolve(core, last)?;
         self.outbox.notify(Notice::Gone(seq));
@@ -19,7 +21,9 @@ impl Local {
 
     /// [`Local::unqueue`], for a change that the index does not cover.
     pub(super) fn take_back(&mut self, core: &mut Core, seq: Seq) -> Result<()> {
-        self.outbox.changes.get(&seq).map(|queued| queued.tree).into_iter().for_each(|tree| self.outbox.upset(tree));
+        if let Some(tree) = self.outbox.changes.get(&seq).map(|queued| queued.tree) {
+            self.outbox.upset(tree);
+        }
         self.unqueue(core, seq)
     }
 

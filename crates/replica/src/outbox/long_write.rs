@@ -64,7 +64,9 @@ impl LongWrite {
         }
         for Edit { content, .. } in edits {
             self.leases.extend(content.lease);
-            content.signed.into_iter().for_each(|signed| self.queue(signed));
+            if let Some(signed) = content.signed {
+                self.queue(signed);
+            }
         }
         Ok(written)
     }
@@ -118,7 +120,8 @@ impl Local {
             let (mut count, mut bytes) = (0, 0);
             for (seq, record) in write.unstored.iter().take(SLICE_RECORDS) {
                 put_record(&mut core.store, self.id, *seq, record)?;
-                (count, bytes) = (count + 1, bytes + record.len());
+                count += 1;
+                bytes += record.len();
                 if bytes >= SLICE_BYTES {
                     break;
                 }
@@ -177,7 +180,9 @@ impl Local {
         })?;
         self.marks.note_finished(tag, seqs.clone());
         self.unconfirmed.push(Unconfirmed::new(commit, seqs.clone(), leases));
-        apart.changes.values_mut().for_each(|queued| queued.commit = commit.0);
+        for queued in apart.changes.values_mut() {
+            queued.commit = commit.0;
+        }
         self.outbox.absorb(apart);
         self.overlay_second_starts(core, seqs);
         self.outbox.notify(Notice::Inserted(first));

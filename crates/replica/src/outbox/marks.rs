@@ -114,7 +114,9 @@ impl Marks {
     /// Reads a space's marks and receipts. What `earlier` knew stays so, since damage may have taken it from the store.
     pub fn load(store: &Store, space: SpaceId, earlier: &Self) -> Result<Self> {
         let (mut marks, mut receipts) = (earlier.marks.clone(), earlier.receipts.clone());
-        marks.values_mut().for_each(|mark| mark.next = None);
+        for mark in marks.values_mut() {
+            mark.next = None;
+        }
         for entry in Table::Marks.scan(store, space) {
             let (name, value) = entry?;
             let Ok(first) = name.try_into().map(Seq::from_be_bytes) else { continue };

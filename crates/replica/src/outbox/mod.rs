@@ -203,7 +203,9 @@ impl Outbox {
             outbox.insert(seq, &record.ty, Queued::new(space, &record, encoded.len(), commit));
         }
         (outbox.batches, outbox.broken) = Batches::load(store, space, &earlier.batches, &outbox.changes)?;
-        outbox.batches.lasts().collect::<Vec<_>>().into_iter().for_each(|last| outbox.note_taken(last));
+        for last in outbox.batches.lasts().collect::<Vec<_>>() {
+            outbox.note_taken(last);
+        }
         outbox.keep_clear_of(marks);
         outbox.buried = buried::load(store, space)?;
         Ok(outbox)
@@ -215,7 +217,9 @@ impl Outbox {
     }
 
     fn keep_clear_of(&mut self, marks: &Marks) {
-        marks.last_number().into_iter().for_each(|seq| self.note_taken(seq));
+        if let Some(seq) = marks.last_number() {
+            self.note_taken(seq);
+        }
     }
 
     /// Gives out no number up to `seq` in its lane.
@@ -235,8 +239,11 @@ impl Outbox {
     /// Takes in an outbox of other trees that has no batches, in time for the smaller of the two.
     fn absorb(&mut self, mut other: Self) {
         if other.changes.len() > self.changes.len() {
-            (other.taken, other.batches, other.broken) = (self.taken, take(&mut self.batches), take(&mut self.broken));
-            (other.foreign, other.discarded) = (take(&mut self.foreign), take(&mut self.discarded));
+            other.taken = self.taken;
+            other.batches = take(&mut self.batches);
+            other.broken = take(&mut self.broken);
+            other.foreign = take(&mut self.foreign);
+            other.discarded = take(&mut self.discarded);
             other.doubted = take(&mut self.doubted);
             other.confirmed = take(&mut self.confirmed);
             other.unstored = take(&mut self.unstored);
@@ -346,11 +353,17 @@ impl Outbox {
         }
         self.seqs.remove(&queued.id);
         self.names.remove(&(short(&queued.id.0), seq));
-        queued.payload_entry(seq).into_iter().for_each(|entry| _ = self.payloads.remove(&entry));
-        queued.child_entries(seq).for_each(|entry| _ = self.children.remove(&entry));
+        if let Some(entry) = queued.payload_entry(seq) {
+            _ = self.payloads.remove(&entry);
+        }
+        for entry in queued.child_entries(seq) {
+            _ = self.children.remove(&entry);
+        }
         if let Some(edited) = self.trees.get_mut(&queued.tree) {
             edited.detached -= usize::from(!queued.overlaid);
-            edited.seqs.binary_search(&seq).into_iter().for_each(|at| _ = edited.seqs.remove(at));
+            if let Ok(at) = edited.seqs.binary_search(&seq) {
+                _ = edited.seqs.remove(at);
+            }
         }
         Ok(())
     }

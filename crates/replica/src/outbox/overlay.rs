@@ -129,7 +129,9 @@ impl Outbox {
     /// The same for a type, whose content has been dropped or moved.
     pub fn disturb_type(&mut self, ty: &TypeName) {
         let trees = self.types.get(ty).into_iter().flat_map(|totals| &totals.trees);
-        trees.for_each(|tree| self.stale.entry(*tree).or_default().is_upset = true);
+        for tree in trees {
+            self.stale.entry(*tree).or_default().is_upset = true;
+        }
     }
 
     /// Notes that a tree's entry has changed.

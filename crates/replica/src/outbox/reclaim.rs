@@ -111,10 +111,9 @@ impl Local {
             return;
         }
         let payloads = std::mem::take(&mut reclaim.payloads);
-        payloads
-            .iter()
-            .filter(|key| !self.needs_payload(core, key).unwrap_or(true))
-            .for_each(|key| remove_payload(core, key));
+        for key in payloads.iter().filter(|key| !self.needs_payload(core, key).unwrap_or(true)) {
+            remove_payload(core, key);
+        }
         // If this fails, the next opening only looks again.
         if !payloads.is_empty() && Table::Dropped.scan(&core.store, self.id).next().is_some() {
             core.commit(|core| Table::Dropped.clear(&mut core.store, self.id)).ok();
@@ -181,6 +180,7 @@ impl Local {
                 false => sweep.remove_type(space, ty, keep),
             })
         });
-        (reclaim.running, reclaim.after) = (Some(Running { types, interrupted, ticket }), None);
+        reclaim.running = Some(Running { types, interrupted, ticket });
+        reclaim.after = None;
     }
 }

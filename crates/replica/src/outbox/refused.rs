@@ -212,7 +212,9 @@ impl RefusedList {
             self.orphans.insert((tree, id), record.change.parents.clone());
             self.lost_parents.extend(record.change.parents.iter());
         }
-        large.iter().for_each(|key| *self.payloads.entry(key.clone()).or_default() += 1);
+        if let Some(key) = &large {
+            *self.payloads.entry(key.clone()).or_default() += 1;
+        }
         self.order.insert((place.seq, id));
         self.by_batch.insert((place.last, place.seq, id));
         self.by_tree.insert((tree, id));

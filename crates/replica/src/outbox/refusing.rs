@@ -71,7 +71,9 @@ impl Local {
         // The rest of their batches, and what has been written on top of them since they were doomed.
         let next = Vec::from_iter(slice.keys().copied());
         self.outbox.doom_followers(&mut slice, next);
-        slice.iter_mut().for_each(|(seq, reason)| *reason = doomed.remove(seq).unwrap_or(*reason));
+        for (seq, reason) in &mut slice {
+            *reason = doomed.remove(seq).unwrap_or(*reason);
+        }
         if !doomed.is_empty() {
             core.clock.again();
         } else if !slice.is_empty() {

@@ -114,7 +114,9 @@ impl Outbox {
     /// Notes that new heads do not cover a queued change. After a restore, the old ones may have.
     pub fn note_uncovered(&mut self, id: &ChangeId) {
         let covered = self.find(id).filter(|(_, queued)| queued.is_covered);
-        covered.map(|(_, queued)| queued.tree).into_iter().for_each(|tree| self.upset(tree));
+        if let Some(tree) = covered.map(|(_, queued)| queued.tree) {
+            self.upset(tree);
+        }
     }
 
     /// A tree's changes that the index has covered, if its heads have not moved since. Without the content, nothing else shows it.
@@ -247,7 +249,8 @@ impl Local {
                 if retiring {
                     is_upset |= self.retire(core, &ty, stub, &leaving)?;
                     let news = self.outbox.stale.entry(tree).or_default();
-                    (news.is_upset, news.moved) = (news.is_upset || is_upset, moved);
+                    news.is_upset = news.is_upset || is_upset;
+                    news.moved = moved;
                     continue;
                 }
                 not_retired.push(tree);
@@ -272,7 +275,9 @@ impl Local {
                 self.release_if_done(core, &ty, tree, stub.as_ref())?;
             }
         }
-        not_retired.into_iter().for_each(|tree| self.outbox.upset(tree));
+        for tree in not_retired {
+            self.outbox.upset(tree);
+        }
         // Otherwise the end of the store's job brings the next turn.
         if !self.outbox.put_off.is_empty() && self.slice_bytes(core) > 0 {
             core.clock.again();
@@ -283,7 +288,9 @@ impl Local {
     /// Marks rescued changes as saved which the index has `covered`, although they stay behind a large payload.
     fn mark_not_lost(&mut self, core: &mut Core, covered: impl Iterator<Item = Seq>) {
         let shown = covered.filter(|seq| Lane::of(*seq) == Lane::Lost && !self.outbox.needs_verdict(*seq));
-        BTreeSet::from_iter(shown).into_iter().for_each(|seq| self.mark_saved(core, seq));
+        for seq in BTreeSet::from_iter(shown) {
+            self.mark_saved(core, seq);
+        }
     }
 
     /// How much may leave the outbox in the next commit. On a tight disk a backlog must not outrun the flushes.
@@ -313,7 +320,8 @@ impl Local {
         let (mut shown, mut detached) = (Vec::new(), 0);
         for (seq, place) in self.places(core, ty, tree, stub)? {
             let Some(queued) = self.outbox.changes.get_mut(&seq) else { continue };
-            (queued.overlaid, queued.is_covered) = (place == Place::Overlaid, false);
+            queued.overlaid = place == Place::Overlaid;
+            queued.is_covered = false;
             self.outbox.work.placings += 1;
             detached += usize::from(!queued.overlaid);
             shown.extend((place == Place::Stored).then_some(seq));

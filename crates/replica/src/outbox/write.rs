@@ -51,7 +51,9 @@ impl Local {
         let (commit, ()) = core.transact(|core| {
             edits.into_iter().try_for_each(|edit| self.add_edit(core, &mut batch, edit, time_ms))?;
             batch.binder.store(&mut core.store, self.id)?;
-            batch.trees.iter().for_each(|(tree, (ty, _))| changed.entry(ty.clone()).or_default().push(*tree));
+            for (tree, (ty, _)) in &batch.trees {
+                changed.entry(ty.clone()).or_default().push(*tree);
+            }
             for (ty, objects) in &changed {
                 self.trees.changed_log().add_objects(&mut core.store, ty, objects.iter().copied())?;
             }
@@ -69,7 +71,9 @@ impl Local {
             queued.commit = commit.0;
             self.outbox.insert(seq, &batch.trees[&queued.tree].0, queued);
         }
-        batch.trees.into_iter().for_each(|(tree, (_, overlay))| self.outbox.set_overlay(tree, overlay));
+        for (tree, (_, overlay)) in batch.trees {
+            self.outbox.set_overlay(tree, overlay);
+        }
         self.overlay_second_starts(core, first..self.outbox.next_seq(Lane::Local));
         self.tell_written(core, changed);
         Ok((commit, batch.written))

@@ -45,12 +45,18 @@ impl Lag {
         match message {
             ToDevice::Withheld { what, .. } => return self.withheld = Some(what.clone()),
             ToDevice::Lacked { changes, .. } => return self.lacked = *changes,
-            ToDevice::Started { .. } | ToDevice::Beat { .. } => (self.withheld, self.lacked) = (None, 0),
+            ToDevice::Started { .. } | ToDevice::Beat { .. } => {
+                self.withheld = None;
+                self.lacked = 0;
+            }
             ToDevice::Feed { is_passing: false, .. } => self.withheld = None,
             _ => {}
         }
         match message {
-            ToDevice::Started { types, .. } => (self.listed, self.to_come) = (types.clone(), BTreeMap::new()),
+            ToDevice::Started { types, .. } => {
+                self.listed = types.clone();
+                self.to_come = BTreeMap::new();
+            }
             ToDevice::Feed { ty, behind: 0, .. } => drop(self.to_come.remove(ty)),
             ToDevice::Feed { ty, behind, .. } => drop(self.to_come.insert(ty.clone(), *behind)),
             _ => {}

@@ -45,8 +45,12 @@ impl Ranking {
 #[test]
 fn a_rare_type_does_not_displace_a_frequent_one_but_a_run_of_it_does() {
     let ([log, order], mut ranking) = (["log", "order"].map(|name| TypeName::new(name).unwrap()), Ranking::default());
-    [&order, &log, &log, &log, &order].into_iter().for_each(|ty| ranking.note_found(ty));
+    for ty in [&order, &log, &log, &log, &order] {
+        ranking.note_found(ty);
+    }
     assert!(ranking.iter().eq([&log, &order]));
-    [&order; 2].into_iter().for_each(|ty| ranking.note_found(ty));
+    for ty in [&order; 2] {
+        ranking.note_found(ty);
+    }
     assert!(ranking.iter().eq([&order, &log]));
 }

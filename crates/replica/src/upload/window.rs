@@ -31,7 +31,8 @@ impl Window {
     /// and a writer with little in flight is not the cause.
     pub fn note_turned_away(&mut self, in_flight: usize, sent_at: Now, now: Now) {
         if in_flight >= 2 * LEAST_BYTES && self.narrowed_at.is_none_or(|at| sent_at > at) {
-            (self.bytes, self.narrowed_at) = ((in_flight.min(self.bytes) / 2).max(LEAST_BYTES), Some(now));
+            self.bytes = (in_flight.min(self.bytes) / 2).max(LEAST_BYTES);
+            self.narrowed_at = Some(now);
         }
     }
 }
@@ -50,7 +51,9 @@ mod tests {
         window.note_turned_away(1 << 20, at(0), at(1));
         window.note_turned_away(1 << 19, at(0), at(2));
         assert_eq!(window.bytes, 1 << 19);
-        (2..20).for_each(|second| window.note_turned_away(1 << 19, at(2 * second), at(2 * second + 1)));
+        for second in 2..20 {
+            window.note_turned_away(1 << 19, at(2 * second), at(2 * second + 1));
+        }
         assert_eq!(window.bytes, LEAST_BYTES);
         window.note_saved(GROWTH * MOST_BYTES);
         assert_eq!(window.bytes, MOST_BYTES);

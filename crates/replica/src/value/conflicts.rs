@@ -101,7 +101,8 @@ pub(super) fn find(history: &History<'_>, loose: &[Item], is_long: bool) -> Resu
             advance(history, &mut known, reached, None)?;
             stage = STAGE_CHANGES.max(reached.saturating_sub(known.waists.last().map_or(0, |waist| waist.depth)));
         }
-        (known.open, known.heads) = (advance(history, &mut known, length, Some(loose))?, heads.clone());
+        known.open = advance(history, &mut known, length, Some(loose))?;
+        known.heads = heads.clone();
         known.open.sort_by(|one, other| one.path.cmp(&other.path));
     }
     let conflicts = known.open.iter().map(|open| open.to_conflict()).collect();
@@ -186,7 +187,9 @@ fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]
         let is_repeat = operation.is_some_and(|id| operations.note(id));
         twins_end = twins_end.max(operation.map_or(0, |id| last_twins[&id]));
         let patch = if is_repeat || is_waist && open.is_empty() { None } else { read_patch(history, item)? };
-        patch.iter().for_each(|patch| open.retain(|conflict| !patch.writes(&conflict.path)));
+        if let Some(patch) = &patch {
+            open.retain(|conflict| !patch.writes(&conflict.path));
+        }
         if is_waist {
             fork_start = at + 1;
             let depth = base.depth + fork_start as u64;

@@ -85,7 +85,9 @@ impl Field {
     fn write(&mut self, part: Json, origin: &Rc<Origin>, clock: &Clock) {
         let value = if let Json::Object(parts) = part {
             self.drop_seen(clock);
-            parts.into_iter().for_each(|(name, part)| self.below.entry(name).or_default().write(part, origin, clock));
+            for (name, part) in parts {
+                self.below.entry(name).or_default().write(part, origin, clock);
+            }
             None
         } else {
             self.drop_all_seen(clock);

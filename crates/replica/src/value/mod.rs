@@ -140,7 +140,9 @@ impl Merge<'_> {
         loop {
             let stored = self.base().map_or(0, |base| base.stored).min(unread);
             let older = self.history.stored(stored + 1..std::mem::replace(&mut unread, stored) + 1, &mut room_bytes)?;
-            older.into_iter().rev().for_each(|item| items.push_front(item));
+            for item in older.into_iter().rev() {
+                items.push_front(item);
+            }
             if let Some(order) = self.order(&items, is_all) {
                 if self.live.is_none() {
                     self.kept.count_stored(&items, length);
@@ -195,11 +197,16 @@ impl Merge<'_> {
                 merged.name = self.history.name(item)?;
             }
             match self.history.step(item, merged.deleted || is_repeat)? {
-                Step::Tombstone => (merged.value, merged.deleted) = (Json::Null, true),
+                Step::Tombstone => {
+                    merged.value = Json::Null;
+                    merged.deleted = true;
+                }
                 Step::Opaque if is_repeat => {}
                 Step::Opaque => merged.opaque = Some(item.id),
                 Step::Patch { bytes, .. } => {
-                    parse_patch(&bytes).into_iter().for_each(|it| merge_patch(&mut merged.value, it))
+                    if let Ok(it) = parse_patch(&bytes) {
+                        merge_patch(&mut merged.value, it);
+                    }
                 }
             }
             if let Some((_, prefix)) = prefixes.next_if(|(place, _)| *place == done) {

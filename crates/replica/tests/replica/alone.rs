@@ -318,7 +318,9 @@ fn a_power_cut_at_any_point_keeps_all_of_a_long_write_or_leaves_nothing_of_it() 
         assert!(kept == 400 || kept == 0 && !confirmed);
         outcomes[kept / 400] += 1;
         alone.write_patch(note(), json!({})).unwrap();
-        (0..5).for_each(|_| drop(alone.run()));
+        for _ in 0..5 {
+            drop(alone.run());
+        }
         assert_eq!((alone.stored(b"o"), alone.stored(b"u")), (kept + 1, 0));
         assert_eq!(alone.lose_power().objects(), kept + 1);
     }
@@ -330,13 +332,17 @@ fn a_long_write_that_is_dropped_leaves_no_record_or_payload() {
     let mut alone = Alone::new(9);
     let dropped = alone.begin(1).unwrap();
     drop(dropped);
-    (0..2).for_each(|_| drop(alone.run()));
+    for _ in 0..2 {
+        drop(alone.run());
+    }
     assert_eq!((alone.stored(b"u"), alone.stored(b"o"), alone.payload_files()), (0, 0, 0));
 
     let (finished, dropped) = (alone.begin(1).unwrap(), alone.begin(1).unwrap());
     alone.finish(finished).unwrap();
     drop(dropped);
-    (0..2).for_each(|_| drop(alone.run()));
+    for _ in 0..2 {
+        drop(alone.run());
+    }
     assert_eq!((alone.stored(b"w"), alone.stored(b"o"), alone.payload_files()), (1, 2, 1));
 }
 

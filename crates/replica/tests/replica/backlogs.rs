@@ -38,7 +38,9 @@ fn drain((kbit_s, round_trip_ms): (u64, u64), batch: usize, outage: Outage) -> (
     depot.world.start(crew);
     let edits =
         (0..count).map(|at| (Target::Append { object: orders[at % orders.len()], parents: None }, Some(PAYLOAD_BYTES)));
-    Vec::from_iter(edits).chunks(batch).for_each(|edits| drop(depot.world.write_batch(crew, edits.to_vec()).unwrap()));
+    for edits in Vec::from_iter(edits).chunks(batch) {
+        drop(depot.world.write_batch(crew, edits.to_vec()).unwrap());
+    }
     depot.come_back();
 
     let world = &mut depot.world;
@@ -90,7 +92,9 @@ fn a_writer_on_a_thin_link_is_not_sent_its_backlog_back() {
         depot.world.isolate(crew);
         depot.world.set_link(crew, Link { delay: ms(50), jitter: ms(0), bits_per_second: kbit_s * 1000 });
         depot.world.start(crew);
-        (0..count).for_each(|_| _ = depot.world.try_create(crew, "order", Some(1000)).unwrap());
+        for _ in 0..count {
+            _ = depot.world.try_create(crew, "order", Some(1000)).unwrap();
+        }
         let received = depot.downloaded(|depot| {
             depot.come_back();
             depot.world.try_sync(crew, secs(400)).unwrap();
@@ -151,7 +155,9 @@ fn a_new_connection_offers_unsaved_changes_first_and_saved_ones_only_if_the_feed
         ToDevice::Feed { channel, .. } | ToDevice::Beat { channel, .. } if holds_back.get() => *channel = 0,
         _ => {}
     });
-    (0..5000).for_each(|_| drop(world.try_create(crew, "order", Some(400))));
+    for _ in 0..5000 {
+        drop(world.try_create(crew, "order", Some(400)));
+    }
     world.wait_until("all are saved, and still queued", secs(10), |world| world.status(crew).unsaved == 0);
     world.drop_connections(crew, None);
     is_held_back.set(false);

@@ -82,7 +82,9 @@ fn a_mirror_stays_exact_through_writes_refusals_selections_pins_and_crashes() {
     for seed in 0..40 {
         let (mut depot, mut rng) = (Depot::new(seed), StdRng::seed_from_u64(seed));
         let (crew, space) = (depot.crew, depot.space);
-        TYPES.into_iter().for_each(|name| drop(depot.publish(name, 10, 100)));
+        for name in TYPES {
+            drop(depot.publish(name, 10, 100));
+        }
         depot.world.sync(crew);
         let cursor = depot.world.call(crew, |replica, now| replica.first_changed_cursor(space, now)).unwrap();
         let mut mirror = Mirror { objects: BTreeMap::new(), cursor };

@@ -109,7 +109,9 @@ impl Model {
             it.values.iter().map(|side| (side.change, side.value.to().unwrap())).collect()
         };
         assert_eq!(BTreeMap::from_iter(object.conflicts.iter().map(|it| (it.path.clone(), sides(it)))), expected);
-        object.conflicts.iter().for_each(|it| assert_eq!(it.values.last().unwrap().value, object.value[&it.path[1..]]));
+        for it in &object.conflicts {
+            assert_eq!(it.values.last().unwrap().value, object.value[&it.path[1..]]);
+        }
         expected.len()
     }
 }

@@ -40,7 +40,9 @@ fn the_repeat_of_a_write_whose_fsync_failed_is_that_write() {
         alone.disk.fail_syncs(1);
         let failed = create(&mut alone).unwrap();
         assert!(alone.run().iter().any(|event| matches!(event, Event::StorageFailed { .. })));
-        (0..3).for_each(|_| drop(alone.run()));
+        for _ in 0..3 {
+            drop(alone.run());
+        }
         let mut alone = if restarts { alone.lose_power() } else { alone };
         assert!(alone.replica.entry(SPACE, failed.object).is_ok());
         let made = create(&mut alone).unwrap();

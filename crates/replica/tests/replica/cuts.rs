@@ -31,7 +31,9 @@ fn queued_photos_go_up_one_after_another() {
         let (crew, names) = (edge.depot.crew, Vec::from_iter((0..types).map(|number| format!("photo_{number}"))));
         let world = edge.start();
         world.select(crew, &Vec::from_iter(names.iter().map(String::as_str)));
-        names.iter().cycle().take(70).for_each(|ty| _ = world.try_create(crew, ty, Some(17_000)).unwrap());
+        for ty in names.iter().cycle().take(70) {
+            _ = world.try_create(crew, ty, Some(17_000)).unwrap();
+        }
         let cuts = edge.cut_until(|world| world.status(crew).unsaved <= 60);
         assert!(cuts < 40, "{cuts} cuts for ten photos of {types} types");
     }
@@ -83,9 +85,15 @@ fn cuts_for_spaces(count: usize, bytes: Option<usize>, (link, backlogs, was_fast
     for pair @ [office, crew] in pairs.iter().copied() {
         let grant = world.grant(&pair, Some(Role::Writer));
         world.wait_saved(grant);
-        pair.into_iter().for_each(|tablet| world.select(tablet, &types));
-        types.iter().for_each(|ty| _ = world.create(office, ty));
-        [office, crew].into_iter().for_each(|tablet| _ = world.sync(tablet));
+        for tablet in pair {
+            world.select(tablet, &types);
+        }
+        for ty in &types {
+            _ = world.create(office, ty);
+        }
+        for tablet in [office, crew] {
+            _ = world.sync(tablet);
+        }
     }
     if was_fast {
         world.isolate(*crew);
@@ -93,10 +101,16 @@ fn cuts_for_spaces(count: usize, bytes: Option<usize>, (link, backlogs, was_fast
         world.crash(*crew, Crash::Kill);
     }
     for [office, _] in &pairs[..backlogs] {
-        (0..2000).for_each(|_| _ = world.try_create(*office, "type_0", Some(500)).unwrap());
+        for _ in 0..2000 {
+            _ = world.try_create(*office, "type_0", Some(500)).unwrap();
+        }
     }
-    pairs.iter().for_each(|[office, _]| _ = world.try_create(*office, "type_9", bytes).unwrap());
-    pairs.iter().for_each(|[office, _]| _ = world.sync(*office));
+    for [office, _] in &pairs {
+        _ = world.try_create(*office, "type_9", bytes).unwrap();
+    }
+    for [office, _] in &pairs {
+        _ = world.sync(*office);
+    }
     world.set_link(*crew, Link { delay: ms(link.1 / 2), jitter: ms(0), bits_per_second: link.0 * 1000 });
     if was_fast {
         world.heal();

@@ -157,7 +157,9 @@ fn no_lost_block_has_a_discarded_write_saved() {
         let mut depot = Depot::new(0);
         let (crew, space) = (depot.crew, depot.space);
         depot.world.select(crew, &["order", "log", "photo"]);
-        ["log", "photo"].into_iter().for_each(|ty| _ = depot.world.create(crew, ty));
+        for ty in ["log", "photo"] {
+            _ = depot.world.create(crew, ty);
+        }
         // Narrowing writes the index out.
         let flush = |depot: &mut Depot, types| {
             depot.world.select(crew, types);
@@ -242,7 +244,9 @@ fn reads_fail_while_the_outbox_cannot_be_loaded() {
     assert!(matches!(replica.status(SPACE, alone.now).unwrap().problem, Some(Problem::Storage(_))));
     let store = alone.replica.store_mut();
     store.put_meta(&name, &sound).and_then(|()| store.commit_durably()).unwrap();
-    (0..10).for_each(|_| drop(alone.run()));
+    for _ in 0..10 {
+        drop(alone.run());
+    }
     assert_eq!(alone.objects(), 1);
 }
 
@@ -266,7 +270,9 @@ fn content_that_damage_drops_is_told_of_as_a_change() {
             Vec::from_iter((0..9).flat_map(|_| alone.replica.changed(SPACE, &mut cursor, 9).unwrap()).map(|it| it.id))
         };
         changed(&alone);
-        (0..3).for_each(|_| drop(alone.run()));
+        for _ in 0..3 {
+            drop(alone.run());
+        }
         let disk = alone.disk.snapshot();
         let (path, len) = disk.files().into_iter().find(|(path, _)| path.contains("/content/")).unwrap();
         disk.flip_byte(&path, len - 1);
@@ -295,7 +301,9 @@ fn an_unreadable_payload_is_fetched_again_if_it_was_saved_and_otherwise_refused_
         let unsaved = depot.world.try_create(crew, "order", Some(100_000)).unwrap();
         depot.world.run_for(secs(1));
         depot.world.note_corruption(crew.host);
-        [saved, unsaved.object].into_iter().for_each(|object| spoil(&depot, object));
+        for object in [saved, unsaved.object] {
+            spoil(&depot, object);
+        }
         let read = |depot: &Depot| {
             let change = depot.world.heads(crew, saved)[0];
             Ok::<_, Error>(depot.world.replica(crew).payload(space, saved, change)?.read_to_end(&mut Vec::new())?)
@@ -339,7 +347,9 @@ fn a_part_of_a_batch_that_is_back_after_a_restore_proves_nothing_of_the_rest() {
         let ids = [batch[0].change, batch[1].change];
         depot.world.intercept(crew, move |message| {
             if let ToDevice::Verdicts { verdicts, .. } = message {
-                verdicts.iter_mut().filter(|(id, _)| ids.contains(id)).for_each(|(_, it)| *it = Verdict::Crowded);
+                for (_, it) in verdicts.iter_mut().filter(|(id, _)| ids.contains(id)) {
+                    *it = Verdict::Crowded;
+                }
             }
         });
         depot.come_back();
@@ -385,7 +395,9 @@ fn real_folders_of_earlier_releases_open_whole_wherever_the_upgrade_is_cut_short
             if !was_cut_short {
                 assert!(writes > 20);
                 let originals = ["format", "index-1/checkpoint", "index-1/commits/0000000000", "index-1/meta-1-1"];
-                originals.iter().for_each(|name| disk.shared().remove(&format!("store/{name}")).unwrap());
+                for name in &originals {
+                    disk.shared().remove(&format!("store/{name}")).unwrap();
+                }
                 assert_whole(&disk);
                 break;
             }
@@ -446,7 +458,9 @@ fn a_device_that_has_lost_all_its_stubs_knows_that_it_has_synced_and_repeats_no_
     world.crash(crew, Crash::Kill);
     let disk = world.disk(crew).clone();
     let runs = disk.files().into_iter().filter(|(path, _)| path.contains("/stubs-"));
-    runs.for_each(|(path, _)| disk.shared().remove(&path).unwrap());
+    for (path, _) in runs {
+        disk.shared().remove(&path).unwrap();
+    }
     world.start(crew);
     world.run_for(secs(5));
     let repeated = create(&mut world);
@@ -468,11 +482,15 @@ fn a_folder_that_has_lost_all_its_stubs_and_has_no_name_stored_does_not_pass_for
     alone.replica.store_mut().commit_durably().unwrap();
     alone.run();
     let runs = alone.disk.files().into_iter().filter(|(path, _)| path.contains("/stubs-"));
-    runs.for_each(|(path, _)| alone.disk.shared().remove(&path).unwrap());
+    for (path, _) in runs {
+        alone.disk.shared().remove(&path).unwrap();
+    }
     alone.disk.kill();
     drop(alone.replica);
     let mut alone = Alone::on(alone.disk);
-    (0..9).for_each(|_| drop(alone.run()));
+    for _ in 0..9 {
+        drop(alone.run());
+    }
     let status = status(&alone);
     assert_eq!((status.name, status.counts.present + status.counts.pending), (None, 1), "nothing else shows the loss");
     assert!(!status.only_own_writes);

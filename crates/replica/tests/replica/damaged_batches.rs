@@ -31,7 +31,9 @@ pub fn commit_bodies(disk: &SimDisk) -> (String, Vec<u64>) {
 
 /// Flips a byte of the commit log or the metadata, and the same one of its spare, so that it is lost.
 pub fn flip_both(disk: &SimDisk, path: &str, offset: u64) {
-    [path, &path.replace("index-1/", "index-1/spare-")].iter().for_each(|path| disk.flip_byte(path, offset));
+    for path in &[path, &path.replace("index-1/", "index-1/spare-")] {
+        disk.flip_byte(path, offset);
+    }
 }
 
 impl Alone {
@@ -47,7 +49,9 @@ impl Alone {
     fn lose_marks_and_receipts(&mut self) {
         let store = self.replica.store_mut();
         let keys: Vec<_> = store.scan_meta(&[], b"u").map(|entry| entry.unwrap().0).collect();
-        keys.iter().for_each(|key| store.remove_meta(key).unwrap());
+        for key in &keys {
+            store.remove_meta(key).unwrap();
+        }
         store.commit_durably().unwrap();
     }
 
@@ -58,7 +62,9 @@ impl Alone {
     }
 
     fn settled(mut self) -> Self {
-        (0..30).for_each(|_| drop(self.run()));
+        for _ in 0..30 {
+            drop(self.run());
+        }
         self
     }
 
@@ -132,7 +138,9 @@ fn a_write_in_doubt_stays_readable_with_its_edits_through_power_cuts_and_narrowi
     for writes in 0..12 {
         let mut cut_off = Alone::on(disk.snapshot());
         cut_off.disk.crash_after(writes);
-        (0..10).for_each(|_| drop(cut_off.run()));
+        for _ in 0..10 {
+            drop(cut_off.run());
+        }
         let reopened = cut_off.lose_power().settled();
         assert_eq!((reopened.refused().len(), reopened.unsaved()), (BATCH + 1, 1));
         for Refused { id, object, .. } in reopened.refused() {
@@ -259,7 +267,9 @@ fn no_damaged_range_of_keys_lets_a_part_of_a_batch_be_offered() {
         alone.run();
         let store = alone.replica.store_mut();
         let keys = store.scan_meta(&[], &[]).map(|entry| entry.unwrap().0).filter(|key| b"box".contains(&key[0]));
-        Vec::from_iter(keys)[lost.clone()].iter().for_each(|key| store.remove_meta(key).unwrap());
+        for key in &Vec::from_iter(keys)[lost.clone()] {
+            store.remove_meta(key).unwrap();
+        }
         store.commit_durably().unwrap();
         let alone = alone.lose_power().settled();
         let left = (1..=3).filter(|at| !lost.contains(at)).count();

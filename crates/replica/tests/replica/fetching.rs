@@ -114,9 +114,15 @@ fn a_crowd_shares_the_pages_that_a_node_has_built() {
     let (mut depot, _) = Depot::with_photos(8, 3000, 100);
     let crowd: Vec<_> = (0..12).map(|_| depot.world.join(depot.space, &[])).collect();
     let Depot { mut world, space, .. } = depot;
-    crowd.iter().for_each(|tablet| _ = world.sync(*tablet));
-    crowd.iter().for_each(|tablet| world.select(*tablet, &["photo"]));
-    crowd.iter().for_each(|tablet| _ = world.sync(*tablet));
+    for tablet in &crowd {
+        _ = world.sync(*tablet);
+    }
+    for tablet in &crowd {
+        world.select(*tablet, &["photo"]);
+    }
+    for tablet in &crowd {
+        _ = world.sync(*tablet);
+    }
     let totals = world.owners(space).map(|node| world.node(node).feed_stats().totals);
     let pages_each = totals.iter().map(|totals| totals.pages).sum::<u64>() / 12;
     assert!(pages_each >= 4 && totals.iter().all(|totals| totals.stored.pages_made <= pages_each), "{totals:?}");
@@ -154,7 +160,9 @@ fn without_a_cursor_only_the_missed_changes_are_pulled() {
     depot.world.sync(depot.crew);
     depot.world.isolate(depot.crew);
     depot.world.call(depot.crew, |replica, now| replica.forget_cursors(now)).unwrap();
-    orders.iter().step_by(10).for_each(|order| _ = depot.world.edit(depot.office, *order));
+    for order in orders.iter().step_by(10) {
+        _ = depot.world.edit(depot.office, *order);
+    }
     depot.world.run_for(secs(10));
     let bytes = depot.downloaded(|depot| {
         depot.come_back();
@@ -166,7 +174,9 @@ fn without_a_cursor_only_the_missed_changes_are_pulled() {
 #[test]
 fn a_long_history_that_keeps_growing_arrives_once() {
     let (mut depot, photos) = Depot::with_photos(5, 1, 10);
-    (0..20_000).for_each(|_| _ = depot.world.edit(depot.office, photos[0]));
+    for _ in 0..20_000 {
+        _ = depot.world.edit(depot.office, photos[0]);
+    }
     depot.world.sync(depot.office);
     depot.world.set_link(depot.crew, Link { bits_per_second: 4_000_000, ..FIELD });
     let mut changes = 20_000;
@@ -206,7 +216,9 @@ fn pending_after_a_sync_amid_photos(seed: u64) -> u64 {
     depot.world.sync(depot.crew);
     let Depot { mut world, crew, office, .. } = depot;
     let shoot = |world: &mut instep_sim::World, count| {
-        (0..count).for_each(|_| _ = world.try_create(office, "photo", Some(300_000)).unwrap());
+        for _ in 0..count {
+            _ = world.try_create(office, "photo", Some(300_000)).unwrap();
+        }
     };
     shoot(&mut world, 5);
     world.sync(office);

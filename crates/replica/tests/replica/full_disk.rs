@@ -243,12 +243,16 @@ fn a_backlog_of_edits_or_of_tiny_writes_leaves_a_disk_that_it_has_filled() {
 
 #[test]
 fn a_backlog_leaves_a_quota_that_it_has_used_up() {
-    [false, true].into_iter().for_each(|are_edits| fill_and_save(Limit::Quota, 50, (4000, 20), are_edits));
+    for are_edits in [false, true] {
+        fill_and_save(Limit::Quota, 50, (4000, 20), are_edits);
+    }
 }
 
 #[test]
 fn a_backlog_leaves_a_disk_that_another_program_has_filled() {
-    [false, true].into_iter().for_each(|are_edits| fill_and_save(Limit::Neighbour, 50, (4000, 20), are_edits));
+    for are_edits in [false, true] {
+        fill_and_save(Limit::Neighbour, 50, (4000, 20), are_edits);
+    }
 }
 
 #[test]
@@ -334,12 +338,16 @@ fn a_device_without_a_reserve_holds_no_room_back_for_its_backlog() {
 
 #[test]
 fn a_backlog_leaves_a_quota_that_the_commit_logs_take_half_of() {
-    [8, 16, 24].into_iter().for_each(|mib| fill_and_save(Limit::Quota, mib, (4000, 20), false));
+    for mib in [8, 16, 24] {
+        fill_and_save(Limit::Quota, mib, (4000, 20), false);
+    }
 }
 
 #[test]
 fn a_backlog_that_has_no_reserve_leaves_a_full_disk() {
-    [50, 130].into_iter().for_each(|mib| fill_and_save(Limit::Unreserved, mib, (4000, 20), false));
+    for mib in [50, 130] {
+        fill_and_save(Limit::Unreserved, mib, (4000, 20), false);
+    }
 }
 
 #[test]
@@ -364,7 +372,9 @@ fn a_backlog_that_has_no_reserve_outlasts_crashes_while_it_leaves() {
 fn a_photos_verdict_is_stored_although_the_backlog_beside_it_is_short_of_room() {
     let (mut world, tablet) = offline_tablet(&["order"]);
     let photo = world.try_create(tablet, "order", Some(100_000)).unwrap().change;
-    (0..20).for_each(|_| _ = world.write_batch(tablet, new_orders(20, 4000)).unwrap());
+    for _ in 0..20 {
+        _ = world.write_batch(tablet, new_orders(20, 4000)).unwrap();
+    }
     world.run_for(secs(2));
     world.crash(tablet, Crash::Kill);
     drop_backlogs_reserve(&world, tablet);
@@ -472,7 +482,9 @@ fn with_saved_photos() -> (World, Tablet) {
     let (mut world, space) = with_space();
     let tablet = world.join(space, &["photo", "order", "memo"]);
     world.create(tablet, "memo");
-    (0..30).for_each(|_| _ = world.try_create(tablet, "photo", Some(300_000)).unwrap());
+    for _ in 0..30 {
+        _ = world.try_create(tablet, "photo", Some(300_000)).unwrap();
+    }
     world.sync(tablet);
     world.run_for(secs(5));
     world.isolate(tablet);
@@ -580,7 +592,9 @@ fn a_backlog_that_is_spread_over_many_spaces_leaves_a_disk_that_it_has_filled() 
         tablets.push(tablet);
     }
     world.set_link(first, Link::LAN);
-    tablets.iter().for_each(|tablet| _ = world.sync(*tablet));
+    for tablet in &tablets {
+        _ = world.sync(*tablet);
+    }
     world.isolate(first);
     world.set_free_bytes(first, Some(60 << 20));
     restart(&mut world, first);
@@ -597,7 +611,9 @@ fn a_backlog_that_is_spread_over_many_spaces_leaves_a_disk_that_it_has_filled() 
 
 #[test]
 fn a_backlog_that_has_filled_the_disk_is_refused_if_its_author_may_no_longer_write() {
-    [None, Some(Role::Reader)].into_iter().for_each(|role| fill_and_be_refused(role, (100, 300)));
+    for role in [None, Some(Role::Reader)] {
+        fill_and_be_refused(role, (100, 300));
+    }
 }
 
 #[test]

@@ -31,7 +31,9 @@ fn a_saved_change_under_an_unsaved_edit_is_not_denied_while_its_entry_is_in_doub
     flush(&mut world);
     world.crash(crew, Crash::Kill);
     assert!(!runs.is_empty());
-    runs.iter().for_each(|(path, _)| disk.shared().remove(path).unwrap());
+    for (path, _) in &runs {
+        disk.shared().remove(path).unwrap();
+    }
     world.start(crew);
     for _ in 0..1000 {
         let edit = Target::Append { object: saved.object, parents: Some(Heads::one(saved.change)) };
@@ -63,7 +65,9 @@ fn restore_with_a_refusal_that_was_overturned(is_creation: bool, orders: usize) 
     world.wait_saved(write.change);
     world.sync(office);
     world.edit(office, write.object);
-    orders[1..].iter().for_each(|other| _ = world.edit(office, *other));
+    for other in &orders[1..] {
+        _ = world.edit(office, *other);
+    }
     world.sync(office);
 
     world.restore(crew, &copy, false);

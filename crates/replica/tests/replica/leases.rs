@@ -90,15 +90,21 @@ fn a_failed_edit_frees_its_payload_unless_another_change_has_the_same() {
     let mut alone = Alone::new(2);
     let old = alone.small_photo();
     drop(alone.file(after(old, &[])));
-    (0..2).for_each(|_| drop(alone.run()));
+    for _ in 0..2 {
+        drop(alone.run());
+    }
     assert_eq!(alone.payload_files(), 0);
 
     let (failed, kept) = (alone.file(after(old, &[])), alone.file(after(old, &[])));
     drop(failed);
-    (0..2).for_each(|_| drop(alone.run()));
+    for _ in 0..2 {
+        drop(alone.run());
+    }
     let written = alone.write(kept).unwrap().remove(0);
     drop(alone.file(after(old, &[])));
-    (0..2).for_each(|_| drop(alone.run()));
+    for _ in 0..2 {
+        drop(alone.run());
+    }
     alone.assert_has(&written);
 }
 
@@ -177,7 +183,9 @@ fn a_crash_at_any_point_after_a_commit_leaves_no_payload_without_its_change() {
         alone.write(alone.file(Target::Create(ty("photo")))).unwrap();
         alone.disk.fail_syncs(fails_fsync.into());
         alone.disk.crash_after(if fails_fsync { seed } else { 0 });
-        (0..3).for_each(|_| drop(alone.run()));
+        for _ in 0..3 {
+            drop(alone.run());
+        }
         // Dropping it would tidy up, as no crash does.
         std::mem::forget(alone.replica);
         if fails_fsync {
@@ -217,7 +225,9 @@ fn a_long_write_that_is_given_up_gives_its_room_back() {
     // Only a device with the usual, larger overlay has no flush for the removals' own sake.
     std::mem::forget(write);
     let mut alone = alone.lose_power();
-    (0..100).for_each(|_| drop(alone.run()));
+    for _ in 0..100 {
+        drop(alone.run());
+    }
     assert!(tables(&alone) < taken / 10, "{} of {taken} bytes", tables(&alone));
 }
 
@@ -248,7 +258,9 @@ fn fill_and_get_room_back(capacity: u64, is_quota: bool, (edits, bytes): (usize,
         };
         assert!(matches!(error, instep_replica::Error::StorageFull), "{error:?}");
         drop(write);
-        (0..300.max(edits / 100)).for_each(|_| drop(alone.run()));
+        for _ in 0..300.max(edits / 100) {
+            drop(alone.run());
+        }
         // The reserve, and the last file of each copy of the commit log.
         let used = alone.disk.used_bytes();
         assert!(used < 10 << 20, "the failed write keeps its room: {used} of {capacity} bytes, quota: {is_quota}");

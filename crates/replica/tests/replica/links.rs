@@ -14,7 +14,9 @@ fn devices_spread_over_the_owners() {
     let crowd: Vec<_> = (0..60).map(|_| world.add_device(space)).collect();
     let grant = world.grant(&crowd, Some(Role::Reader));
     world.wait_saved(grant);
-    crowd.iter().for_each(|tablet| world.select(*tablet, &[]));
+    for tablet in &crowd {
+        world.select(*tablet, &[]);
+    }
     world.settle();
     let mut served = BTreeMap::<_, usize>::new();
     for tablet in crowd {
@@ -109,7 +111,9 @@ fn the_death_of_a_node_during_a_catch_up_costs_no_dial() {
     depot.world.isolate(crew);
     depot.world.drop_connections(crew, None);
     let edits = orders.iter().map(|&object| (instep_replica::Target::Append { object, parents: None }, Some(4000)));
-    Vec::from_iter(edits).chunks(10).for_each(|edits| drop(depot.world.write_batch(depot.office, edits.to_vec())));
+    for edits in Vec::from_iter(edits).chunks(10) {
+        drop(depot.world.write_batch(depot.office, edits.to_vec()));
+    }
     depot.world.sync(depot.office);
     depot.come_back();
     depot.world.run_for(ms(800));
@@ -154,7 +158,9 @@ fn a_join_of_many_types_takes_far_fewer_turns_than_it_has_types() {
     let all = |depot: &mut Depot, tablet| depot.world.try_select(tablet, instep_model::Selection::All).unwrap();
     let (office, crew) = (depot.office, depot.crew);
     all(&mut depot, office);
-    (0..2000).for_each(|number| _ = depot.world.create(office, &format!("type{number}")));
+    for number in 0..2000 {
+        _ = depot.world.create(office, &format!("type{number}"));
+    }
     depot.world.sync(office);
     let newcomer = depot.world.join(crew.space, &[]);
     all(&mut depot, newcomer);
@@ -184,7 +190,9 @@ fn a_space_takes_turns_for_its_own_sake_and_not_for_those_of_others() {
     };
     let (idle, writing) = (turns_per_s(&mut world, false), turns_per_s(&mut world, true));
     assert!(idle < SPACES / 2 && writing < 5 * SPACES, "{idle} {writing}");
-    world.nodes().to_vec().into_iter().for_each(|node| world.crash(node, Crash::Kill));
+    for node in world.nodes().to_vec() {
+        world.crash(node, Crash::Kill);
+    }
     world.run_for(secs(60));
     let offline = turns_per_s(&mut world, false);
     assert!(offline < 5 * SPACES, "{offline}");

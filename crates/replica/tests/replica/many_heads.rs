@@ -76,7 +76,9 @@ fn an_edit_of_300_heads_does_not_wait_for_a_batch_that_joined_them_in_the_same_m
     let on = |parents| (Target::Append { object: first.object, parents: Some(parents) }, None);
     let forks = world.write_batch(*office, vec![on(Heads::one(first.change)); 300]).unwrap();
     world.sync(*office);
-    world.owners(*space).into_iter().for_each(|node| world.leave_no_room_for_payloads(node));
+    for node in world.owners(*space) {
+        world.leave_no_room_for_payloads(node);
+    }
     let edit = on(forks.iter().map(|fork| fork.change).collect());
     world.write_batch(*office, vec![edit.clone(), (Target::Create(ty("photo")), Some(10_000_000))]).unwrap();
     let alone = world.write_batch(*office, vec![edit]).unwrap();
@@ -96,7 +98,9 @@ fn heads_outlast_cuts(edits: usize) -> bool {
     (0..30).any(|_| {
         world.run_for(secs(10));
         world.drop_connections(crew, None);
-        (0..edits).for_each(|_| _ = world.write_batch(office, vec![fork()]).unwrap());
+        for _ in 0..edits {
+            _ = world.write_batch(office, vec![fork()]).unwrap();
+        }
         world.replica(crew).entry(crew.space, first.object).is_ok_and(|entry| entry.heads.len() >= 2000)
     })
 }

@@ -172,7 +172,9 @@ fn a_long_run_of_followers_is_refused_in_several_commits_children_first() {
     let refused = |alone: &Alone| alone.replica.refused(SPACE, None, 2000).unwrap().items;
     let some = Vec::from_iter(refused(&alone).iter().map(|it| it.id));
     assert!((1..500).contains(&some.len()) && followers.ends_with(&some), "{}", some.len());
-    (0..9).for_each(|_| drop(alone.run()));
+    for _ in 0..9 {
+        drop(alone.run());
+    }
     assert_eq!(refused(&alone).len(), 1001);
 }
 

@@ -15,7 +15,9 @@ impl Depot {
         let photos = depot.publish("photo", PINS, BYTES);
         depot.world.set_link(depot.crew, Link::LAN);
         depot.world.sync(depot.crew);
-        photos.iter().for_each(|photo| depot.pin(*photo, true));
+        for photo in &photos {
+            depot.pin(*photo, true);
+        }
         depot.world.sync(depot.crew);
         depot.world.run_for(secs(5));
         (depot, photos)
@@ -72,7 +74,9 @@ fn freeing_it_outlasts_power_cuts_edits_and_new_pins() {
                 depot.world.start(crew);
             }
             if at % 100 == 0 {
-                [false, true].into_iter().for_each(|is_pinned| depot.pin(photos[at / 100], is_pinned));
+                for is_pinned in [false, true] {
+                    depot.pin(photos[at / 100], is_pinned);
+                }
                 depot.world.run_for(ms(50));
             }
         }

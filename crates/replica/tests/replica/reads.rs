@@ -161,7 +161,11 @@ impl Story<'_> {
             18..20 => world.select(crew, &Vec::from_iter(TYPES.into_iter().filter(|_| rng.random_bool(0.7)))),
             20 => drop(world.call(crew, |replica, now| replica.pin(space, object, rng.random_bool(0.7), now))),
             21 => world.isolate(crew),
-            22 => world.nodes().to_vec().into_iter().for_each(|node| world.set_cut(node, crew, true)),
+            22 => {
+                for node in world.nodes().to_vec() {
+                    world.set_cut(node, crew, true);
+                }
+            }
             23..26 => self.depot.come_back(),
             26 => drop(world.grant(&[crew], Some(*[Role::Reader, Role::Writer, Role::Writer].choose(rng).unwrap()))),
             27 => drop(world.call(crew, |replica, now| replica.retry_refused(space, now))),
@@ -174,12 +178,15 @@ impl Story<'_> {
             30 if let Some(backup) = self.backup.take() => {
                 world.restore(crew, &backup, false);
                 world.start(crew);
-                (self.was_restored, self.has_restarted, self.listed) = (true, true, None);
+                self.was_restored = true;
+                self.has_restarted = true;
+                self.listed = None;
             }
             _ => {
                 world.crash(crew, *[Crash::Kill, Crash::PowerLoss].choose(rng).unwrap());
                 world.start(crew);
-                (self.has_restarted, self.listed) = (true, None);
+                self.has_restarted = true;
+                self.listed = None;
             }
         }
     }
@@ -210,7 +217,8 @@ impl Story<'_> {
                 break;
             }
         }
-        (self.cursor, self.was_restored) = (Some(cursor.to_string().parse().unwrap()), false);
+        self.cursor = Some(cursor.to_string().parse().unwrap());
+        self.was_restored = false;
         self.depot.wait_durable();
     }
 
@@ -273,7 +281,9 @@ fn values_conflicts_pages_events_and_changed_agree_with_a_full_replay() {
     for seed in 0..40 {
         eprintln!("seed {seed}");
         let mut depot = Depot::new(seed);
-        TYPES.repeat(2).into_iter().for_each(|name| _ = depot.world.create(depot.office, name));
+        for name in TYPES.repeat(2) {
+            _ = depot.world.create(depot.office, name);
+        }
         depot.world.sync(depot.office);
         let (rng, (table, screen)) = (StdRng::seed_from_u64(seed), Default::default());
         let (backup, was_restored, has_restarted, cursor, history, listed) = Default::default();

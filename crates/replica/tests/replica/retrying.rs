@@ -125,7 +125,9 @@ fn a_batch_that_has_lost_any_one_change_stays_refused_with_what_follows_it() {
 
 #[test]
 fn a_batch_that_lost_a_change_to_a_discard_under_0_7_0_stays_refused() {
-    (0..3).for_each(|gone| retry_after_losing(gone, Loss::EarlierDiscard, true));
+    for gone in 0..3 {
+        retry_after_losing(gone, Loss::EarlierDiscard, true);
+    }
 }
 
 #[test]

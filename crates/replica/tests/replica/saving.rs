@@ -223,14 +223,17 @@ fn backlog_after(verdict: Verdict, reconnects: bool) -> std::time::Duration {
     let (crew, world, mut left) = (depot.crew, &mut depot.world, 10);
     world.set_link(crew, Link { bits_per_second: 100_000_000, ..FIELD });
     let drain = |world: &mut instep_sim::World, count| {
-        (0..count).for_each(|_| _ = world.try_create(crew, "order", Some(10_000)).unwrap());
+        for _ in 0..count {
+            _ = world.try_create(crew, "order", Some(10_000)).unwrap();
+        }
         world.wait_until("all is saved", secs(60), |world| world.status(crew).unsaved == 0)
     };
     drain(world, 200);
     world.intercept(crew, move |message| {
         if let ToDevice::Verdicts { verdicts, .. } = message {
             for (_, first) in verdicts.iter_mut().take(left) {
-                (*first, left) = (verdict, left - 1);
+                *first = verdict;
+                left -= 1;
             }
         }
     });

@@ -17,7 +17,9 @@ impl Depot {
     fn with_logs(seed: u64, kbit_s: u64, round_trip_ms: u64) -> Self {
         let mut depot = Self::new(seed);
         let Self { world, crew, office, .. } = &mut depot;
-        [*crew, *office].into_iter().for_each(|tablet| world.select(tablet, &["log", "order"]));
+        for tablet in [*crew, *office] {
+            world.select(tablet, &["log", "order"]);
+        }
         world.sync(*crew);
         world.crash(*crew, Crash::Kill);
         world.isolate(*crew);
@@ -101,7 +103,9 @@ fn json_goes_up_compressed_on_any_link() {
         let row = |row| format!(r#""point{row}":{{"gauge_mm":{},"state":"in tolerance"}}"#, 1430 + row % 9);
         let patch = format!("{{{}}}", Vec::from_iter((0..rows).map(row)).join(","));
         let count = 6000 / rows;
-        (0..count).for_each(|_| _ = depot.world.patch(crew, object, None, patch.clone()));
+        for _ in 0..count {
+            _ = depot.world.patch(crew, object, None, patch.clone());
+        }
         let before = depot.world.traffic(crew).bytes_up;
         depot.come_back();
         depot.world.wait_until("all is saved", secs(200), |world| world.status(crew).unsaved == 0);

@@ -91,7 +91,9 @@ fn a_join_and_a_catch_up_end_although_the_link_is_cut_every_ten_seconds() {
         edge.cut_until(|world| world.status(crew).counts.present == count as u64);
         let Depot { world, office, .. } = &mut edge.depot;
         world.crash(crew, Crash::Kill);
-        orders.iter().for_each(|order| _ = world.edit(*office, *order));
+        for order in &orders {
+            _ = world.edit(*office, *order);
+        }
         world.sync(*office);
         let digest = world.status(*office).digest;
         edge.start();
@@ -205,7 +207,9 @@ fn a_device_that_is_not_getting_in_step_says_why_and_how_far_behind_it_is() {
 
     // Three times what the link takes.
     for _ in 0..600 {
-        (0..6).for_each(|_| drop(world.try_create(office, "order", Some(250))));
+        for _ in 0..6 {
+            drop(world.try_create(office, "order", Some(250)));
+        }
         world.run_for(ms(100));
     }
     let status = world.status(crew);
@@ -228,7 +232,9 @@ fn a_device_that_is_not_getting_in_step_says_why_and_how_far_behind_it_is() {
     assert!(matches!(status.problem, Some(Problem::NoLink(_))) && status.time_behind > Some(secs(15)), "{status:?}");
 
     world.heal();
-    world.owners(space)[1..].iter().for_each(|node| world.crash(*node, Crash::Kill));
+    for node in &world.owners(space)[1..] {
+        world.crash(*node, Crash::Kill);
+    }
     world.wait_until("it knows why", secs(40), |world| world.status(crew).problem == Some(Problem::NotServed));
 }
 
@@ -296,7 +302,11 @@ fn a_space_among_many_idle_ones_still_gets_its_own_news() {
     assert!(tablets.iter().all(|tablet| world.status(*tablet).in_step == (*tablet != revoked)));
 
     let owners = world.owners(edited.space);
-    owners.iter().for_each(|from| owners.iter().for_each(|to| world.set_cut(*from, *to, from != to)));
+    for from in &owners {
+        for to in &owners {
+            world.set_cut(*from, *to, from != to);
+        }
+    }
     world.run_for(secs(10));
     let is_behind = |status: instep_replica::Status| !status.in_step && status.time_behind > Some(secs(8));
     assert!(tablets.iter().all(|tablet| is_behind(world.status(*tablet))), "no node can say that it is current");

@@ -26,13 +26,17 @@ fn wait_behind_photos(kbit_s: u64, is_upward: bool, (is_elsewhere, ty, photo_byt
     let Depot { mut world, office, crew, .. } = Depot::new(kbit_s);
     let pair @ [writer, reader] = if is_upward { [crew, office] } else { [office, crew] };
     let archive = if is_elsewhere { in_another_space(&mut world, pair) } else { pair };
-    archive.into_iter().for_each(|tablet| world.select(tablet, &["order", "photo"]));
+    for tablet in archive {
+        world.select(tablet, &["order", "photo"]);
+    }
     world.set_link(crew, link(kbit_s));
     world.run_for(secs(1));
     world.crash(crew, Crash::Kill);
     world.start(crew);
     let count = (kbit_s as usize * 125 * 200 / photo_bytes).max(80);
-    (0..count).for_each(|_| _ = world.try_create(archive[0], ty, Some(photo_bytes)).unwrap());
+    for _ in 0..count {
+        _ = world.try_create(archive[0], ty, Some(photo_bytes)).unwrap();
+    }
     let waits = [10, 3, 4].map(|pause| {
         world.run_for(secs(pause));
         let object = world.try_create(writer, "order", Some(18_000)).unwrap().object;
@@ -70,7 +74,9 @@ fn a_long_edit_does_not_wait_behind_photos_that_come_down() {
 fn a_video_does_not_wait_behind_a_backlog_of_thumbnails() {
     let Depot { mut world, crew, .. } = Depot::new(1);
     world.set_link(crew, link(2000));
-    (0..1000).for_each(|_| _ = world.try_create(crew, "order", Some(20_000)).unwrap());
+    for _ in 0..1000 {
+        _ = world.try_create(crew, "order", Some(20_000)).unwrap();
+    }
     let video = world.try_create(crew, "order", Some(3_000_000)).unwrap().change;
     world.wait_until("the video is saved", secs(50), |world| world.is_saved(video));
 }
@@ -113,7 +119,9 @@ fn upload_twice_at_a_cut_off_owner(are_all_apart_at_first: bool) {
     let (crew, home, world) = (depot.crew, depot.home(), &mut depot.world);
     let others = Vec::from_iter(world.owners(crew.space).into_iter().filter(|owner| *owner != home));
     let set_cuts = |world: &mut World, host, is_cut| {
-        others.iter().flat_map(|other| [(host, *other), (*other, host)]).for_each(|(a, b)| world.set_cut(a, b, is_cut))
+        for (a, b) in others.iter().flat_map(|other| [(host, *other), (*other, host)]) {
+            world.set_cut(a, b, is_cut);
+        }
     };
     world.set_link(crew, link(2000));
     for bytes in [2_000_000, 7_000_000] {
@@ -155,7 +163,9 @@ fn save_past_a_cut_off_owner(dark: Duration, are_all_dark: bool) -> Duration {
     let set_cuts = |world: &mut World, is_dark| {
         let pairs = owners.iter().flat_map(|from| owners.iter().map(move |to| (*from, *to)));
         let pairs = pairs.filter(|(from, to)| from != to && (are_all_dark || [*from, *to].contains(&home)));
-        pairs.for_each(|(from, to)| world.set_cut(from, to, is_dark));
+        for (from, to) in pairs {
+            world.set_cut(from, to, is_dark);
+        }
     };
     set_cuts(world, true);
     world.run_until(dark, |world| world.is_saved(change)).unwrap_or_else(|| {
@@ -196,7 +206,9 @@ fn an_upload_or_a_long_batch_goes_on_while_the_links_between_the_owners_blink() 
             }
             for is_dark in [true, false] {
                 let pairs = owners.iter().flat_map(|from| owners.iter().map(move |to| (*from, *to)));
-                pairs.filter(|(from, to)| from != to).for_each(|(from, to)| world.set_cut(from, to, is_dark));
+                for (from, to) in pairs.filter(|(from, to)| from != to) {
+                    world.set_cut(from, to, is_dark);
+                }
                 world.run_for(secs(if is_dark { dark_s } else { 0 }));
             }
             took += secs(4 + dark_s);
@@ -244,10 +256,14 @@ fn photos_do_not_keep_going_up_twice_to_owners_that_are_all_slow() {
     let mut sent = Vec::new();
     for _ in 0..6 {
         let before = world.traffic(crew).bytes_up;
-        world.owners(space).into_iter().for_each(|owner| world.hold_jobs(owner, Some(PUBLISHING)));
+        for owner in world.owners(space) {
+            world.hold_jobs(owner, Some(PUBLISHING));
+        }
         let change = world.try_create(crew, "order", Some(300_000)).unwrap().change;
         world.run_for(secs(3));
-        world.owners(space).into_iter().for_each(|owner| world.hold_jobs(owner, None));
+        for owner in world.owners(space) {
+            world.hold_jobs(owner, None);
+        }
         world.wait_saved(change);
         world.run_for(secs(3));
         sent.push((world.traffic(crew).bytes_up - before) / 300_000);

@@ -47,7 +47,9 @@ fn a_document_that_was_saved_often_is_merged_once_and_without_the_replica() {
             world.patch(crew, object, None, document(version));
             is_online.then(|| world.sync(crew));
         };
-        (0..SAVES).for_each(|version| save(&mut depot.world, version));
+        for version in 0..SAVES {
+            save(&mut depot.world, version);
+        }
         let (_, first, lent) = depot.read_value(object);
         // A short history's own records are read at each call, and its payloads are not.
         assert!(lent <= SAVES as u64 + 10 && first > lent + SAVES as u64, "{lent} of {first} reads");
@@ -82,7 +84,9 @@ fn a_read_gives_the_value_of_its_own_heads_whatever_is_written_meanwhile() {
 fn a_read_begins_again_if_its_content_is_dropped_and_forgets_refused_writes() {
     let mut depot = Depot::new(1);
     let (crew, space, object) = (depot.crew, depot.space, depot.world.create(depot.crew, "order").object);
-    (0..10).for_each(|version| _ = depot.world.patch(crew, object, None, document(version)));
+    for version in 0..10 {
+        _ = depot.world.patch(crew, object, None, document(version));
+    }
     depot.world.sync(crew);
     let world = RefCell::new(&mut depot.world);
     let lend = |step: &mut dyn FnMut(&Replica)| {

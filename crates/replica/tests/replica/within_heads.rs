@@ -47,14 +47,18 @@ fn other_object() -> ([Change; 3], BatchWriter) {
 
 fn state(trees: &[&Change]) -> Option<TypeState> {
     let mut hash = SetHash::default();
-    trees.iter().for_each(|head| hash.insert(&head.tree(), &Heads::one(head.id())));
+    for head in trees {
+        hash.insert(&head.tree(), &Heads::one(head.id()));
+    }
     Some(TypeState { digest: hash.digest(), trees: trees.len() as u64 })
 }
 
 /// Changes with no heads.
 fn bare<'a>(changes: impl IntoIterator<Item = &'a Change>) -> BatchWriter {
     let mut batch = BatchWriter::default();
-    changes.into_iter().for_each(|change| batch.change(change, false));
+    for change in changes {
+        batch.change(change, false);
+    }
     batch
 }
 
@@ -124,7 +128,9 @@ impl Script {
 
     /// Ends any stream, and begins one with the membership.
     fn start(&mut self, frontier: u64) {
-        self.stream.take().into_iter().for_each(|(conn, _)| self.replica.closed(conn, self.now));
+        if let Some((conn, _)) = self.stream.take() {
+            self.replica.closed(conn, self.now);
+        }
         self.run();
         self.send(|channel| ToDevice::Started { channel, types: vec![(TypeName::members(), 1), (ty("order"), 1)] });
         let root = Root::members(space(), key(ADMIN).id());

@@ -89,7 +89,9 @@ impl Rule {
                 pact.kept.pledge.take_if(|partner| *partner == side);
             }
             Some(Flaw::ReleaseOnThirdsWord) if word.has_payloads.is_some() => {
-                pact.ties[side.other()].errand.iter_mut().for_each(|errand| errand.third = Third::Read);
+                if let Some(errand) = &mut pact.ties[side.other()].errand {
+                    errand.third = Third::Read;
+                }
             }
             _ => {}
         }
@@ -112,20 +114,27 @@ impl Rule {
         let is_fetching = |side: &Side| matches!(before.ties[*side].third, Third::Fetching(_));
         match self.flaw {
             Some(Flaw::OnePeerIsEnough) if !pact.vote.has_read() && facts.read.contains(&true) => {
-                (pact.vote, pact.answers) = (Vote::Fetching(facts.content.record), Default::default());
+                pact.vote = Vote::Fetching(facts.content.record);
+                pact.answers = Default::default();
             }
             Some(Flaw::WholeWithoutPayloads) if pact.vote != Vote::Whole => facts.content.payload = true,
             Some(Flaw::NoteWithoutPledge)
                 if pact.vote == Vote::Whole && facts.content.payload >= facts.content.record =>
             {
-                Side::BOTH.into_iter().for_each(|side| pact.kept.notes[side] |= pact.ties[side].noting.is_some());
+                for side in Side::BOTH {
+                    pact.kept.notes[side] |= pact.ties[side].noting.is_some();
+                }
             }
             Some(Flaw::EarlierBootIsHeard) => facts.haunted_by = None,
             Some(Flaw::ReleaseOnPartnersWord) => {
-                pact.ties.0.iter_mut().flat_map(|tie| &mut tie.question).for_each(|it| it.is_answered = true);
+                for it in pact.ties.0.iter_mut().flat_map(|tie| &mut tie.question) {
+                    it.is_answered = true;
+                }
             }
             Some(Flaw::ReleaseWithoutPayloads) => {
-                Side::BOTH.into_iter().filter(is_fetching).for_each(|it| pact.ties[it].third = Third::Fetching(false));
+                for it in Side::BOTH.into_iter().filter(is_fetching) {
+                    pact.ties[it].third = Third::Fetching(false);
+                }
             }
             _ => {}
         }
@@ -135,7 +144,11 @@ impl Rule {
             Some(Flaw::PledgeErasedFirst) => {
                 pact.kept.pledge = pact.kept.pledge.filter(|it| pact.stands_by_pledge_to(*it))
             }
-            Some(Flaw::PartnersPledgeIgnored) => pact.ties.0.iter_mut().for_each(|tie| tie.is_heeded = false),
+            Some(Flaw::PartnersPledgeIgnored) => {
+                for tie in &mut pact.ties.0 {
+                    tie.is_heeded = false;
+                }
+            }
             _ => {}
         }
     }

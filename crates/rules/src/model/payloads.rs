@@ -198,7 +198,8 @@ impl Rule {
             Step::Upload(to, second) => {
                 only_if(!world.is_told && world.owners().has(to) && world.owners().has(second))?;
                 only_if(!world.is_starting(to) && !world.is_unlinked(second))?;
-                (world.copies, world.word) = (world.copies.with(to).with(second), Some((to, second)));
+                world.copies = world.copies.with(to).with(second);
+                world.word = Some((to, second));
             }
             Step::Tell => {
                 let is_vouched_for = world.word.take().is_some_and(|(to, _)| world.owners().has(to));
@@ -207,23 +208,27 @@ impl Rule {
             }
             Step::Fetch(id) => {
                 only_if(world.keepers().has(id) && !world.copies.has(id) && world.copies.count() > 0)?;
-                (world.copies, world.arrivals) = (world.copies.with(id), world.arrivals.with(id));
+                world.copies = world.copies.with(id);
+                world.arrivals = world.arrivals.with(id);
             }
             Step::Lose(id) => {
                 only_if(world.copies.has(id) && world.starter.is_none_or(|starter| starter.id == id))?;
-                (world.copies, world.starter) = (world.copies.without(id), Some(Starter { id, has_record: None }));
+                world.copies = world.copies.without(id);
+                world.starter = Some(Starter { id, has_record: None });
                 world.word.take_if(|(to, _)| *to == id);
             }
             Step::Rot(id) => {
                 only_if(!self.has_witnesses && world.is_told && world.copies.has(id) && world.starter.is_none())?;
-                (world.copies, world.starter) =
-                    (world.copies.without(id), Some(Starter { id, has_record: Some(true) }));
+                world.copies = world.copies.without(id);
+                world.starter = Some(Starter { id, has_record: Some(true) });
             }
             Step::ReadBack => {
                 let Starter { id, .. } = world.starter.filter(|starter| starter.has_record.is_none())?;
                 world.starter = Some(Starter { id, has_record: Some(world.is_told) });
                 world.word.take_if(|(_, second)| *second == id && !self.has(Flaw::WordOutlivesLink));
-                world.search.iter_mut().for_each(|(_, search)| search.pass_over(holders([id])));
+                if let Some((_, search)) = &mut world.search {
+                    search.pass_over(holders([id]));
+                }
             }
             Step::FindLost(id) => {
                 only_if(self.has_witnesses && world.keepers().has(id) && world.copies.count() == 0)?;
@@ -250,7 +255,8 @@ impl Rule {
             Step::Advance => self.advance(world)?,
         }
         for id in world.copies.iter() {
-            (world.witnesses, world.late_witnesses) = (world.witnesses.without(id), world.late_witnesses.without(id));
+            world.witnesses = world.witnesses.without(id);
+            world.late_witnesses = world.late_witnesses.without(id);
         }
         // A and B are alike, so A need not search.
         let is_waiting = |id| world.is_starting(id) || world.is_finishing(id) || self.has(Flaw::FindingOutlivesOwners);
@@ -267,12 +273,15 @@ impl Rule {
         world.word.take_if(|_| !self.has(Flaw::WordOutlivesOwners));
         world.search.take_if(|_| !self.has(Flaw::FindingOutlivesOwners));
         if world.stage == Stage::Old {
-            (world.stage, world.done) = (Stage::Sealed, if world.is_told { Set::default() } else { ALL });
+            world.stage = Stage::Sealed;
+            world.done = if world.is_told { Set::default() } else { ALL };
             return Some(());
         }
         // The change may end without one new owner.
         only_if(world.done.count() >= 2)?;
-        (world.stage, world.done, world.copies) = (Stage::Steady, Set::default(), world.copies.without(Id::C));
+        world.stage = Stage::Steady;
+        world.done = Set::default();
+        world.copies = world.copies.without(Id::C);
         world.witnesses = std::mem::take(&mut world.late_witnesses).without(Id::C);
         world.starter.take_if(|starter| starter.id == Id::C);
         Some(())

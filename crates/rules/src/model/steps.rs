@@ -154,11 +154,17 @@ impl Rule {
         }
         self.review(world, (id, id), None);
         world.late.take_if(|late| late.to == id);
-        world.late.iter_mut().for_each(|late| late.outlived_sender |= late.from == id);
+        if let Some(late) = &mut world.late {
+            late.outlived_sender |= late.from == id;
+        }
         for (other, side) in ALL.iter().filter_map(|other| Some((other, Trio::Old.side(other, id)?))) {
             let ties = &mut world[other][Trio::Old].ties;
-            ties[side].errand.iter_mut().for_each(|errand| errand.pledger = EARLIER);
-            ties[side.other()].question.iter_mut().for_each(|question| question.pledger = EARLIER);
+            if let Some(errand) = &mut ties[side].errand {
+                errand.pledger = EARLIER;
+            }
+            if let Some(question) = &mut ties[side.other()].question {
+                question.pledger = EARLIER;
+            }
             let mut noticing = world[other][Trio::Old];
             noticing.lose_link(side);
             if noticing != world[other][Trio::Old] {
@@ -189,13 +195,17 @@ impl Rule {
         };
         match act {
             Act::Tells => {
-                shared.for_each(|trio| say(world, trio, Said::Word(self.word(world, (from, to), trio), None)))
+                for trio in shared {
+                    say(world, trio, Said::Word(self.word(world, (from, to), trio), None));
+                }
             }
-            Act::Answers => shared.for_each(|trio| {
-                let told = self.tell(world, (to, from), trio);
-                let is_last = |world: &World| self.word(world, (to, from), trio) == told;
-                say(world, trio, Said::Word(self.word(world, (from, to), trio), is_last(world).then_some(told)));
-            }),
+            Act::Answers => {
+                for trio in shared {
+                    let told = self.tell(world, (to, from), trio);
+                    let is_last = |world: &World| self.word(world, (to, from), trio) == told;
+                    say(world, trio, Said::Word(self.word(world, (from, to), trio), is_last(world).then_some(told)));
+                }
+            }
             Act::IsReadBy => {
                 for trio in shared {
                     let word = self.tell(world, (from, to), trio);

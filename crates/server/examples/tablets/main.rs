@@ -124,7 +124,9 @@ async fn busy(cluster: &Cluster, client: &Client) -> (usize, usize) {
     writing.stop().await;
     sleep(SETTLING).await;
     let fresh = Group::start(&plan, [(space, Vec::new())], Duration::ZERO).await.all_in_step().await;
-    [&scout, &in_step, &returning].into_iter().for_each(|group| group.assert_agrees_with(&fresh));
+    for group in [&scout, &in_step, &returning] {
+        group.assert_agrees_with(&fresh);
+    }
     (bytes_per_s as usize, return_bytes)
 }
 

@@ -106,7 +106,9 @@ pub struct Usage {
 
 impl Usage {
     pub fn since(mut self, before: &Self) -> Self {
-        self.threads.iter_mut().for_each(|(thread, s)| *s -= before.threads.get(thread).unwrap_or(&0.0));
+        for (thread, s) in &mut self.threads {
+            *s -= before.threads.get(thread).unwrap_or(&0.0);
+        }
         Self { seconds: (self.at - before.at).as_secs_f64(), total_s: self.total_s - before.total_s, ..self }
     }
 

@@ -102,7 +102,9 @@ impl Group {
             let Figures { bytes, return_bytes, mut waits, .. } = std::mem::take(&mut tablet.figures);
             (all.bytes, all.return_bytes) = (all.bytes + bytes, all.return_bytes + return_bytes);
             all.seconds_in_step += tablet.in_step_at.map_or(0.0, |at| at.elapsed().as_secs_f64());
-            all.waits.iter_mut().zip(&mut waits).for_each(|(all, waits)| all.append(waits));
+            for (all, waits) in all.waits.iter_mut().zip(&mut waits) {
+                all.append(waits);
+            }
         }
         all
     }
@@ -202,7 +204,9 @@ impl Tablet {
 
     fn send(&mut self, frame: Bytes) {
         self.spoke_at = Instant::now();
-        self.link.iter_mut().for_each(|link| link.send(frame.clone()));
+        if let Some(link) = &mut self.link {
+            link.send(frame.clone());
+        }
     }
 
     fn renew(&mut self, arrived: u64) {
@@ -228,7 +232,8 @@ impl Tablet {
     fn take(&mut self, event: LinkEvent) {
         self.is_closed |= matches!(event, LinkEvent::Closed(_));
         let LinkEvent::Frame(frame) = event else { return };
-        (self.received, self.figures.bytes) = (self.received + frame.len() as u64, self.figures.bytes + frame.len());
+        self.received += frame.len() as u64;
+        self.figures.bytes += frame.len();
         match &mut self.busy_until {
             Some(until) => {
                 *until = Instant::now().max(*until) + Duration::from_secs_f64(frame.len() as f64 / LINK_BYTES_PER_S);
@@ -240,7 +245,11 @@ impl Tablet {
             return;
         }
         match self.fragments.read(&frame).expect("a node's frames parse") {
-            Some((ToDevice::Started { .. }, _)) if self.is_widening => (0..4).for_each(|_| self.ask_for_page()),
+            Some((ToDevice::Started { .. }, _)) if self.is_widening => {
+                for _ in 0..4 {
+                    self.ask_for_page();
+                }
+            }
             Some((ToDevice::Page { .. } | ToDevice::Later { .. }, _)) => self.ask_for_page(),
             Some((ToDevice::Started { .. }, _)) => self.note(Wait::FirstByte, self.began.elapsed()),
             Some((ToDevice::Feed { ty, cursor, state, .. }, _)) => self.fed(ty, cursor, state),

@@ -132,7 +132,9 @@ impl Writer {
 
     async fn save(&mut self, session: &mut Session, changes: usize, new_share: f64) {
         let mut records = Vec::new();
-        (0..changes).for_each(|_| self.next(new_share).encode(&mut records));
+        for _ in 0..changes {
+            self.next(new_share).encode(&mut records);
+        }
         let offer = ToNode::Offer { space: self.space, standing: None, records: records.into() };
         loop {
             let (mut open, mut is_saved) = (changes, true);

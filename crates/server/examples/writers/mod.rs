@@ -107,7 +107,8 @@ impl Writer {
                 && let Some((records, count)) = offers.next()
             {
                 session.send(&ToNode::Offer { space: self.space, standing: None, records: records.clone() });
-                (sent, due) = (sent + count, due + every);
+                sent += count;
+                due += every;
                 open.push_back((sent, Instant::now()));
             }
             let message = tokio::select! {

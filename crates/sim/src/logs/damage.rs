@@ -139,13 +139,19 @@ impl Run {
         match misread {
             Some(when) => disk.misread(&path, bytes, when),
             None if fails => disk.fail_reads(&path, bytes),
-            None => bytes.for_each(|offset| disk.flip_byte(&path, offset)),
+            None => {
+                for offset in bytes {
+                    disk.flip_byte(&path, offset);
+                }
+            }
         }
         if fails {
             self.count(format_args!("FailedRead"));
         }
         self.count(aim);
-        misread.iter().for_each(|_| self.count(format_args!("Misread")));
+        if misread.is_some() {
+            self.count(format_args!("Misread"));
+        }
         true
     }
 

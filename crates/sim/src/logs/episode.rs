@@ -79,7 +79,9 @@ fn make_whole(world: &mut World) {
     world.settle();
     world.trace(node, format_args!("IS WHOLE"));
     world.record.lossy_node = None;
-    world.tally.iter_mut().for_each(|tally| tally.harmed.clear());
+    if let Some(tally) = &mut world.tally {
+        tally.harmed.clear();
+    }
     world.check_all_copies(format_args!("{} has been scrubbed", world.name(node)));
 }
 
@@ -172,7 +174,9 @@ impl<'a> Episode<'a> {
             }
             Move::Reunite => {
                 self.run.world.heal();
-                [victim, self.late, self.sound].into_iter().for_each(|node| self.run.world.start(node));
+                for node in [victim, self.late, self.sound] {
+                    self.run.world.start(node);
+                }
                 self.wait(&[10, 300, 3000]);
             }
             Move::Restart => self.restart(how),
@@ -269,8 +273,12 @@ impl<'a> Episode<'a> {
             (self.late, self.sound) = (self.sound, self.late);
         }
         let (world, nodes) = (&mut self.run.world, [self.victim, self.sound]);
-        nodes.into_iter().for_each(|node| world.reconnect(node));
-        nodes.into_iter().for_each(|node| world.start(node));
+        for node in nodes {
+            world.reconnect(node);
+        }
+        for node in nodes {
+            world.start(node);
+        }
         if self.run.chance(70) {
             self.run.world.isolate(self.late);
             self.run.world.drop_connections(self.late, None);
@@ -288,7 +296,9 @@ impl<'a> Episode<'a> {
         let (victim, others) = (self.victim, [self.late, self.sound]);
         self.run.world.reach_only(tablet, victim);
         self.run.world.try_sync(tablet, secs(2));
-        others.into_iter().for_each(|node| self.run.world.set_disk_stalled(node, true));
+        for node in others {
+            self.run.world.set_disk_stalled(node, true);
+        }
         self.write(tablet);
         self.run.world.run_for(ms(300));
         for node in others {
@@ -374,7 +384,9 @@ impl<'a> Episode<'a> {
     fn long_death(&mut self, how: Crash) {
         self.run.world.crash(self.victim, how);
         self.run.world.heal();
-        [self.late, self.sound].into_iter().for_each(|node| self.run.world.start(node));
+        for node in [self.late, self.sound] {
+            self.run.world.start(node);
+        }
         self.wait(&[3000, 8000]);
         self.probe(self.late);
         self.work();

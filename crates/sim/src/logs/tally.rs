@@ -82,7 +82,9 @@ impl World {
                 *if is_unsaved() { &mut holes.unsaved_in_replays } else { &mut holes.saved_in_replays } += 1;
             }
         }
-        lines.iter().for_each(|line| self.trace(OPERATOR, format_args!("READS in a log:{line}")));
+        for line in &lines {
+            self.trace(OPERATOR, format_args!("READS in a log:{line}"));
+        }
     }
 }
 

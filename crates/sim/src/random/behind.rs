@@ -18,7 +18,9 @@ impl Run {
         }
         self.world.run_for(secs(4));
         let others: Vec<_> = self.world.nodes.iter().copied().filter(|node| *node != late).collect();
-        others.iter().for_each(|node| self.world.hold_jobs(*node, Some("read the log back")));
+        for node in &others {
+            self.world.hold_jobs(*node, Some("read the log back"));
+        }
         bring_back(&mut self.world);
         for _ in 0..10 {
             if self.chance(10) {
@@ -29,7 +31,9 @@ impl Run {
             self.world.run_for(ms(200));
             self.pass_time();
         }
-        others.iter().for_each(|node| self.world.hold_jobs(*node, None));
+        for node in &others {
+            self.world.hold_jobs(*node, None);
+        }
         self.count(format_args!("FarBehind"));
     }
 }

@@ -173,7 +173,8 @@ fn play(mut run: Run, seed: u64) -> Outcome {
             run.went_on += run.world.check_progress();
             if dwells > 0 && run.chance(30) {
                 let waited = run.world.check_waiting();
-                (run.waited, dwells) = (run.waited + waited, dwells - u32::from(waited > 0));
+                run.waited += waited;
+                dwells -= u32::from(waited > 0);
             }
         }
         run.pass_time();
@@ -347,7 +348,9 @@ impl Run {
         self.world.run_for(pause);
         self.heads_first += self.world.count_heads_first();
         let now = self.world.now;
-        self.undos.extract_if(.., |(at, _)| *at <= now).for_each(|(_, undo)| undo(&mut self.world));
+        for (_, undo) in self.undos.extract_if(.., |(at, _)| *at <= now) {
+            undo(&mut self.world);
+        }
         self.world.note_recovery();
         self.world.retire_removed_nodes();
     }

@@ -19,7 +19,9 @@ impl Run {
         {
             return;
         }
-        self.undos.drain(..).for_each(|(_, undo)| undo(&mut self.world));
+        for (_, undo) in self.undos.drain(..) {
+            undo(&mut self.world);
+        }
         self.world.run_for(secs(3));
         match self.chance(40) && self.world.is_map_in_force() {
             true => self.strand_a_record(tablet, owners),

@@ -96,7 +96,9 @@ impl Run {
     }
 
     pub(super) fn rest(&mut self) {
-        self.undos.drain(..).for_each(|(_, undo)| undo(&mut self.world));
+        for (_, undo) in self.undos.drain(..) {
+            undo(&mut self.world);
+        }
         self.world.settle();
     }
 

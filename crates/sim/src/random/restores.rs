@@ -46,7 +46,9 @@ impl Run {
         self.count(format_args!("RestoreAcrossMaps"));
         self.undos.clear();
         self.world.settle();
-        (0..FURTHER_SPACES).for_each(|_| _ = self.world.create_space());
+        for _ in 0..FURTHER_SPACES {
+            _ = self.world.create_space();
+        }
         let mut rounds = vec![self.world.take_backups()];
         for change in 0..self.pick(&[1, 3, 4, 5]) {
             let listed = self.world.nodes_in_map();
@@ -84,7 +86,9 @@ impl Run {
         self.world.wait_until("the era has begun", secs(60), World::is_map_in_force);
         self.world.open_cluster();
         self.work_a_little();
-        absent.into_iter().for_each(|node| self.world.machines[node.0].retired = false);
+        for node in absent {
+            self.world.machines[node.0].retired = false;
+        }
         self.world.settle();
         for node in self.world.nodes_in_map() {
             assert_eq!(&self.world.node(node).status().map, self.world.map(), "a lost map has come back");
@@ -121,7 +125,8 @@ impl Run {
             expected.extend(backup.into_iter().flat_map(|(.., held)| held));
             self.world.restore(node, backup.map_or(&SimDisk::new(0), |(_, disk, _)| disk), true);
             let machine = &mut self.world.machines[node.0];
-            (machine.kind, machine.retired) = (Kind::Node { first_map: last.map, recover: true }, false);
+            machine.kind = Kind::Node { first_map: last.map, recover: true };
+            machine.retired = false;
         }
         (expected, absent)
     }

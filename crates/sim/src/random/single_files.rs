@@ -23,7 +23,9 @@ impl Run {
             backups.push(self.world.disk(node).snapshot());
             self.world.run_until(ms(3000), |world| world.try_node(node).is_some_and(|node| node.status().ready));
         }
-        (0..self.pick(&[0, 4])).for_each(|_| self.work());
+        for _ in 0..self.pick(&[0, 4]) {
+            self.work();
+        }
         let pause = self.up_to(&[0, 2000]);
         self.world.run_for(pause);
         if !self.world.may_lose_data(node) || self.world.machines[node.0].retired {

@@ -86,7 +86,9 @@ pub(super) const FAULTS: [(Fault, u32, u32); 29] = [
 
 impl Run {
     pub(crate) fn cut_for_a_while(&mut self, directions: Vec<(Host, Host)>) {
-        directions.iter().for_each(|&(from, to)| self.world.set_cut(from, to, true));
+        for &(from, to) in &directions {
+            self.world.set_cut(from, to, true);
+        }
         self.later(|world| directions.into_iter().for_each(|(from, to)| world.set_cut(from, to, false)));
     }
 
@@ -94,7 +96,9 @@ impl Run {
     pub(super) fn strike_at_next_save(&mut self) {
         let saved = self.world.record.saved.len();
         if self.world.run_until(ms(150), |world| world.record.saved.len() > saved).is_some() {
-            (0..self.pick(&[1, 2, 3])).for_each(|_| self.strike());
+            for _ in 0..self.pick(&[1, 2, 3]) {
+                self.strike();
+            }
         }
     }
 
@@ -141,7 +145,9 @@ impl Run {
         let bring_back = self.put_away(late);
         let (saved, pause) = (self.world.record.saved.len(), self.up_to(&[0, 1000, 5000]));
         self.world.run_for(pause);
-        (0..4).for_each(|_| self.work());
+        for _ in 0..4 {
+            self.work();
+        }
         self.world.run_until(ms(3000), |world| world.record.saved.len() > saved);
         match self.pick(&[0, 0, 1, 1, 2]) {
             0 => self.world.restore(victim, &backup, false),

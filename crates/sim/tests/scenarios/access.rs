@@ -15,7 +15,9 @@ fn a_revoked_devices_photos_are_refused_without_the_pauses_between_uploads() {
     world.sync(tablet);
     world.set_link(tablet, crate::link(20.0, 200));
     world.isolate(tablet);
-    (0..200).for_each(|_| _ = world.try_create(tablet, "photo", Some(20_000)).unwrap());
+    for _ in 0..200 {
+        _ = world.try_create(tablet, "photo", Some(20_000)).unwrap();
+    }
     let revocation = world.grant(&[tablet], None::<Role>);
     world.wait_saved(revocation);
     world.crash(tablet, instep_sim::Crash::Kill);
@@ -156,7 +158,9 @@ fn a_revoked_device_with_a_full_disk_waits_quietly() {
     let revocation = world.grant(&[writer], None);
     world.wait_saved(revocation);
     world.set_free_bytes(writer, Some(1_500_000));
-    (0..100).for_each(|_| drop(world.try_create(writer, "order", Some(8000))));
+    for _ in 0..100 {
+        drop(world.try_create(writer, "order", Some(8000)));
+    }
     world.run_for(secs(5));
     world.heal();
     assert_eq!(world.check_waiting(), 1);

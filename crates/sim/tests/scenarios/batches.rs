@@ -52,7 +52,9 @@ fn ten_thousand_writes_are_saved_whole_whenever_a_node_or_the_writer_dies() {
         world.reach_only(tablet, owners[0]);
         let last = world.write_batch(tablet, creations(10_000)).unwrap().pop().unwrap().change;
         let check = |world: &World| {
-            owners.iter().filter(|node| world.is_up(**node)).for_each(|node| world.check_batches_at(*node, space));
+            for node in owners.iter().filter(|node| world.is_up(**node)) {
+                world.check_batches_at(*node, space);
+            }
         };
         // First on the way up, then a little later each time from when the first owner has logged it.
         let logged = |world: &mut World| world.node(owners[0]).status().log_bytes > 1_000_000;
@@ -77,11 +79,14 @@ fn batches_of_more_payloads_than_a_node_asks_for_at_a_time_go_up_once() {
         let tablet = world.join(space, &["photo"]);
         world.sync(tablet);
         world.set_link(tablet, link(50.0, 60));
-        (0..batches)
-            .for_each(|_| _ = world.write_batch(tablet, vec![(create("photo"), Some(17_000)); photos]).unwrap());
+        for _ in 0..batches {
+            _ = world.write_batch(tablet, vec![(create("photo"), Some(17_000)); photos]).unwrap();
+        }
         while world.run_until(ms(500), |world| world.status(tablet).unsaved == 0).is_none() {
             assert!(world.now() < secs(30));
-            owners.into_iter().for_each(|node| world.check_batches_at(node, space));
+            for node in owners {
+                world.check_batches_at(node, space);
+            }
         }
         assert!(world.traffic(tablet).bytes_up < batches * photos * 18_000);
     }
@@ -108,7 +113,9 @@ fn a_batch_that_a_revocation_overtakes_is_refused_whole_and_a_retry_saves_it_who
     while !world.is_saved(written[0].change) {
         assert!(world.now() < secs(60));
         world.run_for(ms(100));
-        owners.into_iter().for_each(|node| world.check_batches_at(node, space));
+        for node in owners {
+            world.check_batches_at(node, space);
+        }
     }
     world.settle();
 }

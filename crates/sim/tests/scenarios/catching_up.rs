@@ -42,7 +42,9 @@ impl Story {
         world.sync(reader);
         world.isolate(reader);
         world.drop_connections(reader, None);
-        orders.iter().chain(&photos).for_each(|object| _ = world.edit(writer, *object));
+        for object in orders.iter().chain(&photos) {
+            _ = world.edit(writer, *object);
+        }
         world.sync(writer);
         Self { world, owners, writer, reader, photos, orders, edits: 0 }
     }
@@ -57,7 +59,9 @@ impl Story {
         if !has_cursors {
             story.world.call(story.reader, |replica, now| replica.forget_cursors(now)).unwrap();
         }
-        (0..20).for_each(|_| story.write(50));
+        for _ in 0..20 {
+            story.write(50);
+        }
         story
     }
 
@@ -207,7 +211,9 @@ fn a_device_that_loses_power_in_a_catch_up_goes_on_from_its_last_frame_to_a_late
     let requests = story.requests();
     story.come_back(0.2);
     for _ in 0..3 {
-        (0..15).for_each(|_| story.write(10));
+        for _ in 0..15 {
+            story.write(10);
+        }
         story.world.check_device(story.reader);
         story.world.crash(story.reader, Crash::PowerLoss);
         story.world.start(story.reader);
@@ -275,7 +281,9 @@ fn a_pending_tree_gets_its_heads_from_changes_whose_parents_are_only_hinted_at()
     story.world.run_for(ms(200));
     story.world.isolate(story.reader);
     story.world.drop_connections(story.reader, None);
-    (0..10).for_each(|_| story.write(50));
+    for _ in 0..10 {
+        story.write(50);
+    }
     let comparisons = story.world.traffic(story.reader).comparisons;
     assert!(story.world.status(story.reader).counts.pending > 2000);
     story.come_back(1.0);
@@ -324,21 +332,33 @@ fn content_follows_heads_that_were_rebuilt_for_another_device() {
     let orders = fill(&mut world, writer, "order", 50, None);
     world.sync(skipping);
     world.isolate(skipping);
-    (0..3).for_each(|_| orders.iter().for_each(|order| _ = world.edit(writer, *order)));
+    for _ in 0..3 {
+        for order in &orders {
+            _ = world.edit(writer, *order);
+        }
+    }
     let selecting = world.join(space, &["order"]);
-    [writer, selecting].into_iter().for_each(|device| _ = world.sync(device));
+    for device in [writer, selecting] {
+        _ = world.sync(device);
+    }
     world.isolate(selecting);
-    owners.into_iter().for_each(|node| world.crash_for(node, Crash::Kill, ms(100)));
+    for node in owners {
+        world.crash_for(node, Crash::Kill, ms(100));
+    }
     world.run_for(secs(5));
     world.reach_only(writer, owners[0]);
     world.sync(writer);
-    orders.iter().for_each(|order| _ = world.edit(writer, *order));
+    for order in &orders {
+        _ = world.edit(writer, *order);
+    }
     fill(&mut world, writer, "order", 30, Some(10_000));
     world.heal();
     for reader in [skipping, selecting] {
         world.reach_only(reader, owners[0]);
     }
-    [skipping, selecting].into_iter().for_each(|reader| assert!(world.sync(reader) < secs(15)));
+    for reader in [skipping, selecting] {
+        assert!(world.sync(reader) < secs(15));
+    }
     world.settle();
 }
 
@@ -348,7 +368,9 @@ fn a_writer_is_not_sent_its_own_backlog() {
     let writer = world.join(space, &["order"]);
     world.sync(writer);
     world.isolate(writer);
-    (0..2000).for_each(|_| _ = world.try_create(writer, "order", Some(250)).unwrap());
+    for _ in 0..2000 {
+        _ = world.try_create(writer, "order", Some(250)).unwrap();
+    }
     let before = world.traffic(writer);
     world.set_link(writer, link(20.0, 60));
     world.heal();
@@ -369,7 +391,9 @@ fn send_many_heads(seed: u64) {
     let [writer, selecting] = [(); 2].map(|()| world.join(space, &["order"]));
     let skipping = world.join(space, &[]);
     let first = world.create(writer, "order");
-    (0..1000).for_each(|_| _ = world.fork(writer, &first));
+    for _ in 0..1000 {
+        _ = world.fork(writer, &first);
+    }
     world.settle();
     assert!(world.heads(skipping, first.object).len() >= 1000);
     // A reader that has joined in the middle of those is still owed the round that has the rest.

@@ -19,7 +19,9 @@ fn readers_without_cursors(readers: usize) -> (World, Vec<Tablet>) {
         world.drop_connections(*reader, None);
         world.call(*reader, |replica, now| replica.forget_cursors(now)).unwrap();
     }
-    photos.iter().step_by(3).for_each(|photo| _ = world.edit(writer, *photo));
+    for photo in photos.iter().step_by(3) {
+        _ = world.edit(writer, *photo);
+    }
     world.sync(writer);
     (world, readers)
 }
@@ -29,7 +31,9 @@ fn more_devices_compare_than_a_node_has_jobs_for() {
     let (mut world, readers) = readers_without_cursors(12);
     let owner = world.owners(readers[0].space)[0];
     world.heal();
-    readers.iter().for_each(|reader| world.reach_only(*reader, owner));
+    for reader in &readers {
+        world.reach_only(*reader, owner);
+    }
     for reader in readers {
         world.sync(reader);
         assert_eq!(world.status(reader).digest, world.node(owner).store().space_digest(reader.space));
@@ -66,10 +70,13 @@ fn a_slow_answer_does_not_undo_the_heads_that_have_changed_meanwhile() {
     let (mut begun, mut holds) = (steps(&world), 0);
     world.hold_jobs(owner, Some("answer a comparison"));
     while world.run_until(secs(10), |world| steps(world) > begun).is_some() {
-        photos.iter().skip(holds).step_by(100).for_each(|photo| _ = world.edit(writer, photo.id));
+        for photo in photos.iter().skip(holds).step_by(100) {
+            _ = world.edit(writer, photo.id);
+        }
         world.run_for(secs(2));
         world.check_device(reader);
-        (begun, holds) = (steps(&world), holds + 1);
+        begun = steps(&world);
+        holds += 1;
         world.hold_jobs(owner, None);
         world.run_for(ms(5));
         world.hold_jobs(owner, Some("answer a comparison"));

@@ -28,7 +28,9 @@ fn filled(options: Options) -> (World, SpaceId, [Host; 3], Tablet) {
     let (mut world, space, owners) = cluster(options);
     let writer = world.join(space, &["order"]);
     let objects = fill(&mut world, writer, "order", 30, Some(500));
-    objects.iter().cycle().take(60).for_each(|object| _ = world.edit(writer, *object));
+    for object in objects.iter().cycle().take(60) {
+        _ = world.edit(writer, *object);
+    }
     fill(&mut world, writer, "order", 1, Some(40_000));
     world.settle();
     (world, space, owners, writer)
@@ -40,7 +42,9 @@ fn save_without_c(world: &mut World, space: SpaceId, [a, b, c]: [Host; 3]) -> Ch
     world.reach_only(writer, a);
     world.sync(writer);
     world.separate(c, &[a, b]);
-    [a, b].into_iter().for_each(|node| world.drop_connections(c, Some(node)));
+    for node in [a, b] {
+        world.drop_connections(c, Some(node));
+    }
     let change = world.create(writer, "order").change;
     world.wait_saved(change);
     world.wipe(writer);
@@ -55,7 +59,9 @@ fn rejoin(world: &mut World, one: Host, other: Host) {
 #[test]
 fn a_wiped_owners_digest_follows_the_space_before_it_has_any_record() {
     let (mut world, space, [a, b, c], writer) = filled(Options::small(1));
-    [a, b].into_iter().for_each(|node| world.hold_jobs(node, READING));
+    for node in [a, b] {
+        world.hold_jobs(node, READING);
+    }
     world.wipe(c);
     world.start(c);
     let digest = |world: &World, node| world.node(node).space(space).map(|it| (it.digest, it.objects));
@@ -64,7 +70,9 @@ fn a_wiped_owners_digest_follows_the_space_before_it_has_any_record() {
     let status = world.node(c).status();
     assert!(!is_serving(&world, c, space) && status.recovering && !status.ready && status.log_bytes == 0);
     fill(&mut world, writer, "order", 5, None);
-    [a, b].into_iter().for_each(|node| world.hold_jobs(node, None));
+    for node in [a, b] {
+        world.hold_jobs(node, None);
+    }
     wait_ready(&mut world, c);
     assert!(has_copied(&world, c));
     world.settle();
@@ -75,7 +83,9 @@ fn a_wiped_owners_digest_follows_the_space_while_its_payloads_come() {
     let (mut world, space, [a, b, c], writer) = filled(Options::small(11));
     fill(&mut world, writer, "order", 6, Some(3_000_000));
     world.settle();
-    [a, b].into_iter().for_each(|node| world.hold_jobs(node, Some("read payloads")));
+    for node in [a, b] {
+        world.hold_jobs(node, Some("read payloads"));
+    }
     world.wipe(c);
     world.start(c);
     world.run_for(secs(2));
@@ -84,7 +94,9 @@ fn a_wiped_owners_digest_follows_the_space_while_its_payloads_come() {
     world.wait_until("they are saved", secs(1), |world| digest(world, a).is_some_and(|(_, objects)| objects == 42));
     world.wait_until("the digest is current", secs(1), |world| digest(world, c) == digest(world, a));
     assert!(!has_copied(&world, c));
-    [a, b].into_iter().for_each(|node| world.hold_jobs(node, None));
+    for node in [a, b] {
+        world.hold_jobs(node, None);
+    }
     world.settle();
 }
 
@@ -127,7 +139,9 @@ fn a_copy_brings_no_payloads_to_an_owner_that_has_kept_its_own() {
 fn a_copy_comes_with_the_index_of_its_long_histories() {
     let (mut world, space, [.., c], writer) = filled(Options { nodes: 3, ..Options::small(14) });
     let first = world.create(writer, "order");
-    (0..300).for_each(|_| _ = world.edit(writer, first.object));
+    for _ in 0..300 {
+        _ = world.edit(writer, first.object);
+    }
     world.settle();
     world.wipe(c);
     world.hold_jobs(c, FINISHING);
@@ -281,7 +295,9 @@ fn a_new_owners_acknowledgement_does_not_count_before_the_seal() {
     world.separate(d, &[b, c]);
     world.run_for(secs(10));
     assert!(!world.is_saved(change));
-    [b, c].into_iter().for_each(|node| world.hold_jobs(node, None));
+    for node in [b, c] {
+        world.hold_jobs(node, None);
+    }
     world.settle();
 }
 
@@ -312,7 +328,9 @@ fn a_copy_goes_on_where_its_connection_was_cut() {
     let mut cuts = 0;
     while world.run_until(secs(1), |world| has_copied(world, c)).is_none() {
         fill(&mut world, writer, "order", 1, None);
-        [a, b].into_iter().for_each(|node| world.drop_connections(c, Some(node)));
+        for node in [a, b] {
+            world.drop_connections(c, Some(node));
+        }
         cuts += 1;
         assert!(cuts < 12, "the copy needs 7 s of the link");
     }
@@ -355,7 +373,9 @@ fn two_owners_with_a_bad_sector_each_refill_the_third_by_a_copy() {
     world.run_for(secs(5));
     world.wipe(c);
     // The two logs are alike, so neither could mend the other.
-    [a, b].into_iter().for_each(|node| world.disk(node).fail_reads("store/log/00000000", 8192..8704));
+    for node in [a, b] {
+        world.disk(node).fail_reads("store/log/00000000", 8192..8704);
+    }
     world.start(c);
     wait_ready(&mut world, c);
     assert!(has_copied(&world, c) && is_serving(&world, c, space));
@@ -398,7 +418,9 @@ fn a_refilled_owner_sends_a_tablet_only_what_it_has_missed() {
     let [writer, tablet] = [(); 2].map(|()| world.join(space, &["order"]));
     fill(&mut world, writer, "order", 500, Some(1000));
     world.settle();
-    [a, b].into_iter().for_each(|node| world.hold_jobs(node, READING));
+    for node in [a, b] {
+        world.hold_jobs(node, READING);
+    }
     world.wipe(c);
     world.start(c);
     world.run_for(secs(5));
@@ -406,7 +428,9 @@ fn a_refilled_owner_sends_a_tablet_only_what_it_has_missed() {
     fill(&mut world, writer, "order", 1, None);
     world.sync(tablet);
     world.crash(tablet, Crash::Kill);
-    [a, b].into_iter().for_each(|node| world.hold_jobs(node, None));
+    for node in [a, b] {
+        world.hold_jobs(node, None);
+    }
     wait_ready(&mut world, c);
     fill(&mut world, writer, "order", 20, Some(1000));
     let before = world.traffic(tablet).bytes_down;

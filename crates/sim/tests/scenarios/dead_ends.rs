@@ -31,12 +31,16 @@ fn a_tablet_offers_little_to_a_cluster_that_cannot_save_and_everything_once_it_c
             let (mut world, space, owners) = cluster(Options::large(case as u64));
             let tablet = world.join(space, &["order"]);
             fill(&mut world, tablet, "order", 1, None);
-            owners[..victims].iter().for_each(|node| fault(&mut world, *node));
+            for node in &owners[..victims] {
+                fault(&mut world, *node);
+            }
             if is_batch {
                 let write = |_| (instep_replica::Target::Create("order".parse().unwrap()), Some(bytes));
                 world.write_batch(tablet, (0..count).map(write).collect()).unwrap();
             } else {
-                (0..count).for_each(|_| drop(world.try_create(tablet, "order", Some(bytes)).unwrap()));
+                for _ in 0..count {
+                    drop(world.try_create(tablet, "order", Some(bytes)).unwrap());
+                }
             }
             let minutes = [(); 2].map(|()| traffic_of_a_minute(&mut world, tablet));
             let story = format!("case {case}, {count} of {bytes} bytes, batch {is_batch}: {minutes:?}");
@@ -67,10 +71,16 @@ fn a_tablet_offers_everything_once_the_feed_shows_that_a_probe_is_saved() {
     let (mut world, space, [_, down @ ..]) = cluster(Options::large(0));
     let tablet = world.join(space, &["order"]);
     world.sync(tablet);
-    down.into_iter().for_each(|node| world.crash(node, Crash::Kill));
-    (0..100).for_each(|_| _ = world.create(tablet, "order"));
+    for node in down {
+        world.crash(node, Crash::Kill);
+    }
+    for _ in 0..100 {
+        _ = world.create(tablet, "order");
+    }
     world.run_for(secs(60));
-    down.into_iter().for_each(|node| world.start(node));
+    for node in down {
+        world.start(node);
+    }
     save_ahead_of_the_verdicts(&mut world, tablet);
 }
 
@@ -80,10 +90,14 @@ fn a_tablet_soon_leaves_a_hung_node_once_the_feed_has_shown_that_saving_works_ag
         let (mut world, space, owners) = cluster(Options::large(0));
         let tablet = world.join(space, &["order"]);
         fill(&mut world, tablet, "order", 1, None);
-        owners.into_iter().for_each(|node| world.set_disk_stalled(node, true));
+        for node in owners {
+            world.set_disk_stalled(node, true);
+        }
         world.create(tablet, "order");
         world.run_for(outage);
-        owners.into_iter().for_each(|node| world.set_disk_stalled(node, false));
+        for node in owners {
+            world.set_disk_stalled(node, false);
+        }
         save_ahead_of_the_verdicts(&mut world, tablet);
 
         world.set_disk_stalled(owners[victim], true);
@@ -128,7 +142,9 @@ fn an_upload_that_does_not_fit_is_turned_away_by_its_length_and_holds_up_nothing
         let (mut world, space, owners) = cluster(Options::large(1));
         let tablet = world.join(space, &["photo"]);
         world.sync(tablet);
-        owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(20 * MB as u64)));
+        for node in owners {
+            world.set_free_bytes(node, Some(20 * MB as u64));
+        }
         let write = |bytes: &usize| (instep_replica::Target::Create("photo".parse().unwrap()), Some(*bytes));
         world.write_batch(tablet, lengths.iter().map(write).collect()).unwrap();
         assert!(traffic_of_a_minute(&mut world, tablet) < MB / 10);
@@ -152,12 +168,16 @@ fn an_album_that_does_not_fit_holds_up_no_longer_photo_that_does() {
     let (mut world, space, owners) = cluster(Options::large(1));
     let tablet = world.join(space, &["photo"]);
     world.sync(tablet);
-    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(MB as u64)));
+    for node in owners {
+        world.set_free_bytes(node, Some(MB as u64));
+    }
     let album = album(&mut world, tablet, 11, MB);
     world.run_for(secs(2));
     let photo = world.try_create(tablet, "photo", Some(2 * MB)).unwrap().change;
     world.run_for(secs(60));
-    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(8 * MB as u64)));
+    for node in owners {
+        world.set_free_bytes(node, Some(8 * MB as u64));
+    }
     world.wait_until("the photo is saved", secs(21), |world| world.is_saved(photo));
     assert!(!world.is_saved(album));
 }
@@ -170,13 +190,17 @@ fn an_album_that_is_nearly_all_up_goes_on_beside_a_shorter_photo_that_does_not_f
     world.set_link(tablet, instep_sim::Link { delay: ms(10), jitter: ms(0), bits_per_second: 8_000_000 });
     let album = album(&mut world, tablet, 11, MB);
     world.wait_until("most is uploaded", secs(20), |world| world.traffic(tablet).bytes_up > 9 * MB);
-    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(0)));
+    for node in owners {
+        world.set_free_bytes(node, Some(0));
+    }
     let photo = world.try_create(tablet, "photo", Some(10 * MB)).unwrap().change;
     // With an owner away, what has come of the album is kept.
     world.crash(owners[2], Crash::Kill);
     world.run_for(secs(60));
     assert!(!world.is_saved(album));
-    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(9 * MB as u64)));
+    for node in owners {
+        world.set_free_bytes(node, Some(9 * MB as u64));
+    }
     world.wait_until("the album is saved", secs(40), |world| world.is_saved(album));
     assert!(!world.is_saved(photo));
 }
@@ -187,7 +211,9 @@ fn an_album_that_fits_on_one_owner_alone_leaves_the_others_their_room() {
         let (mut world, space, [_, b, c]) = cluster(Options::large(1));
         let [ada, ben] = [(); 2].map(|()| world.join(space, &["photo"]));
         world.settle();
-        [b, c].into_iter().for_each(|node| world.set_free_bytes(node, Some(7 * MB as u64)));
+        for node in [b, c] {
+            world.set_free_bytes(node, Some(7 * MB as u64));
+        }
         if is_one_down {
             world.crash(c, Crash::Kill);
         }
@@ -211,8 +237,12 @@ fn of_albums_that_each_fit_and_begin_together_one_is_saved_and_the_others_take_n
         let tablets = Vec::from_iter((0..count).map(|_| world.join(space, &["photo"])));
         world.settle();
         let link = instep_sim::Link { delay: ms(10), jitter: ms(0), bits_per_second: 20_000_000 };
-        tablets.iter().for_each(|tablet| world.set_link(*tablet, link));
-        owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(21 * MB as u64)));
+        for tablet in &tablets {
+            world.set_link(*tablet, link);
+        }
+        for node in owners {
+            world.set_free_bytes(node, Some(21 * MB as u64));
+        }
         if is_one_down {
             world.crash(owners[2], Crash::Kill);
             world.run_for(secs(4));
@@ -241,7 +271,9 @@ fn so_does_one_on_links_that_fail_for_20_s_at_a_time() {
     let (mut world, tablets, albums) = begin_slow_albums(1);
     for _ in 0..8 {
         world.run_for(secs(30));
-        tablets.iter().for_each(|tablet| world.isolate(*tablet));
+        for tablet in &tablets {
+            world.isolate(*tablet);
+        }
         world.run_for(secs(20));
         world.heal();
     }
@@ -257,7 +289,9 @@ fn begin_slow_albums(seed: u64) -> (World, [Tablet; 6], [ChangeId; 6]) {
     let (mut world, space, owners) = cluster(Options::large(seed));
     let tablets = [(); 6].map(|()| world.join(space, &["note"]));
     world.settle();
-    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(18 * MB as u64)));
+    for node in owners {
+        world.set_free_bytes(node, Some(18 * MB as u64));
+    }
     let albums = tablets.map(|tablet| {
         world.set_link(tablet, instep_sim::Link { delay: ms(25), jitter: ms(0), bits_per_second: 400_000 });
         let photo = (instep_replica::Target::Create("note".parse().unwrap()), Some(MB));
@@ -278,7 +312,9 @@ fn an_album_that_fits_on_one_owner_alone_is_not_sent_on_a_new_link_between_the_o
     for _ in 0..4 {
         world.run_for(secs(20));
         for is_cut in [true, false] {
-            [(a, b), (b, a)].into_iter().for_each(|(from, to)| world.set_cut(from, to, is_cut));
+            for (from, to) in [(a, b), (b, a)] {
+                world.set_cut(from, to, is_cut);
+            }
             world.run_for(secs(4));
         }
     }
@@ -294,7 +330,9 @@ fn half_an_album_gives_way_beside_a_dead_owner() {
     let [leaver, other] = [(); 2].map(|()| world.join(space, &["photo"]));
     world.settle();
     world.crash(owners[2], Crash::Kill);
-    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(20 * MB as u64)));
+    for node in owners {
+        world.set_free_bytes(node, Some(20 * MB as u64));
+    }
     world.set_link(leaver, instep_sim::Link { delay: ms(10), jitter: ms(0), bits_per_second: 8_000_000 });
     album(&mut world, leaver, 11, MB);
     world.wait_until("most is uploaded", secs(30), |world| world.traffic(leaver).bytes_up > 9 * MB);
@@ -332,7 +370,9 @@ fn assert_each_owner_is_sent_once(forms: usize) {
         world.try_create(tablet, "photo", Some(3 * MB)).unwrap();
         world.settle();
     }
-    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(6 * MB as u64)));
+    for node in owners {
+        world.set_free_bytes(node, Some(6 * MB as u64));
+    }
     let lengths = std::iter::repeat_n(3000, forms).chain([4 * MB; 2]);
     let writes = lengths.map(|bytes| (instep_replica::Target::Create("photo".parse().unwrap()), Some(bytes)));
     world.write_batch(tablet, writes.collect()).unwrap();
@@ -346,7 +386,9 @@ fn the_remains_of_an_upload_give_way_to_another_and_expire() {
     for (restarts, is_room_wanted) in [(false, false), (true, false), (false, true), (true, true)] {
         let (mut world, space, owners) = cluster(Options::large(2));
         let (leaver, other) = (world.join(space, &["photo"]), world.join(space, &["photo"]));
-        owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(20 * MB as u64)));
+        for node in owners {
+            world.set_free_bytes(node, Some(20 * MB as u64));
+        }
         world.try_create(leaver, "photo", Some(14 * MB)).unwrap();
         world.wait_until("most is uploaded", secs(10), |world| world.traffic(leaver).bytes_up > 12 * MB);
         world.wipe(leaver);
@@ -355,7 +397,9 @@ fn the_remains_of_an_upload_give_way_to_another_and_expire() {
             owners.iter().flat_map(|node| world.disk(*node).files()).filter(|(path, _)| path.ends_with(".part")).count()
         };
         assert_eq!(remains(&world), 3);
-        owners.into_iter().filter(|_| restarts).for_each(|node| world.crash_for(node, Crash::Kill, secs(1)));
+        for node in owners.into_iter().filter(|_| restarts) {
+            world.crash_for(node, Crash::Kill, secs(1));
+        }
         if is_room_wanted {
             let photo = world.try_create(other, "photo", Some(10 * MB)).unwrap().change;
             assert!(world.wait_saved(photo) < secs(20));
@@ -547,7 +591,9 @@ fn a_tablet_stays_with_an_owner_that_gives_no_photo_until_it_has_all_heads() {
     fill(&mut world, office, "photo", 2, Some(130_000));
     world.wait_until("the photos are pending", secs(10), |world| world.status(tablet).counts.pending == 2);
     world.crash(tablet, Crash::Kill);
-    objects.into_iter().for_each(|object| _ = world.edit(office, object));
+    for object in objects {
+        _ = world.edit(office, object);
+    }
     world.sync(office);
     world.start(tablet);
     world.call(tablet, |replica, now| replica.forget_cursors(now)).unwrap();
@@ -587,7 +633,9 @@ fn a_revoked_tablet_does_not_go_on_offering_what_is_saved() {
         }
     });
     let writes: Vec<_> = (0..50).map(|_| world.try_create(tablet, "order", Some(10_000)).unwrap().change).collect();
-    writes.into_iter().for_each(|change| _ = world.wait_saved(change));
+    for change in writes {
+        _ = world.wait_saved(change);
+    }
     world.grant(&[tablet], None);
     world.run_for(secs(30));
     assert!(matches!(world.status(tablet).link, Link::Denied(_)));
@@ -646,13 +694,19 @@ fn a_change_that_lacks_its_parent_does_not_set_a_backlog_going_to_a_cluster_that
         let backups = world.back_up_cluster();
         let lost = fill(&mut world, office, "order", 1, None)[0];
         world.sync(tablet);
-        [office, tablet].into_iter().for_each(|device| world.isolate(device));
+        for device in [office, tablet] {
+            world.isolate(device);
+        }
         world.edit(tablet, lost);
         world.select(tablet, &["log"]);
         world.restore_cluster(&backups);
         world.run_for(secs(5));
-        [a, b].into_iter().for_each(|node| world.set_free_bytes(node, Some(0)));
-        (0..40).for_each(|_| drop(world.try_create(tablet, "log", Some(8000)).unwrap()));
+        for node in [a, b] {
+            world.set_free_bytes(node, Some(0));
+        }
+        for _ in 0..40 {
+            drop(world.try_create(tablet, "log", Some(8000)).unwrap());
+        }
         world.reconnect(tablet);
         let minutes = [(); 2].map(|()| traffic_of_a_minute(&mut world, tablet));
         assert!(minutes[1] < MB / 2, "seed {seed}: {minutes:?}");

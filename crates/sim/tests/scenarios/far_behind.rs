@@ -40,11 +40,15 @@ fn space_with_writer(seed: u64) -> (World, SpaceId, [Host; 3], Tablet) {
 fn write_much(world: &mut World, writer: Tablet, [a, b]: [Host; 2]) {
     fill(world, writer, "order", 50, Some(2000));
     world.run_for(secs(2));
-    [a, b].into_iter().for_each(|node| world.hold_jobs(node, READING_BACK));
+    for node in [a, b] {
+        world.hold_jobs(node, READING_BACK);
+    }
 }
 
 fn let_it_catch_up(world: &mut World, space: SpaceId, [a, b, c]: [Host; 3]) {
-    [a, b].into_iter().for_each(|node| world.hold_jobs(node, None));
+    for node in [a, b] {
+        world.hold_jobs(node, None);
+    }
     world.settle();
     world.run_for(secs(1));
     let has_drafts = world.disk(c).files().iter().any(|(path, _)| path.starts_with("store/copying"));
@@ -148,7 +152,9 @@ fn it_takes_no_heads_from_an_owner_that_lacks_its_own() {
     world.crash(b, Crash::PowerLoss);
     world.crash(c, Crash::Kill);
     write_much(&mut world, other_writer, [a, c]);
-    world.owners(other).into_iter().for_each(|node| world.hold_jobs(node, READING_BACK));
+    for node in world.owners(other) {
+        world.hold_jobs(node, READING_BACK);
+    }
     world.heal();
     world.start(c);
     let own = reported(&world, c, space);
@@ -156,7 +162,9 @@ fn it_takes_no_heads_from_an_owner_that_lacks_its_own() {
     assert!(own.is_some_and(|(_, objects)| objects == 36));
     assert!(!world.is_durable_on(change, a));
     assert_eq!(reported(&world, c, space), own);
-    world.owners(other).into_iter().chain([c]).for_each(|node| world.hold_jobs(node, None));
+    for node in world.owners(other).into_iter().chain([c]) {
+        world.hold_jobs(node, None);
+    }
     world.settle();
 }
 

@@ -53,7 +53,9 @@ fn a_join_over_a_slow_link_ends_while_an_object_is_edited_200_times_a_second() {
     let (mut world, space, _) = cluster(Options::large(3));
     let writer = world.join(space, &["order"]);
     let hot = fill(&mut world, writer, "order", 500, Some(1000))[0];
-    (0..1000).for_each(|_| _ = world.edit(writer, hot));
+    for _ in 0..1000 {
+        _ = world.edit(writer, hot);
+    }
     world.sync(writer);
 
     let joiner = world.join(space, &["order"]);
@@ -123,7 +125,9 @@ fn a_cursor_never_describes_data_that_a_power_cut_took() {
     world.sync(reader);
     world.crash(reader, Crash::Kill);
     let before = world.disk(reader).snapshot();
-    objects.iter().for_each(|object| _ = world.edit(writer, *object));
+    for object in &objects {
+        _ = world.edit(writer, *object);
+    }
     fill(&mut world, writer, "order", 15, None);
     let comparisons = world.traffic(reader).comparisons;
 
@@ -271,7 +275,9 @@ fn make_local_calls_during_a_widening(trees: u64) {
     let (writer, tablet) = (world.join(space, &["log"]), world.join(space, &["order"]));
     world.set_link(writer, Link::LAN);
     for _ in 0..trees / 2000 {
-        (0..2000).for_each(|_| _ = world.create(writer, "log"));
+        for _ in 0..2000 {
+            _ = world.create(writer, "log");
+        }
         world.wait_until("they are saved", secs(10), |world| world.status(writer).unsaved == 0);
     }
     world.wipe(writer);
@@ -285,7 +291,9 @@ fn make_local_calls_during_a_widening(trees: u64) {
         if left < pending {
             let own = world.create(tablet, "order");
             assert_eq!(world.replica(tablet).object(space, own.object).unwrap().entry.heads, Heads::one(own.change));
-            (largest_slice, pending, calls) = (largest_slice.max(pending - left), left, calls + 1);
+            largest_slice = largest_slice.max(pending - left);
+            pending = left;
+            calls += 1;
         }
         assert!(world.now() < secs(60));
     }

@@ -22,7 +22,9 @@ impl Field {
         let (mut world, space, _) = cluster(Options::large(1));
         let [writer, tablet] = [(); 2].map(|()| world.join(space, TYPES));
         world.set_link(writer, Link::LAN);
-        TYPES.iter().for_each(|ty| _ = fill(&mut world, writer, ty, 1, None));
+        for ty in TYPES {
+            _ = fill(&mut world, writer, ty, 1, None);
+        }
         world.set_link(tablet, link(megabits, 50));
         world.sync(tablet);
         Self { world, writer, tablet }
@@ -84,7 +86,9 @@ fn live_changes_pass_the_photos_that_are_saved_during_a_sync() {
         if field.world.has_synced(field.tablet, token) {
             break;
         }
-        later.pop_if(|_| order % 30 == 0).into_iter().for_each(|bytes| _ = field.shoot(1, bytes));
+        if let Some(bytes) = later.pop_if(|_| order % 30 == 0) {
+            _ = field.shoot(1, bytes);
+        }
         let took = field.send_order();
         assert!(took < secs(6), "order {order} took {took:?}");
     }

@@ -50,7 +50,9 @@ fn a_stub_with_many_heads_costs_its_heads_and_not_the_changes_that_were_missed()
         tips.truncate(growing);
         world.sync(writer);
         let cost = cost_of_missing(&mut world, tablet, |world| {
-            (0..3000 / growing).for_each(|_| tips = extend(world, writer, first.object, &tips));
+            for _ in 0..3000 / growing {
+                tips = extend(world, writer, first.object, &tips);
+            }
             world.sync(writer);
         });
         assert!(cost.bytes_down < most_bytes && cost.comparisons == 0, "{heads} heads: {cost:?}");
@@ -69,7 +71,9 @@ fn cost_of_an_edit_to_pins(objects: usize, heads: usize) -> Traffic {
         world.call(tablet, |replica, now| replica.pin(space, first.object, true, now)).unwrap();
     }
     let cost = cost_of_missing(&mut world, tablet, |world| {
-        objects.iter().for_each(|(first, heads)| drop(extend(world, writer, first.object, &heads[..1])));
+        for (first, heads) in &objects {
+            drop(extend(world, writer, first.object, &heads[..1]));
+        }
         world.sync(writer);
     });
     assert!(objects.iter().all(|(first, _)| world.replica(tablet).object(space, first.object).is_ok()));
@@ -260,7 +264,9 @@ fn an_object_with_many_heads_arrives_after_a_cut_while_it_is_being_edited() {
 #[test]
 fn an_object_with_many_heads_and_later_edits_arrives_on_a_link_that_is_cut_again_and_again() {
     let (mut world, writer, tablet, mut edit) = widening_to_many_heads(0.2);
-    (0..100).for_each(|_| edit(&mut world));
+    for _ in 0..100 {
+        edit(&mut world);
+    }
     world.sync(writer);
     for _ in 0..8 {
         world.run_for(secs(6));

@@ -293,7 +293,9 @@ fn return_after_rejoining(victim: usize, (is_from_peers, after_ms): (bool, u64),
     let at_work = Vec::from_iter((0..3).filter(|at| *at != victim).map(|at| writers[at]));
     let write_for = |world: &mut World, time_ms: u64| {
         for _ in 0..time_ms / 50 {
-            at_work.iter().for_each(|writer| _ = world.try_create(*writer, "order", Some(1000)).unwrap());
+            for writer in &at_work {
+                _ = world.try_create(*writer, "order", Some(1000)).unwrap();
+            }
             world.run_for(ms(50));
         }
     };
@@ -341,11 +343,17 @@ fn on_a_thin_link_the_heads_of_one_space_do_not_take_turns_with_the_content_of_o
     world.wait_saved(grant);
     world.select(office_there, &["order"]);
     world.select(tablet_there, &[]);
-    types.iter().for_each(|ty| drop(fill(&mut world, office, ty, 1, None)));
+    for ty in &types {
+        drop(fill(&mut world, office, ty, 1, None));
+    }
     fill(&mut world, office_there, "order", 60, Some(15_000));
-    [tablet, tablet_there].into_iter().for_each(|device| _ = world.sync(device));
+    for device in [tablet, tablet_there] {
+        _ = world.sync(device);
+    }
     world.crash(tablet, Crash::Kill);
-    types.iter().for_each(|ty| drop(fill(&mut world, office, ty, 30, Some(1000))));
+    for ty in &types {
+        drop(fill(&mut world, office, ty, 30, Some(1000)));
+    }
     world.set_link(tablet, link(0.02, 100));
     world.start(tablet);
     world.select(tablet_there, &["order"]);
@@ -365,7 +373,9 @@ fn a_device_goes_back_to_its_own_owner_only_with_cursors_that_are_good_there() {
     let home = serving(&world, reader);
     let other = *owners.iter().find(|owner| **owner != home).unwrap();
     world.separate(home, &[other]);
-    [writer, reader].into_iter().for_each(|tablet| world.reach_only(tablet, other));
+    for tablet in [writer, reader] {
+        world.reach_only(tablet, other);
+    }
     world.run_for(secs(10));
     fill(&mut world, writer, "order", 100, Some(8000));
     world.sync(reader);

@@ -65,7 +65,9 @@ fn never_sampling(options: Options) -> Options {
 /// A small cluster whose nodes are 20 ms apart, so that a story can step in between two of their messages.
 fn spread_cluster(seed: u64) -> (World, SpaceId, [Host; 3]) {
     let (mut world, space, owners) = cluster(Options::small(seed));
-    owners.into_iter().for_each(|node| world.set_link(node, Link { delay: ms(10), ..Link::LAN }));
+    for node in owners {
+        world.set_link(node, Link { delay: ms(10), ..Link::LAN });
+    }
     (world, space, owners)
 }
 

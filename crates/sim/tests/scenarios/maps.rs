@@ -21,7 +21,9 @@ fn every_node_is_replaced_in_turn_while_writes_go_on() {
     let (mut world, _, first_nodes) = cluster(Options::small(1));
     let spaces = [(); 4].map(|()| world.create_space());
     let writers = spaces.map(|space| world.join(space, &["order"]));
-    writers.iter().for_each(|writer| _ = fill(&mut world, *writer, "order", 1, Some(20_000)));
+    for writer in &writers {
+        _ = fill(&mut world, *writer, "order", 1, Some(20_000));
+    }
     world.change_map(true, None);
     write_until_the_map_is_in_force(&mut world, &writers);
     for (turn, node) in first_nodes.into_iter().enumerate() {
@@ -107,7 +109,9 @@ fn nothing_is_saved_under_a_new_map_while_two_old_owners_could_still_serve_the_o
             world.create(writer, "order");
             world.run_for(ms(4));
         }
-        [b, d].into_iter().for_each(|node| world.separate(node, &[a, c]));
+        for node in [b, d] {
+            world.separate(node, &[a, c]);
+        }
         world.run_for(ms(300));
         // The world checks that a sync which ends has all that was saved.
         world.try_sync(reader, ms(500));

@@ -31,11 +31,15 @@ impl Story {
             world.sync(*reader);
             world.isolate(*reader);
             world.drop_connections(*reader, None);
-            objects.iter().for_each(|object| _ = world.edit(writer, *object));
+            for object in &objects {
+                _ = world.edit(writer, *object);
+            }
             world.sync(writer);
         }
         objects.extend(make(&mut world));
-        owners.into_iter().for_each(|node| world.crash_for(node, Crash::Kill, ms(100)));
+        for node in owners {
+            world.crash_for(node, Crash::Kill, ms(100));
+        }
         world.run_for(secs(5));
         world.sync(writer);
         let comparisons = readers.iter().map(|reader| world.traffic(*reader).comparisons).sum();
@@ -65,7 +69,9 @@ impl Story {
     }
 
     fn catch_up_without_comparing(mut self) {
-        self.readers.iter().for_each(|reader| _ = self.world.sync(*reader));
+        for reader in &self.readers {
+            _ = self.world.sync(*reader);
+        }
         let comparisons: usize = self.readers.iter().map(|reader| self.world.traffic(*reader).comparisons).sum();
         assert_eq!(comparisons, self.comparisons);
         self.world.settle();
@@ -78,7 +84,9 @@ fn changes_that_overtake_a_scan_are_left_for_the_next_round() {
     story.begin_slow_jobs();
     let Story { world, writer, readers, objects, owners, .. } = &mut story;
     let heads = |world: &World, tablet| Vec::from_iter(objects.iter().map(|object| world.heads(tablet, *object)));
-    objects.iter().for_each(|object| _ = world.edit(*writer, *object));
+    for object in objects.iter() {
+        _ = world.edit(*writer, *object);
+    }
     world.create(*writer, "photo");
     world.sync(*writer);
     world.run_for(ms(500));
@@ -93,7 +101,9 @@ fn a_crowd_with_different_cursors_shares_few_scans_of_each_type() {
     let mut story = Story::new(8);
     let before = story.scans();
     story.begin_slow_jobs();
-    story.readers.clone().into_iter().skip(4).for_each(|reader| story.bring_back(reader));
+    for reader in story.readers.clone().into_iter().skip(4) {
+        story.bring_back(reader);
+    }
     story.world.run_for(secs(1));
     story.world.hold_jobs(story.owners[0], None);
     for reader in story.readers.clone().into_iter().rev() {
@@ -118,7 +128,9 @@ fn a_device_leaves_a_node_whose_scan_does_not_end() {
 #[test]
 fn a_device_whose_stream_no_owner_starts_still_saves_at_once() {
     let Story { mut world, owners, readers, .. } = Story::new(1);
-    owners.into_iter().for_each(|owner| world.hold_jobs(owner, Some(JOB)));
+    for owner in owners {
+        world.hold_jobs(owner, Some(JOB));
+    }
     world.heal();
     world.call(readers[0], |replica, now| replica.wake(now));
     let save = |_| {
@@ -128,7 +140,9 @@ fn a_device_whose_stream_no_owner_starts_still_saves_at_once() {
     };
     let slowest = (0..240).map(save).max();
     assert!(slowest < Some(secs(1)), "{slowest:?}");
-    owners.into_iter().for_each(|owner| world.hold_jobs(owner, None));
+    for owner in owners {
+        world.hold_jobs(owner, None);
+    }
     world.settle();
 }
 

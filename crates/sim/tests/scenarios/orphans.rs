@@ -145,7 +145,9 @@ fn a_parent_that_comes_back_while_the_device_asks_counts_as_lost_until_the_heads
 fn held_content_is_not_set_beside_the_heads_of_a_lost_object_that_the_first_comparison_misses() {
     let (mut world, space, _) = cluster(Options::small(0));
     let (office, crew) = (world.join(space, &["order"]), world.join(space, &["order"]));
-    (0..80).for_each(|_| _ = world.create(office, "order"));
+    for _ in 0..80 {
+        _ = world.create(office, "order");
+    }
     world.settle();
     let backup = world.back_up_cluster();
     let object = world.create(office, "order").object;

@@ -37,7 +37,9 @@ fn a_cluster_that_lost_all_power_comes_back_unattended() {
     let writer = world.join(space, &["order"]);
     fill(&mut world, writer, "order", 20, None);
     world.wipe(writer);
-    owners.into_iter().for_each(|node| world.crash(node, Crash::WorstPowerLoss));
+    for node in owners {
+        world.crash(node, Crash::WorstPowerLoss);
+    }
     for node in owners {
         world.start(node);
         world.run_for(secs(10));

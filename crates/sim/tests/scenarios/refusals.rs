@@ -55,14 +55,18 @@ impl Stranded {
         let tablet = world.join(space, &["order"]);
         world.reach_only(tablet, absent);
         world.sync(tablet);
-        (0..2).filter(|at| !witnesses.contains(at)).for_each(|at| world.separate(absent, &[others[at]]));
+        for at in (0..2).filter(|at| !witnesses.contains(at)) {
+            world.separate(absent, &[others[at]]);
+        }
         // What it ships is still on this link when the link is cut.
         world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
         let write = world.try_create(tablet, "order", bytes).unwrap().change;
         assert!(world.run_until_logged(absent));
         world.wait_until("it is durable there", ms(5), |world| world.is_durable_on(write, absent));
         world.isolate(absent);
-        others.into_iter().for_each(|other| world.drop_connections(absent, Some(other)));
+        for other in others {
+            world.drop_connections(absent, Some(other));
+        }
         world.set_paused(absent, true);
         let later = world.create(tablet, "order").change;
         let demotion = world.grant(&[tablet], Some(Role::Reader));
@@ -444,7 +448,9 @@ fn an_owner_refuses_an_upload_although_it_is_cut_off_from_the_one_that_had_it_in
 fn backlog_at_a_dead_owner(write: fn(&mut World, Tablet)) -> (World, Tablet) {
     let (mut world, tablet, [absent, ..]) = at_the_first_owner();
     // Its `Ping`s go out, and no `Pong` comes back.
-    world.owners(tablet.space)[1..].iter().for_each(|other| world.set_cut(*other, absent, true));
+    for other in &world.owners(tablet.space)[1..] {
+        world.set_cut(*other, absent, true);
+    }
     write(&mut world, tablet);
     world.run_for(ms(140));
     world.isolate(tablet);
@@ -467,7 +473,9 @@ fn writes_that_a_dead_owner_had_in_hand_are_in_doubt_and_hold_up_no_sync() {
     let in_a_row = |world: &mut World, tablet| {
         let object = world.write_batch(tablet, vec![create()]).unwrap()[0].object;
         let edit = (Target::Append { object, parents: None }, Some(8000));
-        (1..64).for_each(|_| _ = world.write_batch(tablet, vec![edit.clone()]).unwrap());
+        for _ in 1..64 {
+            _ = world.write_batch(tablet, vec![edit.clone()]).unwrap();
+        }
     };
     for write in [apart, together, in_a_row] {
         let (mut world, tablet) = backlog_at_a_dead_owner(write);

@@ -92,7 +92,9 @@ impl HotSpace {
     /// How many readers each node has, if any.
     fn spread(&self) -> BTreeMap<usize, usize> {
         let mut counts = BTreeMap::new();
-        self.readers.iter().filter_map(|it| self.node_of(*it)).for_each(|node| *counts.entry(node).or_default() += 1);
+        for node in self.readers.iter().filter_map(|it| self.node_of(*it)) {
+            *counts.entry(node).or_default() += 1;
+        }
         counts
     }
 
@@ -125,7 +127,9 @@ impl HotSpace {
         for relay in relays {
             self.world.set_link(self.world.nodes()[*relay], Link { bits_per_second: 2_000_000, ..Link::LAN });
         }
-        (0..600).for_each(|_| _ = self.world.try_create(self.writer, "photo", Some(5000)).unwrap());
+        for _ in 0..600 {
+            _ = self.world.try_create(self.writer, "photo", Some(5000)).unwrap();
+        }
     }
 
     fn send_readers_away(&mut self) {
@@ -137,7 +141,9 @@ impl HotSpace {
 
     fn bring_readers_back(&mut self) {
         self.world.heal();
-        self.readers.iter().for_each(|reader| self.world.call(*reader, |replica, now| replica.wake(now)));
+        for reader in &self.readers {
+            self.world.call(*reader, |replica, now| replica.wake(now));
+        }
     }
 
     /// Adds a node, and goes on with `write` until the new map is in force.

@@ -43,7 +43,9 @@ impl Story {
 
     fn edit(&mut self, count: usize) {
         self.objects.rotate_left(count);
-        self.objects[..count].iter().for_each(|object| _ = self.world.edit(self.writer, *object));
+        for object in &self.objects[..count] {
+            _ = self.world.edit(self.writer, *object);
+        }
     }
 
     /// Counts the chosen messages to the tablet from now on.
@@ -228,7 +230,8 @@ fn a_tablet_keeps_its_seat_while_it_widens() {
     while all == 0 || story.world.status(story.tablet).counts.pending > 0 {
         story.edit(2);
         story.world.run_for(ms(50));
-        (seated, all) = (seated + story.world.node(story.node).feed_stats().in_rings, all + 1);
+        seated += story.world.node(story.node).feed_stats().in_rings;
+        all += 1;
     }
     assert!(all > 60 && seated > all * 2 / 3, "it had a seat at {seated} of {all} looks");
 }
@@ -306,12 +309,16 @@ impl Office {
         }
         let order = world.create(writer, "order").object;
         world.settle();
-        owners.into_iter().for_each(|node| world.set_serving_cost(node, cost));
+        for node in owners {
+            world.set_serving_cost(node, cost);
+        }
         Self { world, writer, bystander, crowd, order }
     }
 
     fn widen_the_crowd(&mut self) {
-        self.crowd.iter().for_each(|tablet| self.world.select(*tablet, &["order", "cad"]));
+        for tablet in &self.crowd {
+            self.world.select(*tablet, &["order", "cad"]);
+        }
     }
 
     /// Gives how long the edit takes to reach the bystander.

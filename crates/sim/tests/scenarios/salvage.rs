@@ -47,8 +47,12 @@ fn write_batch(world: &mut World, writer: Tablet) -> Vec<ChangeId> {
 fn two_damaged_beside_a_wiped_one(seed: u64) -> (World, [Host; 3]) {
     let (mut world, _, [a, b, c], writer) = fragile(seed);
     let changes = saved_changes(&mut world, writer);
-    [0, 2, 4, 7].into_iter().for_each(|at| world.spoil_record(a, changes[at]));
-    [1, 3, 8].into_iter().for_each(|at| world.spoil_record(b, changes[at]));
+    for at in [0, 2, 4, 7] {
+        world.spoil_record(a, changes[at]);
+    }
+    for at in [1, 3, 8] {
+        world.spoil_record(b, changes[at]);
+    }
     world.wipe(c);
     (world, [a, b, c])
 }
@@ -86,7 +90,9 @@ fn an_owner_may_crash_at_any_write_of_setting_apart_and_of_the_salvage() {
 fn a_log_is_kept_while_it_has_the_only_copy_of_changes_whose_parent_is_gone() {
     let (mut world, space, [a, b, c], writer) = fragile(3);
     let changes = saved_changes(&mut world, writer);
-    [a, b].into_iter().for_each(|node| world.spoil_record(node, changes[2]));
+    for node in [a, b] {
+        world.spoil_record(node, changes[2]);
+    }
     world.wipe(c);
     world.start(c);
     world.open_once_closed(&[a, b, c]);
@@ -143,7 +149,9 @@ fn nothing_is_salvaged_of_an_unsaved_batch_that_is_damaged_anywhere() {
             world.reach_only(writer, a);
             world.sync(writer);
         }
-        [b, c].into_iter().for_each(|node| world.set_disk_stalled(node, true));
+        for node in [b, c] {
+            world.set_disk_stalled(node, true);
+        }
         let batch = write_batch(&mut world, writers[0]);
         world.run_for(ms(300));
         world.create(writers[1], "order");

@@ -8,7 +8,8 @@ fn the_first_seeds_keep_every_promise() {
     for seed in 0..100 {
         println!("to replay: cargo run --release -p instep-sim -- --first {seed} --trace");
         let outcome = run_seed(seed, false);
-        (went_on, waited) = (went_on + outcome.went_on, waited + outcome.waited);
+        went_on += outcome.went_on;
+        waited += outcome.waited;
         heads_first += usize::from(outcome.heads_first > 0);
         packs += outcome.packs;
     }

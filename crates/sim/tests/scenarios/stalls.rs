@@ -55,7 +55,9 @@ struct Story {
 /// The longest time from a write until its writer knows that it is saved, in the eight seconds from a fault on.
 fn longest_save(fault: Fault, victim: usize, story: Story) -> Duration {
     let (mut world, space, owners) = cluster(Options::large(1));
-    owners.into_iter().for_each(|node| world.set_link(node, link(200.0, 2)));
+    for node in owners {
+        world.set_link(node, link(200.0, 2));
+    }
     let writer = world.join(space, &["order"]);
     world.set_link(writer, link(50.0, 60));
     fill(&mut world, writer, "order", 3, story.bytes);
@@ -213,7 +215,9 @@ fn a_writer_on_a_sound_link_stays_with_its_node_however_long_the_round_trip() {
 /// Lengthens the round trips of a writer that has dialled on a quick network, and those of the nodes.
 fn slow_down(world: &mut World, writer: Tablet, (device_ms, nodes_ms): (u64, u64)) {
     world.set_link(writer, link(50.0, device_ms));
-    world.nodes().to_vec().into_iter().for_each(|node| world.set_link(node, link(1000.0, nodes_ms)));
+    for node in world.nodes().to_vec() {
+        world.set_link(node, link(1000.0, nodes_ms));
+    }
     world.run_for(secs(3));
 }
 
@@ -442,7 +446,9 @@ fn a_device_that_reaches_only_a_node_with_a_hung_disk_waits_quietly() {
     world.wait_until("it knows of that", secs(30), |world| world.node(owners[0]).status().storage_stalled);
     world.run_for(secs(15));
     world.reach_only(writer, owners[0]);
-    (0..12).for_each(|_| _ = world.try_create(writer, "order", Some(8000)).unwrap());
+    for _ in 0..12 {
+        _ = world.try_create(writer, "order", Some(8000)).unwrap();
+    }
     world.run_for(secs(25));
     let before = world.traffic(writer).bytes_up;
     world.run_for(secs(100));

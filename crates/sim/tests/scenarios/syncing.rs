@@ -19,11 +19,15 @@ fn a_comparison_without_a_cursor_ends_in_a_few_rounds_at_any_write_rate_and_noth
         world.isolate(reader);
         world.drop_connections(reader, None);
         world.call(reader, |replica, now| replica.forget_cursors(now)).unwrap();
-        photos.by_ref().take(200).for_each(|photo| _ = world.edit(writer, photo));
+        for photo in photos.by_ref().take(200) {
+            _ = world.edit(writer, photo);
+        }
         world.sync(writer);
         world.heal();
         let mut write_for_10_ms = |world: &mut World| {
-            photos.by_ref().take(writes_per_step).for_each(|photo| _ = world.edit(writer, photo));
+            for photo in photos.by_ref().take(writes_per_step) {
+                _ = world.edit(writer, photo);
+            }
             world.run_for(ms(10));
         };
 
@@ -37,7 +41,9 @@ fn a_comparison_without_a_cursor_ends_in_a_few_rounds_at_any_write_rate_and_noth
         assert!(world.now() - began.expect("the device compared") <= 5 * ms(110) + secs(1));
 
         let settled = world.traffic(reader);
-        (0..300).for_each(|_| write_for_10_ms(&mut world));
+        for _ in 0..300 {
+            write_for_10_ms(&mut world);
+        }
         let later = world.traffic(reader);
         assert_eq!((later.comparisons, later.pulls), (settled.comparisons, settled.pulls));
         assert!(world.status(reader).in_step);
@@ -114,7 +120,9 @@ fn ten_times_more_widening_than_the_nodes_have_room_for_slows_only_the_widening(
     };
     let usual = lag(&mut world);
 
-    crowd.iter().for_each(|tablet| world.select(*tablet, &["cad"]));
+    for tablet in &crowd {
+        world.select(*tablet, &["cad"]);
+    }
     let start = world.now();
     let mut progress = vec![(u64::MAX, start); crowd.len()];
     while crowd.iter().any(|tablet| world.status(*tablet).counts.pending > 0) {
@@ -175,7 +183,9 @@ fn assert_catch_up_pulls_nothing(are_new: bool, megabits: f64, meanwhile: impl F
     world.drop_connections(reader, None);
     let orders = if are_new { fill(&mut world, writer, "order", 2000, None) } else { known };
     for _ in 0..12 {
-        orders.iter().for_each(|order| _ = world.edit(writer, *order));
+        for order in &orders {
+            _ = world.edit(writer, *order);
+        }
         world.sync(writer);
     }
     let before = world.traffic(reader);

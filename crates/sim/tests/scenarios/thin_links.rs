@@ -49,7 +49,9 @@ fn the_content_of_a_waiting_sync_does_not_keep_another_space_from_its_heads() {
     let [writer, reader] = [(); 2].map(|()| world.join(busy, &["order"]));
     world.set_link(reader, link(0.02, 600));
     let (other_writer, late) = (world.join(other, &["order"]), Tablet { space: other, ..reader });
-    [writer, other_writer].into_iter().for_each(|it| drop(fill(&mut world, it, "order", 5, None)));
+    for it in [writer, other_writer] {
+        drop(fill(&mut world, it, "order", 5, None));
+    }
     let grant = world.grant(&[late], Some(Role::Reader));
     world.wait_saved(grant);
     world.settle();
@@ -98,7 +100,9 @@ fn a_device_is_not_sent_to_and_fro_between_its_owner_and_a_relay() {
     let relay = *world.nodes().iter().find(|node| !owners.contains(node)).unwrap();
     let [writer, other, reader] = [(); 3].map(|()| world.join(space, &["order"]));
     // These two stay, so the owner always has a device too many.
-    [writer, other].into_iter().for_each(|tablet| world.reach_only(tablet, owners[0]));
+    for tablet in [writer, other] {
+        world.reach_only(tablet, owners[0]);
+    }
     world.set_link(reader, link(0.02, 4800));
     world.drop_connections(reader, None);
     let redirects = Rc::new(RefCell::new(Vec::new()));

@@ -109,7 +109,9 @@ fn a_started_node_does_not_go_on_with_one_peer_however_long_the_other_is_away() 
             true => world.restore(a, &backup, false),
             false => world.spoil_last_record(a),
         }
-        [a, c].into_iter().for_each(|node| world.start(node));
+        for node in [a, c] {
+            world.start(node);
+        }
         for node in [a, c] {
             moves_to(&mut world, reader, node);
             assert_eq!(world.try_sync(reader, secs(90)), None, "neither node has the change, so neither may serve");
@@ -186,7 +188,9 @@ fn a_pledge_holds_for_as_long_as_its_note_may() {
     world.run_for(secs(20));
 
     // Had a saved that with c, the note that b still holds would now let it serve without.
-    [a, writer.host].into_iter().for_each(|host| world.wipe(host));
+    for host in [a, writer.host] {
+        world.wipe(host);
+    }
     world.isolate(c);
     world.reach_only(b, a);
     world.start(a);
@@ -223,7 +227,9 @@ fn a_restored_cluster_lets_no_revoked_tablet_in_before_it_is_opened() {
     let order = fill(&mut world, office, "order", 1, None)[0];
     world.settle();
     let backups = world.back_up_cluster();
-    [office, lost].into_iter().for_each(|tablet| world.isolate(tablet));
+    for tablet in [office, lost] {
+        world.isolate(tablet);
+    }
     let revocation = world.grant(&[lost], None);
     world.wait_saved(revocation);
     let edit = world.edit(lost, order);
@@ -339,8 +345,12 @@ fn the_new_owners_serve_nothing_until_they_have_the_old_logs_up_to_the_seal() {
         let d = world.change_map(true, Some(a)).unwrap();
         world.separate(reader, &[a, b]);
         // The old quorum of a and b keeps saving, while what it ships to c and d takes ever longer to arrive.
-        [a, b].into_iter().for_each(|node| world.set_link(node, Link::LAN));
-        [c, d].into_iter().for_each(|node| world.set_link(node, link(0.5, 20)));
+        for node in [a, b] {
+            world.set_link(node, Link::LAN);
+        }
+        for node in [c, d] {
+            world.set_link(node, link(0.5, 20));
+        }
         let is_sealed = |world: &World, node| world.node(node).status().transition.is_some_and(|step| step.sealed);
         let mut last = None;
         while !is_sealed(&world, c) && !is_sealed(&world, d) {
@@ -440,7 +450,9 @@ fn a_tree_that_survives_a_restore_only_as_stubs_is_dropped() {
 #[test]
 fn no_barrier_and_no_small_save_waits_for_a_large_payload() {
     let (mut world, space, owners) = cluster(Options::large(10));
-    owners.into_iter().for_each(|node| world.set_link(node, link(8.0, 2)));
+    for node in owners {
+        world.set_link(node, link(8.0, 2));
+    }
     let [uploader, writer, reader] = [&["cad"][..], &["order"], &["order"]].map(|types| world.join(space, types));
     world.set_link(uploader, Link::LAN);
     world.sync(reader);

@@ -40,8 +40,12 @@ fn a_backlog_in_one_space_does_not_stop_the_saves_of_another() {
         world.drop_connections(first, None);
         world.set_link(first, link(0.256, 50));
         let tablets = [first, second];
-        tablets.into_iter().for_each(|tablet| _ = world.sync(tablet));
-        (0..3000).for_each(|_| write_logs(&mut world, tablets[busy], 1));
+        for tablet in tablets {
+            _ = world.sync(tablet);
+        }
+        for _ in 0..3000 {
+            write_logs(&mut world, tablets[busy], 1);
+        }
         world.run_for(secs(3));
         assert!(time_to_save(&mut world, tablets[1 - busy]) < secs(2));
     }
@@ -60,9 +64,9 @@ fn small_writes_pass_a_long_batch_after_any_number_of_cuts() {
 #[test]
 fn small_writes_pass_a_long_batch_after_the_cluster_could_not_save() {
     let (mut world, tablet, owners) = sending_a_long_batch();
-    owners
-        .into_iter()
-        .for_each(|owner| world.separate(owner, &Vec::from_iter(owners.into_iter().filter(|it| *it != owner))));
+    for owner in owners {
+        world.separate(owner, &Vec::from_iter(owners.into_iter().filter(|it| *it != owner)));
+    }
     world.create(tablet, "order");
     world.run_for(secs(20));
     world.heal();

@@ -83,8 +83,9 @@ pub fn run(dir: &Path, count: u64) {
         }
     });
     measure("find by id alone", 20_000, || {
-        (0..20_000)
-            .for_each(|step| assert!(store.find(space, trees.root(step * 7919 % count).id()).unwrap().is_some()));
+        for step in 0..20_000 {
+            assert!(store.find(space, trees.root(step * 7919 % count).id()).unwrap().is_some());
+        }
     });
     measure("scrub", count, || while !store.scrub(10_000).unwrap() {});
     assert_eq!(store.take_damage(), []);

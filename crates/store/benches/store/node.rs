@@ -40,7 +40,9 @@ fn save(store: &mut Store, trees: &mut Trees, count: u64, mut pick: impl FnMut(&
         group.push(logged);
         if group.len() == GROUP || done + 1 == count {
             in_background(|| store.log_sync_job().unwrap().run());
-            group.drain(..).for_each(|logged| store.index_change(&logged).unwrap());
+            for logged in group.drain(..) {
+                store.index_change(&logged).unwrap();
+            }
             tips.clear();
             store.commit().unwrap();
             in_background(|| store.run_jobs());

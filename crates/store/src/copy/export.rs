@@ -125,7 +125,9 @@ impl Store {
         let omissions = self.omissions();
         let has_deletions = floors.keys().any(|space| omissions.may_cover(*space));
         let mut export = Export::new(reader, (!has_deletions).then_some(listing));
-        floors.into_keys().for_each(|space| export.add(self, space));
+        for space in floors.into_keys() {
+            export.add(self, space);
+        }
         export
     }
 
@@ -261,7 +263,10 @@ impl Export {
                 self.listing.take_if(|listing| listing.changes > listing.most_changes);
             }
             (Stage::Listing, Some(listing)) => listing.found.extend(offsets),
-            (Stage::Sorting, _) => (self.listed, self.scanned) = (offsets.into(), self.reader.began),
+            (Stage::Sorting, _) => {
+                self.listed = offsets.into();
+                self.scanned = self.reader.began;
+            }
             _ => {}
         }
         self.payloads.extend(pieces.payloads.drain(..));

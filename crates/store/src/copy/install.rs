@@ -223,9 +223,11 @@ impl Store {
             let sum = import.tally.sum(space, ty).ok_or(MISMATCH)?;
             let mut state = TypeState::new(space, ty.clone());
             state.summary = Summary { trees: sum.trees, present: sum.trees, changed: extent.start + written.changed };
-            (state.hash, state.has_twins) = (Some(sum.hash.clone().into()), written.has_twins);
+            state.hash = Some(sum.hash.clone().into());
+            state.has_twins = written.has_twins;
             state.has_names = written.has_names;
-            (state.content.start, state.content.end) = (extent.start, extent.end);
+            state.content.start = extent.start;
+            state.content.end = extent.end;
             self.index.add_ingested_type(number, state);
             self.backlog.trees.extend(written.unindexed.into_iter().map(|tree| (number, tree)));
         }

@@ -67,7 +67,8 @@ impl LongHistories {
     pub fn add(&mut self, folder: &Folder, created: Offset, offset: Offset, change: &[u8]) -> Result<()> {
         let Some((ty, _, tip)) = self.begun.get_mut(&created) else { return Ok(()) };
         let link = Link::read_after(None, &mut Reader::new(change))?;
-        (tip.last, tip.length) = (Some(RELATIVE + offset), tip.length + 1);
+        tip.last = Some(RELATIVE + offset);
+        tip.length += 1;
         tip.heads.replace(&link.parents, link.id);
         for_each_place(0, tip, link.id, folder.long_history(), |key, value| {
             let buffer = &mut self.buckets.entry((*ty, key[NUMBER_BYTES])).or_default().buffer;

@@ -117,7 +117,9 @@ impl Label {
         let address =
             (self.address_bytes as u64) << 2 | u64::from(self.is_extension) << 1 | u64::from(self.starts_batch);
         let change = (self.change_bytes as u64) << 1 | u64::from(self.has_large_payload);
-        [self.from, previous, address, change].into_iter().for_each(|number| put_varint(out, number));
+        for number in [self.from, previous, address, change] {
+            put_varint(out, number);
+        }
     }
 
     fn decode(input: &mut Reader<'_>) -> Result<Self, Malformed> {

@@ -57,7 +57,11 @@ impl Index {
         match self.find_author(tag)? {
             Some((other, _)) if other != author => return Ok(None),
             Some((_, true)) => {}
-            _ => places(tag).into_iter().for_each(|(table, key)| self.put(table, &key, Some(&author.0))),
+            _ => {
+                for (table, key) in places(tag) {
+                    self.put(table, &key, Some(&author.0));
+                }
+            }
         }
         Ok(Some(tag))
     }

@@ -59,7 +59,9 @@ impl Crowded {
 
     /// Gives a shard the stubs with a prefix, before it has amended any.
     pub fn copy_from(&mut self, lender: &Self, number: u64, prefix: Prefix) {
-        lender.within(number, prefix, prefix).for_each(|(key, stub)| _ = self.set(*key, Some(stub.clone())));
+        for (key, stub) in lender.within(number, prefix, prefix) {
+            _ = self.set(*key, Some(stub.clone()));
+        }
     }
 
     /// Makes the amendments that a shard has made.
@@ -103,8 +105,12 @@ fn put_difference(out: &mut Vec<u8>, old: &Heads, new: &Heads) {
 
 fn read_difference(input: &mut Reader<'_>, old: &Heads) -> Result<Heads, Malformed> {
     let mut heads = old.clone();
-    Heads::decode(input)?.iter().for_each(|id| heads.remove(id));
-    Heads::decode(input)?.iter().for_each(|id| heads.insert(*id));
+    for id in Heads::decode(input)?.iter() {
+        heads.remove(id);
+    }
+    for id in Heads::decode(input)?.iter() {
+        heads.insert(*id);
+    }
     Ok(heads)
 }
 

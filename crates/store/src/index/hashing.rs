@@ -128,15 +128,21 @@ impl LazyHash {
     pub fn finish(&mut self) -> &mut SetHash {
         self.add_loose();
         let known = Arc::make_mut(&mut self.known);
-        self.lots.drain(..).for_each(|lot| known.add(lot.sum()));
+        for lot in self.lots.drain(..) {
+            known.add(lot.sum());
+        }
         known
     }
 
     pub fn value(&self) -> SetHash {
         let mut sum = SetHash::clone(&self.known);
-        self.lots.iter().for_each(|lot| sum.add(lot.sum()));
+        for lot in &self.lots {
+            sum.add(lot.sum());
+        }
         add_terms(&mut sum, &self.loose);
-        self.crowded.iter().for_each(|(tree, heads)| sum.insert(tree, heads));
+        for (tree, heads) in &self.crowded {
+            sum.insert(tree, heads);
+        }
         sum
     }
 }

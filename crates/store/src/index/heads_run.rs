@@ -92,7 +92,9 @@ impl HeadsWriter {
         });
         let slab = written.inspect_err(|error| tracing::debug!(%error, "cannot write a run of heads")).ok()?;
         let mut terms = SetHash::default();
-        trees.iter().zip(&olds).for_each(|((tree, head), old)| terms.replace(tree, old, &Heads::one(*head)));
+        for ((tree, head), old) in trees.iter().zip(&olds) {
+            terms.replace(tree, old, &Heads::one(*head));
+        }
         *heads = left;
         Some(HeadsRun { file: self.file, slab, era, number, terms, trees })
     }
@@ -141,12 +143,11 @@ impl Store {
         let mut hash = index.hash(number)?;
         hash.add(&run.terms);
         let Some(state) = index.edit(number) else { return Ok(false) };
-        (state.hash, state.digest) = (Some(hash.into()), OnceLock::new());
-        state
-            .recount
-            .iter_mut()
-            .filter(|_| tallied > 0)
-            .for_each(|recount| recount.tally.hash.finish().add(&run.terms));
+        state.hash = Some(hash.into());
+        state.digest = OnceLock::new();
+        for recount in state.recount.iter_mut().filter(|_| tallied > 0) {
+            recount.tally.hash.finish().add(&run.terms);
+        }
         // Opening could not work out the hash from this commit.
         index.settle_next();
         index.scratch.clear();
@@ -154,7 +155,9 @@ impl Store {
         index.draft.push(Operation::Slab(&index.scratch));
         index.tables[TableId::Stubs as usize].add_slab(run.slab.clone());
         locked(&index.recent).clear();
-        (index.at_hand, index.era, index.revision) = (None, index.era + 1, index.revision + 1);
+        index.at_hand = None;
+        index.era += 1;
+        index.revision += 1;
         if index.installs.len() == REMEMBERED_INSTALLS {
             index.installs.pop_front();
         }

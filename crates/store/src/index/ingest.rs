@@ -14,7 +14,9 @@ impl Index {
         let first = self.next_number();
         // A number is never less than the end of the commits, so those have to grow by as much.
         let padding = vec![0; (first + count as u64 - self.commits.end()) as usize];
-        [Some(&padding[..]), None].into_iter().for_each(|it| self.put(TableId::Meta, &Section::Padding.key(0), it));
+        for it in [Some(&padding[..]), None] {
+            self.put(TableId::Meta, &Section::Padding.key(0), it);
+        }
         first
     }
 

@@ -241,8 +241,11 @@ impl Jobs {
     /// Takes the next generation for runs that no flush writes, whose keys have these type `numbers`. Also returns
     /// the end of the commits that the runs cover.
     pub fn count_ingested(&mut self, numbers: Range<u64>) -> (u64, Offset) {
-        self.live.iter_mut().for_each(|live| Arc::make_mut(live).extend(numbers.clone().map(|number| (number, 0))));
-        (self.generation, self.runs_changed) = (self.generation + 1, true);
+        if let Some(live) = &mut self.live {
+            Arc::make_mut(live).extend(numbers.clone().map(|number| (number, 0)));
+        }
+        self.generation += 1;
+        self.runs_changed = true;
         (self.generation, self.flushed)
     }
 
@@ -336,7 +339,9 @@ impl Index {
             let first = std::mem::replace(&mut jobs.generation, generation) + 1;
             jobs.unsynced_content_bytes = 0;
             jobs.holes_at_flush = self.tables[TableId::Stubs as usize].holes();
-            jobs.merges_put_off_for.iter_mut().for_each(|flushes| *flushes += 1);
+            if let Some(flushes) = &mut jobs.merges_put_off_for {
+                *flushes += 1;
+            }
             let freeze = |table: TableId| {
                 self.tables[table as usize]
                     .freeze((first, jobs.generation), live.clone().filter(|_| table != TableId::Meta))
@@ -397,16 +402,21 @@ impl Index {
                     spare.note_flushed(flush.commits.end);
                 }
                 jobs.live = jobs.flush.take().and_then(|flush| flush.live);
-                (jobs.overflowing, jobs.runs_changed) = (false, true);
+                jobs.overflowing = false;
+                jobs.runs_changed = true;
             } else if let Some(flush) = &mut jobs.flush {
                 // A failed fsync may also have dropped content that belongs to the flush after this one.
-                (flush.recopy, jobs.recopy) = (true, true);
+                flush.recopy = true;
+                jobs.recopy = true;
             }
         }
         if let Some(Err(_)) = finished(&mut jobs.syncing_content) {
             // The system may have dropped the content, and reports that to no later fsync.
-            (jobs.recopy, jobs.flush_wanted) = (true, true);
-            jobs.flush.iter_mut().for_each(|flush| flush.recopy = true);
+            jobs.recopy = true;
+            jobs.flush_wanted = true;
+            if let Some(flush) = &mut jobs.flush {
+                flush.recopy = true;
+            }
         }
         if let Some(result) = finished(&mut jobs.merging) {
             jobs.runs_changed = true;
@@ -598,7 +608,9 @@ impl Index {
             };
             disk.sync_dir(&dir)?;
             // Opening deletes what this fails to.
-            rewrite.replaced().for_each(|path| drop(disk.remove(&path)));
+            for path in rewrite.replaced() {
+                drop(disk.remove(&path));
+            }
             Ok(Some((id, run)))
         }))
     }

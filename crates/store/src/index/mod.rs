@@ -209,7 +209,9 @@ impl Index {
         locked(&self.recent).clear();
         locked(&self.authors).clear();
         self.dictionaries.forget();
-        (self.at_hand, self.era, self.revision) = (None, self.era + 1, self.revision + 1);
+        self.at_hand = None;
+        self.era += 1;
+        self.revision += 1;
     }
 
     /// The stub with this prefix, in a type that has no twins. One that does not decode is absent.
@@ -260,7 +262,9 @@ impl Index {
         let lone = self.catalog.get(number).filter(|state| old.is_none() && !state.has_twins);
         let twin = lone.map_or(Ok(None), |state| self.sole_stub(number, state, id.prefix()))?.is_some();
         if twin && new.is_some() {
-            self.edit(number).into_iter().for_each(|state| state.has_twins = true);
+            if let Some(state) = self.edit(number) {
+                state.has_twins = true;
+            }
             self.settle_next();
         }
         self.count(number, id, old, new.as_ref())?;
@@ -270,7 +274,9 @@ impl Index {
         } else {
             let mut bytes = std::mem::take(&mut self.scratch);
             bytes.clear();
-            new.iter().for_each(|stub| stub.encode(&mut bytes));
+            if let Some(stub) = &new {
+                stub.encode(&mut bytes);
+            }
             self.put(TableId::Stubs, &tree_key(number, id), new.as_ref().map(|_| &bytes[..]));
             self.scratch = bytes;
         }
@@ -473,7 +479,9 @@ impl Index {
         }
         if settle {
             self.jobs.lots.clear();
-            std::mem::take(&mut self.unsettled).into_iter().for_each(|number| self.catalog.unload_hash(number));
+            for number in std::mem::take(&mut self.unsettled) {
+                self.catalog.unload_hash(number);
+            }
             self.unsettled_stubs = 0;
         }
         let Uncommitted { must_flush, cleanup, .. } = std::mem::take(&mut self.uncommitted);

@@ -93,7 +93,9 @@ impl Index {
         let (dir, generation, flushed) = (index_dir(edition), plausible(generation)?, plausible(flushed)?);
         // The last process may have died between writing the checkpoint and syncing its name.
         disk.sync_dir(&dir)?;
-        editions.iter().filter(|&&old| old < edition).for_each(|&old| drop(disk.remove_dir(&index_dir(old))));
+        for &old in editions.iter().filter(|&&old| old < edition) {
+            drop(disk.remove_dir(&index_dir(old)));
+        }
         let alarm = Arc::<AtomicBool>::default();
         let table = |name, filtered_bytes, most_runs| {
             let is_changes = name == "changes";
@@ -143,7 +145,9 @@ impl Index {
             dictionaries: Default::default(),
         };
         let lost = index.replay(generation + 1, flushed, last_settled)?;
-        index.tables.iter().for_each(|table| table.end_replay(generation + 1));
+        for table in &index.tables {
+            table.end_replay(generation + 1);
+        }
         if !index.folder.is_node() {
             index.load_outbox_files()?;
             index.restore_content(flushed)?;

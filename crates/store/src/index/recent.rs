@@ -89,7 +89,9 @@ impl Recent {
     }
 
     pub fn forget(&mut self, number: u64, prefix: Prefix) {
-        self.line(number, prefix).into_iter().for_each(|line| self.lines[line] = Line::default());
+        if let Some(line) = self.line(number, prefix) {
+            self.lines[line] = Line::default();
+        }
     }
 
     pub fn clear(&mut self) {

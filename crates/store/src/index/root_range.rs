@@ -48,7 +48,9 @@ impl RootSeeker<'_> {
     /// The root of a tree that has a stub, checked against its id. If it is lost, the store gets to know.
     pub fn root(&mut self, tree: TreeId) -> Result<Root> {
         let root = self.find(tree)?;
-        self.range.entries.iter().filter(|_| root.is_none()).for_each(|(excerpt, _)| excerpt.raise_alarm());
+        for (excerpt, _) in self.range.entries.iter().filter(|_| root.is_none()) {
+            excerpt.raise_alarm();
+        }
         root.ok_or(Error::Damaged("a stub has no sound skip record"))
     }
 

@@ -251,7 +251,9 @@ impl Records<'_> {
         if !matches!(found, Some((_, true)))
             && let Some(record) = self.view.mend(&self.place, offset)?
         {
-            (self.window, self.window_start, self.read_bytes) = (record, offset, WINDOW_BYTES.start);
+            self.window = record;
+            self.window_start = offset;
+            self.read_bytes = WINDOW_BYTES.start;
             found = self.check(offset)?;
         }
         match found {

@@ -165,7 +165,8 @@ impl<F: Files> Log<F> {
         let mut unfinished = None;
         while let Some(record) = records.next()? {
             if record.body.is_none() && looks < LOOKS {
-                (records, looks) = (stored().records(record.offset), looks + 1);
+                records = stored().records(record.offset);
+                looks += 1;
                 continue;
             }
             looks = 1;
@@ -228,7 +229,9 @@ impl<F: Files> Log<F> {
 
     /// Has the spare fsynced too, up to the end of the next record.
     pub fn insist_on_spare(&self) {
-        self.shared.spare.iter().for_each(|spare| spare.insist_on(self.end()));
+        if let Some(spare) = &self.shared.spare {
+            spare.insist_on(self.end());
+        }
     }
 
     pub fn spare(&self) -> Option<&Spare> {

@@ -224,7 +224,9 @@ impl Segments {
             (outcome, Some(copy)) if is_bad_sector(&outcome) => self.read_around_bad_sectors(copy, offset, buffer)?,
             (outcome, _) => outcome?,
         }
-        owed.iter().for_each(|(at, bytes)| buffer[*at..][..bytes.len()].copy_from_slice(bytes));
+        for (at, bytes) in &owed {
+            buffer[*at..][..bytes.len()].copy_from_slice(bytes);
+        }
         Ok(())
     }
 
@@ -241,7 +243,8 @@ impl Segments {
                 }
                 outcome => outcome?,
             }
-            (offset, buffer) = (offset + page.len() as u64, rest);
+            offset += page.len() as u64;
+            buffer = rest;
         }
         Ok(())
     }

@@ -200,7 +200,8 @@ impl Spare {
 
     fn copy(&self, log: &Segments, written: &mut Written, end: Offset) -> io::Result<()> {
         let Written { end: copied, synced, .. } = written;
-        (*copied, *synced) = (log.first_kept().max(*copied), log.first_kept().max(*synced));
+        *copied = log.first_kept().max(*copied);
+        *synced = log.first_kept().max(*synced);
         if !has_room(&*self.disk, end.saturating_sub(*copied)) {
             return Err(io::ErrorKind::StorageFull.into());
         }
@@ -268,7 +269,8 @@ fn lay_over(pages: &mut Pages, log: &Segments, mut offset: Offset, mut bytes: &[
         };
         let (part, rest) = bytes.split_at(bytes.len().min((PAGE_BYTES - within) as usize));
         page[within as usize..][..part.len()].copy_from_slice(part);
-        (offset, bytes) = (offset + part.len() as u64, rest);
+        offset += part.len() as u64;
+        bytes = rest;
     }
     Ok(())
 }

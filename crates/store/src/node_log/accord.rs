@@ -22,7 +22,9 @@ fn extents(files: &NodeFiles) -> impl Iterator<Item = Range<Offset>> {
 /// trace, at least in a log from before format 6, whose first segment has a gap where it was.
 pub fn note_extents(index: &mut Index, files: &NodeFiles, after: Offset) {
     let flushes = index.durable_flushes();
-    extents(files).filter(|it| it.end > after).for_each(|it| index.put_number(Section::LogMark, it.end, flushes));
+    for it in extents(files).filter(|it| it.end > after) {
+        index.put_number(Section::LogMark, it.end, flushes);
+    }
 }
 
 /// Fails with [`Error::Damaged`] if they disagree. Returns where the last extent ends that the index has noted.

@@ -89,8 +89,12 @@ impl Rewrite {
         let mut writer = RunWriter::new(self.shape.disk.create(path)?, self.shape.clone(), filtered);
         let runs: Vec<_> = self.runs.iter().map(|(generations, file)| Run::new(*generations, file.clone())).collect();
         let mut entries = Cursor::new(&[], self.shape.strict);
-        self.overlay.iter().flat_map(|shards| shards.within(&[])).for_each(|overlay| entries.add_overlay(overlay, &[]));
-        runs.iter().for_each(|run| entries.add_run(run, &[]));
+        for overlay in self.overlay.iter().flat_map(|shards| shards.within(&[])) {
+            entries.add_overlay(overlay, &[]);
+        }
+        for run in &runs {
+            entries.add_run(run, &[]);
+        }
         let mut last_type = None;
         while entries.advance_to_any()? {
             let (key, value) = (entries.key(), entries.value());

@@ -78,8 +78,12 @@ impl<'a> Cursor<'a> {
     ) -> Self {
         let mut cursor = Self::new(within, strict);
         cursor.sources.reserve(runs.len() + 2);
-        overlays.for_each(|overlay| cursor.add_overlay(overlay, from));
-        runs.iter().for_each(|run| cursor.add_run(run, from));
+        for overlay in overlays {
+            cursor.add_overlay(overlay, from);
+        }
+        for run in runs {
+            cursor.add_run(run, from);
+        }
         cursor
     }
 

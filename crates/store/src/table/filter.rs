@@ -14,7 +14,9 @@ pub fn build(hashes: &[u64]) -> Vec<u8> {
     let mut lines = vec![[0u32; 8]; (hashes.len() * BITS_PER_KEY / 8).div_ceil(LINE_BYTES)];
     for &hash in hashes {
         let (line, masks) = bits(hash, lines.len());
-        lines[line].iter_mut().zip(masks).for_each(|(word, mask)| *word |= mask);
+        for (word, mask) in lines[line].iter_mut().zip(masks) {
+            *word |= mask;
+        }
     }
     lines.as_flattened().iter().flat_map(|word| word.to_le_bytes()).collect()
 }

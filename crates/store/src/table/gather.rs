@@ -87,7 +87,8 @@ impl Gathered {
         all.bytes.reserve(wanted.len() * 160);
         for overlay in overlays {
             all.search_overlay(overlay, Wanted(wanted));
-            (all.overlays, all.layers) = (all.overlays + 1, all.layers + 1);
+            all.overlays += 1;
+            all.layers += 1;
         }
         for run in runs {
             all.search_run(run, Wanted(wanted), &mut buffer)?;
@@ -126,7 +127,9 @@ impl Gathered {
     #[inline]
     fn add(&mut self, rank: u128, key: [&[u8]; 2], value: Option<&[u8]>) {
         let start = self.bytes.len() as u32;
-        key.into_iter().for_each(|part| self.bytes.extend_from_slice(part));
+        for part in key {
+            self.bytes.extend_from_slice(part);
+        }
         let key = start..self.bytes.len() as u32;
         self.bytes.extend_from_slice(value.unwrap_or_default());
         self.hits.push(Hit { rank, key, value_end: value.map(|_| self.bytes.len() as u32), layer: self.layers });

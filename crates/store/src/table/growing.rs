@@ -186,15 +186,18 @@ impl Table {
             Some(run) if run.file.is_lost() => run.file.note_hole(0),
             Some(_) => {}
             // If this fails, the next run of that name replaces it.
-            None => self
-                .shape
-                .copies(&self.shape.path((generation, generation)))
-                .for_each(|path| drop(self.shape.disk.remove(&path))),
+            None => {
+                for path in self.shape.copies(&self.shape.path((generation, generation))) {
+                    drop(self.shape.disk.remove(&path));
+                }
+            }
         }
     }
 
     pub(super) fn commit_slabs(&mut self) {
-        self.growing.iter_mut().for_each(|growing| growing.committed = growing.slabs.len());
+        if let Some(growing) = &mut self.growing {
+            growing.committed = growing.slabs.len();
+        }
     }
 
     pub(super) fn roll_back_slabs(&mut self) {
@@ -213,7 +216,9 @@ impl Table {
         in_order.sort_unstable_by_key(|slab| *slab.ranks.start());
         let (Some(last), mut top, mut bytes) = (in_order.last(), BlockBuilder::default(), Vec::new()) else { return };
         for part in in_order.iter().map(|slab| &slab.top) {
-            (0..part.len()).for_each(|at| top.push(&fence(part, at).unwrap_or_default(), part.entry(at).1));
+            for at in 0..part.len() {
+                top.push(&fence(part, at).unwrap_or_default(), part.entry(at).1);
+            }
         }
         top.finish(last.top.extra(), &mut bytes, self.shape.salt);
         let top = Block::parse(bytes, self.shape.salt).unwrap_or_default();

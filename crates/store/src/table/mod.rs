@@ -178,7 +178,9 @@ impl Table {
 
     /// Compares the two copies of each run in full.
     pub fn check_spares(&self) {
-        self.runs.iter().for_each(|run| run.file.rewind_comparison());
+        for run in &self.runs {
+            run.file.rewind_comparison();
+        }
         while self.compare_more_spares() {}
     }
 
@@ -186,7 +188,9 @@ impl Table {
     pub fn compare_more_spares(&self) -> bool {
         let has_compared = self.runs.iter().any(|run| run.file.compare_more());
         if !has_compared {
-            self.runs.iter().for_each(|run| run.file.rewind_comparison());
+            for run in &self.runs {
+                run.file.rewind_comparison();
+            }
         }
         has_compared
     }

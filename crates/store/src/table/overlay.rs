@@ -148,7 +148,9 @@ impl Overlay {
         let (ranks, likely): (Warmed<u128>, Warmed<bool>) = sought.unzip();
         let mut pages = Warmed::from_elem(0, ranks.len());
         self.pages_before(&ranks, &mut pages);
-        ranks.iter().zip(&pages).for_each(|(own, after)| self.hints.of(*own).store(*after as u32, Relaxed));
+        for (own, after) in ranks.iter().zip(&pages) {
+            self.hints.of(*own).store(*after as u32, Relaxed);
+        }
         let near = |((&after, &own), &is_likely): ((&usize, &u128), &bool)| {
             let at = after.saturating_sub(1);
             let Some(page) = self.pages.get(at) else { return &[][..] };
@@ -177,7 +179,8 @@ impl Overlay {
     #[inline]
     fn slot(&self, (page, slot): &mut Place) -> Option<&Slot> {
         if *slot == self.pages.get(*page)?.len() {
-            (*page, *slot) = (*page + 1, 0);
+            *page += 1;
+            *slot = 0;
         }
         self.pages.get(*page)?.get(*slot)
     }
@@ -295,7 +298,8 @@ impl Overlay {
             self.firsts.insert(page + 1, upper.first().unwrap_or(&new).rank());
             self.pages.insert(page + 1, upper);
             if slot >= split {
-                (page, slot) = (page + 1, slot - split);
+                page += 1;
+                slot -= split;
             }
         }
         self.pages[page].insert(slot, new);
@@ -304,7 +308,9 @@ impl Overlay {
         }
         if self.sieve.words() < SIEVE_WORDS_PER_PAGE * self.pages.len() {
             self.sieve = Sieve::new(SIEVE_WORDS_PER_PAGE * self.pages.len());
-            self.pages.iter().flatten().for_each(|slot| self.sieve.add(slot.rank()));
+            for slot in self.pages.iter().flatten() {
+                self.sieve.add(slot.rank());
+            }
         }
         self.sieve.add(new.rank());
     }

@@ -135,7 +135,9 @@ impl RunFile {
         }
         let mut found = self.search(twin, 0..self.bytes, Key::new())?;
         found.add_gap(self.bytes);
-        found.gaps().for_each(|gap| self.note_hole(gap));
+        for gap in found.gaps() {
+            self.note_hole(gap);
+        }
         let (top, groups) = found.run();
         locked(&twin.rebuilt).extend(groups.into_iter().enumerate());
         twin.is_worn.store(true, Ordering::Release);
@@ -165,7 +167,9 @@ impl RunFile {
         }
         let start = at.checked_sub(1).map_or(0, |before| place(&self.top, before).end);
         let found = self.search(twin, start..own.start, fence(&self.top, at).unwrap_or_default())?;
-        found.gaps().for_each(|gap| self.note_hole(gap));
+        for gap in found.gaps() {
+            self.note_hole(gap);
+        }
         twin.note_damage();
         Ok(Some(locked(&twin.rebuilt).entry(at).or_insert(found.group()).clone()))
     }
@@ -216,10 +220,9 @@ impl RunFile {
 
     /// Has a run written anew that should have a spare and has none. An earlier format or a crash leaves it so.
     pub fn expect_spare(&self) {
-        self.twin
-            .iter()
-            .filter(|twin| twin.other.is_none())
-            .for_each(|twin| twin.is_worn.store(true, Ordering::Release));
+        for twin in self.twin.iter().filter(|twin| twin.other.is_none()) {
+            twin.is_worn.store(true, Ordering::Release);
+        }
     }
 
     pub fn lacks_spare(&self) -> bool {
@@ -248,7 +251,9 @@ impl RunFile {
 
     /// Has [`RunFile::compare_more`] begin again.
     pub fn rewind_comparison(&self) {
-        self.twin.iter().for_each(|twin| twin.compared.store(0, Ordering::Relaxed));
+        if let Some(twin) = &self.twin {
+            twin.compared.store(0, Ordering::Relaxed);
+        }
     }
 
     /// The first key beyond a group. The last group ends just after the last key.

@@ -71,7 +71,8 @@ impl<'a> RunCursor<'a> {
         let (rest, value) = self.block.locate(self.next_entry);
         key.truncate(self.block.shared().len());
         key.extend_from_slice(self.block.at(rest));
-        (self.next_entry, self.value) = (self.next_entry + 1, value);
+        self.next_entry += 1;
+        self.value = value;
         Ok(Step::Entry)
     }
 
@@ -95,7 +96,8 @@ impl<'a> RunCursor<'a> {
             if range.start < self.ahead_start || range.end > self.ahead_start + self.ahead.len() as u64 {
                 let last = group.len().min(self.next_block + self.blocks_ahead) - 1;
                 file.read_ahead(range.start..place(group, last).end, &mut self.ahead)?;
-                (self.ahead_start, self.blocks_ahead) = (range.start, MOST_BLOCKS_AHEAD.min(2 * self.blocks_ahead));
+                self.ahead_start = range.start;
+                self.blocks_ahead = MOST_BLOCKS_AHEAD.min(2 * self.blocks_ahead);
             }
             let [start, end] = [range.start, range.end].map(|offset| offset.wrapping_sub(self.ahead_start) as usize);
             self.ahead.get(start..end).unwrap_or_default().clone_into(&mut buffer);
@@ -105,7 +107,8 @@ impl<'a> RunCursor<'a> {
                 let to = fence(group, self.next_block).unwrap_or_else(|| file.group_end(self.next_group - 1));
                 return Ok(Some(hole(from, Some(to))));
             };
-            (self.next_entry, self.block) = (seeking.map_or(0, |key| block.seek(&key, false)), block);
+            self.next_entry = seeking.map_or(0, |key| block.seek(&key, false));
+            self.block = block;
             return Ok(None);
         }
         let Some(from) = fence(top, self.next_group).filter(|from| !beyond(from)) else { return Ok(Some(Step::End)) };

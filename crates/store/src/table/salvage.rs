@@ -88,10 +88,11 @@ impl Found {
                 // Nothing fits in a gap that ends where it begins.
                 found.blocks.pop_if(|(gap, _)| *gap == first);
                 found.blocks.push((first, offset..end));
-                (found.next_key, found.entries) =
-                    ([&last[..], &[0]].concat().into(), found.entries + block.len() as u64);
+                found.next_key = [&last[..], &[0]].concat().into();
+                found.entries += block.len() as u64;
             }
-            (offset, sound_end) = (end, end);
+            offset = end;
+            sound_end = end;
         }
         if sound_end < range.end {
             found.add_gap(sound_end);
@@ -135,7 +136,9 @@ fn index_of(blocks: &[(Key, Range<u64>)], extra: &[u8]) -> Block {
     let (mut index, mut bytes) = (BlockBuilder::default(), Vec::new());
     for (fence, place) in blocks {
         let mut value = Vec::new();
-        [place.start, place.end - place.start].into_iter().for_each(|number| put_varint(&mut value, number));
+        for number in [place.start, place.end - place.start] {
+            put_varint(&mut value, number);
+        }
         index.push(fence, Some(&value));
     }
     index.finish(extra, &mut bytes, 0);

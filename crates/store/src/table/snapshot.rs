@@ -103,7 +103,9 @@ impl Snapshot {
                 let found = |[shared, rest]: [&[u8]; 2], value: Option<&[u8]>| {
                     let mut key = Key::from_slice(shared);
                     key.extend_from_slice(rest);
-                    value.into_iter().for_each(|value| answer(place as usize, Some((&key, value))));
+                    if let Some(value) = value {
+                        answer(place as usize, Some((&key, value)));
+                    }
                 };
                 if !matches!(run.probe_with(|| &mut block, &start, hash, found)?, Probe::Absent) {
                     sought[at].place = None;
@@ -113,7 +115,9 @@ impl Snapshot {
                 sought.retain(|sought| sought.place.is_some());
             }
         }
-        sought.iter().filter_map(|sought| sought.place).for_each(|place| answer(place as usize, None));
+        for place in sought.iter().filter_map(|sought| sought.place) {
+            answer(place as usize, None);
+        }
         Ok(())
     }
 }

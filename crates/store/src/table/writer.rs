@@ -50,7 +50,9 @@ impl Output {
         block.finish(extra, &mut self.buffer, self.salt ^ offset);
         let len = self.end() - offset;
         self.place.clear();
-        [offset, len].into_iter().for_each(|number| put_varint(&mut self.place, number));
+        for number in [offset, len] {
+            put_varint(&mut self.place, number);
+        }
         index.push(fence, Some(&self.place));
         if self.buffer.len() >= BUFFER_BYTES {
             self.write(self.written - self.synced >= self.sync_bytes)
@@ -110,7 +112,8 @@ impl RunWriter {
 
     /// Leaves the file's first bytes as they are.
     pub(super) fn at(mut self, start: u64) -> Self {
-        (self.out.written, self.out.synced) = (start, start);
+        self.out.written = start;
+        self.out.synced = start;
         self
     }
 

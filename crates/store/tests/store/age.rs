@@ -29,7 +29,9 @@ pub fn changes(root: &Root, count: usize, in_a_row: bool) -> Vec<Change> {
 /// Stores the changes, with a commit after every `group`.
 pub fn add_all(store: &mut StoreOf<impl Either>, root: &Root, changes: &[Change], group: usize) {
     for changes in changes.chunks(group) {
-        changes.iter().for_each(|change| _ = add(store, root, change));
+        for change in changes {
+            _ = add(store, root, change);
+        }
         store.commit_durably().unwrap();
         store.run_jobs();
     }
@@ -225,7 +227,9 @@ fn a_lost_commit_leaves_neither_a_gap_in_the_table_of_changes_nor_wrong_heads() 
     let (disk, [board, poll]) = (SimDisk::new(0), [0, 1].map(|number| root(&ty("board"), number)));
     let (mut store, row, forks) = (open::<ContentFiles>(&disk), changes(&board, 300, true), changes(&poll, 60, false));
     for (number, (row, forks)) in row.chunks(50).zip(forks.chunks(10)).enumerate() {
-        row.iter().for_each(|change| _ = add(&mut store, &board, change));
+        for change in row {
+            _ = add(&mut store, &board, change);
+        }
         store.put_meta(b"note", format!("commit {number}").as_bytes()).unwrap();
         add_all(&mut store, &poll, forks, 10);
     }
@@ -253,7 +257,9 @@ fn a_tombstone_that_is_not_a_head_is_known_without_a_read() {
         };
         assert_eq!(is_deleted(&store), (false, 0));
         add(&mut store, &root, &tombstone(&changes[place - 1]));
-        (0..later).for_each(|_| _ = hold(&mut store, &root, "on top").unwrap());
+        for _ in 0..later {
+            _ = hold(&mut store, &root, "on top").unwrap();
+        }
         store.commit_durably().unwrap();
         drop(store);
         assert_eq!(is_deleted(&open::<ContentFiles>(&disk)), (true, 0));

@@ -51,10 +51,14 @@ fn build(from: &mut Store, to: &mut Store, mut meanwhile: impl FnMut(&mut Store,
             taken.records.map_or(Ok(()), Records::write)?;
         }
         meanwhile(from, &mut export);
-        jobs.into_iter().rev().for_each(|job| job.run());
+        for job in jobs.into_iter().rev() {
+            job.run();
+        }
     }
     let (build, jobs) = to.build(import)?;
-    jobs.into_iter().for_each(|job| job.run());
+    for job in jobs {
+        job.run();
+    }
     to.run_jobs();
     Ok(build.finish()?.unwrap())
 }
@@ -112,13 +116,17 @@ fn a_copy_has_what_was_saved_while_it_was_made_and_can_be_copied_again() {
         });
         let lacking: Vec<_> = lacking.collect();
         assert!(lacking.len() < later.len() && lacking[0].2 == later[later.len() - lacking.len()].2, "a prefix came");
-        lacking.into_iter().for_each(|(root, change, _)| _ = add(&mut second, root, change));
+        for (root, change, _) in lacking {
+            _ = add(&mut second, root, change);
+        }
         second.commit_durably().unwrap();
         assert_alike(&second, &first);
 
         let mut third = node(&SimDisk::new(2), 16 << 10);
         copy(&mut second, &mut third).unwrap();
-        (0..300).for_each(|number| _ = save(&mut third, &Root { space: OTHER, ..root(&ty("a"), number) }, 10));
+        for number in 0..300 {
+            _ = save(&mut third, &Root { space: OTHER, ..root(&ty("a"), number) }, 10);
+        }
         assert_alike(&third, &first);
         drop(second);
         disk.power_loss();
@@ -209,10 +217,18 @@ fn long_histories_are_indexed_as_they_come_unless_they_became_long_meanwhile() {
     let [first, second, late] = [("a", 50), ("b", 50), ("a", 51)].map(|(name, number)| root(&ty(name), number));
     save(&mut to, &Root { space: OTHER, ..root(&ty("a"), 0) }, 100);
     // Enough for their entries to be set aside in a file more than once.
-    (0..2500).for_each(|_| [&first, &second].into_iter().for_each(|root| _ = save(&mut from, root, 10)));
+    for _ in 0..2500 {
+        for root in [&first, &second] {
+            _ = save(&mut from, root, 10);
+        }
+    }
     let built = build(&mut from, &mut to, |store, export| {
         if store.stub(SPACE, &late.ty, late.id()).unwrap().is_none() {
-            (0..20).for_each(|_| [&first, &late].into_iter().for_each(|root| export.note(&save(store, root, 10).0)));
+            for _ in 0..20 {
+                for root in [&first, &late] {
+                    export.note(&save(store, root, 10).0);
+                }
+            }
         }
     });
     install(&mut to, built.unwrap()).unwrap();
@@ -231,7 +247,9 @@ fn long_histories_are_indexed_as_they_come_unless_they_became_long_meanwhile() {
 fn a_small_space_beside_a_large_one_is_copied_without_reading_that() {
     let disk = SimDisk::new(0);
     let mut from = filled(&disk, 4, 10);
-    (0..2000).for_each(|number| _ = save(&mut from, &Root { space: OTHER, ..root(&ty("a"), number) }, 16_000));
+    for number in 0..2000 {
+        _ = save(&mut from, &Root { space: OTHER, ..root(&ty("a"), number) }, 16_000);
+    }
     let (mut to, before) = (node(&SimDisk::new(1), 16 << 10), disk.reads());
     copy(&mut from, &mut to).unwrap();
     assert!(disk.reads() - before < 80, "{} reads", disk.reads() - before);

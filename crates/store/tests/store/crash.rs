@@ -157,7 +157,9 @@ fn content_written_during_a_flush_whose_fsync_fails_is_written_again() {
         write(&mut store).unwrap();
         disk.fail_syncs(1);
         flush.run();
-        (0..5).for_each(|_| store.run_jobs());
+        for _ in 0..5 {
+            store.run_jobs();
+        }
         write(&mut store).unwrap();
         store.run_jobs();
         let model = Model::read(&store);
@@ -180,7 +182,9 @@ fn content_whose_fsync_fails_ahead_of_its_flush_is_written_again() {
         let beside: Vec<_> = std::iter::from_fn(|| store.next_job()).collect();
         disk.fail_syncs(1);
         early.run();
-        beside.into_iter().for_each(|job| job.run());
+        for job in beside {
+            job.run();
+        }
         fill(&mut store).unwrap();
         store.run_jobs();
         let model = Model::read(&store);
@@ -228,7 +232,9 @@ fn failed_fsyncs_and_a_full_disk_lose_nothing_confirmed_and_need_no_restart() {
         }
         disk.fail_syncs(0);
         disk.set_capacity(None);
-        (0..20).for_each(|_| store.run_jobs());
+        for _ in 0..20 {
+            store.run_jobs();
+        }
         store.sync().unwrap();
         commits.0.drain(..commits.0.len() - 1);
         disk.power_loss();
@@ -320,7 +326,9 @@ fn a_torn_commit_that_a_quota_does_not_let_be_cut_off_keeps_no_device_from_openi
     let keys = |store: &Store| Vec::from_iter(Model::read(store).meta.into_keys());
     let mut store = device(&disk, 1 << 20);
     put(&mut store, b"kept").and_then(|()| store.sync()).unwrap();
-    [&b"torn"[..], b"later"].into_iter().for_each(|key| put(&mut store, key).unwrap());
+    for key in [&b"torn"[..], b"later"] {
+        put(&mut store, key).unwrap();
+    }
     disk.kill();
     assert_eq!(flip(&disk, "store/index-1/commits", b"torn"), 1);
     disk.refuse_truncation(true);

@@ -192,7 +192,9 @@ fn a_block_that_a_merge_finds_damaged_is_lost_to_readers_that_have_it_cached_too
         for version in 2..22 {
             // Keeps the first run's index in the cache.
             store.scan(SPACE, &photo, Prefix::MIN).count();
-            (0..10).for_each(|number| _ = store.insert(&root(&photo, number), head(version)).unwrap());
+            for number in 0..10 {
+                _ = store.insert(&root(&photo, number), head(version)).unwrap();
+            }
             store.commit().unwrap();
             store.run_jobs();
             while store.needs_scrub() {
@@ -210,7 +212,9 @@ fn a_block_that_goes_bad_after_a_merge_has_read_it_leaves_the_counts_true() {
     let mut store = device(&disk, 1);
     fill(&mut store, 100, 1);
     fill(&mut store, 60, 3);
-    (0..60).for_each(|number| _ = store.insert(&root(&photo, number), head(2)).unwrap());
+    for number in 0..60 {
+        _ = store.insert(&root(&photo, number), head(2)).unwrap();
+    }
     store.commit().unwrap();
     let merge = std::iter::from_fn(|| store.next_job()).find_map(|job| match job.label() {
         "merge" => Some(job),

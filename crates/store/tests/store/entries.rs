@@ -176,7 +176,9 @@ fn authors_whose_keys_start_alike_keep_their_own_roots() {
         store.insert(root, head(1)).unwrap();
     }
     store.rollback();
-    roots.iter().for_each(|root| _ = store.insert(root, head(1)).unwrap());
+    for root in &roots {
+        _ = store.insert(root, head(1)).unwrap();
+    }
     store.commit_durably().unwrap();
     disk.power_loss();
     let store = device(&disk, 1 << 20);

@@ -228,7 +228,9 @@ fn a_folder_of_another_kind_is_refused_and_left_alone() {
     disk.shared().replace("store/format", &format.repeat(8)).unwrap();
     assert!(refusal::<ContentFiles>(&disk).ends_with("it has format 7, and this program reads formats 1 to 6"));
 
-    ["store/format", "store/spare-format"].iter().for_each(|path| disk.shared().remove(path).unwrap());
+    for path in &["store/format", "store/spare-format"] {
+        disk.shared().remove(path).unwrap();
+    }
     assert!(refusal::<ContentFiles>(&disk).ends_with("store/format is missing"));
 }
 

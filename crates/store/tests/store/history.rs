@@ -25,7 +25,9 @@ pub fn pull_all(store: &StoreOf<impl Side>, root: &Root, tip: &Tip, mut held: He
     while let Some(since) = next {
         let lacking = store.changes_since((SPACE, &root.ty, root.id()), tip, &since, max_bytes).unwrap();
         assert!(lacking.changes.len() <= 1 + max_bytes / 150);
-        lacking.changes.iter().for_each(|stored| held.advance(&stored.change));
+        for stored in &lacking.changes {
+            held.advance(&stored.change);
+        }
         all.extend(lacking.changes.into_iter().map(|stored| stored.change));
         next = lacking.rest.or_else(|| lacking.is_cut.then(|| Since::Heads(held.clone())));
     }
@@ -94,7 +96,9 @@ fn answers_match_the_definitions_at_every_tip() {
             assert!(pulled.iter().filter(is_lacking).eq(expected));
         }
     }
-    (0..32).for_each(|seed| if seed % 2 == 0 { check::<NodeLog>(seed) } else { check::<ContentFiles>(seed) });
+    for seed in 0..32 {
+        if seed % 2 == 0 { check::<NodeLog>(seed) } else { check::<ContentFiles>(seed) }
+    }
 }
 
 #[test]

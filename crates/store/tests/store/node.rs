@@ -315,7 +315,9 @@ fn tries_to_set_a_log_apart_on_a_full_disk_do_not_pile_up() {
         let mut store = node(&disk, 1 << 20);
         fill(&mut store, 2, 2);
         disk.set_capacity(Some(disk.used_bytes()));
-        (0..5).for_each(|_| assert!(store.set_apart(&Limits::default()).is_err()));
+        for _ in 0..5 {
+            assert!(store.set_apart(&Limits::default()).is_err());
+        }
         disk.set_capacity(None);
         store.set_apart(&Limits::default()).unwrap();
         let folders = disk.shared().list("store").unwrap().into_iter().filter(|name| name.starts_with("set-apart"));

@@ -538,7 +538,9 @@ fn erased_records_leave_every_file_but_only_under_a_durably_indexed_purge() {
     store.sync().unwrap();
     let batches = live_batches(&store);
     repack_all(&store);
-    ["store/log", "store/parity"].into_iter().for_each(|dir| disk.sync_dir(dir).unwrap());
+    for dir in ["store/log", "store/parity"] {
+        disk.sync_dir(dir).unwrap();
+    }
     assert_eq!((copies_on(&disk, &signatures), live_batches(&store)), (0, batches));
     drop(store);
     assert_eq!(problems(&disk), [""; 0]);

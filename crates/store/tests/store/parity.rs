@@ -20,7 +20,9 @@ fn sweep(store: &Store) -> Swept {
 }
 
 fn append(store: &mut Store, count: u64, letter: &str) {
-    (0..count).for_each(|number| _ = log(store, &root(&ty("a"), number), &Tip::default(), &letter.repeat(3000)));
+    for number in 0..count {
+        _ = log(store, &root(&ty("a"), number), &Tip::default(), &letter.repeat(3000));
+    }
     sync_log(store);
     store.put_meta(b"marks the log as durable", &[]).and_then(|()| store.commit_durably()).unwrap();
 }
@@ -44,7 +46,9 @@ fn eight_bad_blocks_in_each_stripe_are_mended_in_place_by_any_read() {
     let (disk, sound) = covered();
     let parity: u64 = disk.files().iter().filter(|(path, _)| path.starts_with("store/parity")).map(|it| it.1).sum();
     assert!(parity < 3 * STRIPE * 33 / 1000);
-    (STRIPE - 8 * BLOCK..STRIPE + 8 * BLOCK).for_each(|at| disk.flip_byte(LOG, at));
+    for at in STRIPE - 8 * BLOCK..STRIPE + 8 * BLOCK {
+        disk.flip_byte(LOG, at);
+    }
     disk.flip_byte(LOG, sound.len() as u64 - 1);
     disk.fail_reads(LOG, 2 * STRIPE + 5 * BLOCK..2 * STRIPE + 7 * BLOCK);
     let store = open(&disk);
@@ -55,7 +59,9 @@ fn eight_bad_blocks_in_each_stripe_are_mended_in_place_by_any_read() {
 #[test]
 fn more_is_left_as_damage_and_keeps_its_parity_for_when_some_reads_again() {
     let (disk, sound) = covered();
-    (0..9).for_each(|block| disk.flip_byte(LOG, 10 * block * BLOCK + 100));
+    for block in 0..9 {
+        disk.flip_byte(LOG, 10 * block * BLOCK + 100);
+    }
     let store = open(&disk);
     assert_eq!((sweep(&store).damaged.len(), sound_records(&store)), (9, 791));
     disk.open(LOG).unwrap().write_at(0, &sound[..200]).unwrap();
@@ -77,7 +83,9 @@ fn assert_unpadded_copy_is_mended(earlier: u64, pages: u64) {
     assert_eq!((sweep(&store).covered, sound_records(&store)), (store.log_end(), earlier as usize + 800));
 
     let file = disk.open(&extent).unwrap();
-    (0..pages).for_each(|page| file.write_at((10 + 20 * page) * BLOCK, &[0; BLOCK as usize]).unwrap());
+    for page in 0..pages {
+        file.write_at((10 + 20 * page) * BLOCK, &[0; BLOCK as usize]).unwrap();
+    }
     assert_eq!(sweep(&store).damaged, [], "parity does not mend {pages} pages");
     assert!(disk.read(&extent).unwrap().unwrap() == copy);
 }
@@ -92,14 +100,18 @@ fn a_copy_bears_eight_bad_pages_in_a_stripe_if_it_begins_at_a_page_and_four_if_n
 #[test]
 #[should_panic(expected = "parity does not mend 5 pages")]
 fn a_copy_that_0_7_0_began_inside_a_page_bears_eight_too() {
-    (5..=8).for_each(|pages| assert_unpadded_copy_is_mended(1, pages));
+    for pages in 5..=8 {
+        assert_unpadded_copy_is_mended(1, pages);
+    }
 }
 
 #[test]
 fn a_sweep_renews_damaged_parity() {
     let (disk, _) = covered();
     let (path, sound) = ("store/parity/00000000", disk.read("store/parity/00000000").unwrap());
-    [10, 40_000, 100_000].into_iter().for_each(|at| disk.flip_byte(path, at));
+    for at in [10, 40_000, 100_000] {
+        disk.flip_byte(path, at);
+    }
     sweep(&open(&disk));
     assert!(disk.read(path).unwrap() == sound);
 }

@@ -38,11 +38,15 @@ fn index_in_shards(store: &mut Store, changes: &[Logged]) {
             let lender = &*store;
             scope.spawn(move || {
                 let store = shard.store_for(lender, own.clone()).unwrap();
-                own.for_each(|logged| store.index_change(logged).unwrap());
+                for logged in own {
+                    store.index_change(logged).unwrap();
+                }
             });
         }
     });
-    shards.into_iter().for_each(|shard| store.take_back(shard));
+    for shard in shards {
+        store.take_back(shard);
+    }
     assert_eq!(changed(store), Some(last.end), "the stub from before is still cached");
 }
 
@@ -71,9 +75,15 @@ fn shards_index_what_one_thread_does() {
             shared.rollback();
             assert_eq!(contents(&shared), contents(&alone), "rolled back in round {round}");
         }
-        changes.iter().for_each(|logged| alone.index_change(logged).unwrap());
+        for logged in &changes {
+            alone.index_change(logged).unwrap();
+        }
         match round {
-            0 => changes.iter().for_each(|logged| shared.index_change(logged).unwrap()),
+            0 => {
+                for logged in &changes {
+                    shared.index_change(logged).unwrap();
+                }
+            }
             _ => index_in_shards(&mut shared, &changes),
         }
         for store in [&mut alone, &mut shared] {

@@ -106,7 +106,9 @@ fn the_scrub_mends_a_damaged_spare_before_it_is_needed() {
         healed(&disk);
         assert_eq!(problems(&disk), 0, "{path}");
         let originals = disk.files().into_iter().filter(|(path, _)| path.contains("/meta-"));
-        originals.for_each(|(path, _)| disk.shared().remove(&path).unwrap());
+        for (path, _) in originals {
+            disk.shared().remove(&path).unwrap();
+        }
         assert!(healed(&disk) == (keys.clone(), Vec::new()), "{path}");
     }
 }
@@ -116,7 +118,9 @@ fn a_spare_that_a_full_disk_has_left_out_is_written_once_there_is_room() {
     let disk = SimDisk::new(0);
     let count = |part: &str| disk.files().iter().filter(|(path, _)| path.contains(part)).count();
     let mut store = device(&disk, 1 << 20);
-    (1..1000).for_each(|number| put(&mut store, number));
+    for number in 1..1000 {
+        put(&mut store, number);
+    }
     let all = keys(&store);
     disk.set_capacity(Some(disk.used_bytes() + all.values().map(Vec::len).sum::<usize>() as u64 * 3 / 2));
     store.flush_next();
@@ -158,7 +162,9 @@ fn a_commit_log_that_is_harmed_in_both_copies_is_never_short_in_silence() {
     let mut losses = 0;
     for (name, fault) in faults(len, &earlier).into_iter().filter(|(name, _)| !name.starts_with("unreadable")) {
         let disk = disk.snapshot();
-        [path.clone(), spare_of(&path)].iter().for_each(|path| fault(&disk, path));
+        for path in &[path.clone(), spare_of(&path)] {
+            fault(&disk, path);
+        }
         let (problems, (left, damage)) = (problems(&disk), healed(&disk));
         assert!(left == keys || problems > 0 && damage == [Damage::Commit, Damage::Metadata], "{name}: {damage:?}");
         losses += usize::from(left != keys);
@@ -171,9 +177,9 @@ fn a_block_that_is_lost_in_both_copies_takes_no_key_of_an_older_run() {
     let disk = SimDisk::new(0);
     let mut store = device(&disk, 1);
     for batch in [Vec::from_iter(100..600u32), vec![1, 1000]] {
-        batch
-            .iter()
-            .for_each(|number| store.put_meta(&number.to_be_bytes(), format!("<{number}>").as_bytes()).unwrap());
+        for number in &batch {
+            store.put_meta(&number.to_be_bytes(), format!("<{number}>").as_bytes()).unwrap();
+        }
         store.commit_durably().unwrap();
         store.run_jobs();
     }
@@ -208,7 +214,9 @@ fn repair_without(name: &str) {
     let (disk, all, _) = filled();
     let copies = Vec::from_iter(disk.files().into_iter().filter(|(path, _)| path.ends_with(name)));
     assert_eq!(copies.len(), 2);
-    copies.iter().for_each(|(path, _)| disk.shared().remove(path).unwrap());
+    for (path, _) in &copies {
+        disk.shared().remove(path).unwrap();
+    }
     verify(disk.shared(), &mut |_, _, _| None).expect("its sound records are stranded");
     assert!(healed(&disk).0 == all);
 }
@@ -276,7 +284,9 @@ fn a_repair_reports_a_loss_that_a_merge_meets_first() {
     let (disk, order) = (SimDisk::new(0), ty("order"));
     let mut store = device(&disk, 1 << 20);
     hold(&mut store, &root(&order, 0), "text").unwrap();
-    (1..200).for_each(|number| put(&mut store, number));
+    for number in 1..200 {
+        put(&mut store, number);
+    }
     store.flush_next();
     store.commit_durably().unwrap();
     store.run_jobs();
@@ -294,7 +304,9 @@ fn an_unreadable_sector_of_what_can_be_fetched_again_is_damage_like_any_other() 
     for part in ["/stubs-", "/roots-", "/content/"] {
         let (disk, order) = (SimDisk::new(0), ty("order"));
         let mut store = device(&disk, 1);
-        (0..300).for_each(|number| drop(hold(&mut store, &root(&order, number), "text").unwrap()));
+        for number in 0..300 {
+            drop(hold(&mut store, &root(&order, number), "text").unwrap());
+        }
         store.commit_durably().unwrap();
         store.run_jobs();
         drop(store);
@@ -310,7 +322,9 @@ fn spot_checks_find_the_ruined_content_of_a_small_type_beside_a_large_one() {
     for changes in [1, 40] {
         let (disk, order) = (SimDisk::new(0), ty("order"));
         let mut store = device(&disk, 16 << 10);
-        (0..20_000).for_each(|number| _ = store.insert(&root(&ty("log"), number), head(1)).unwrap());
+        for number in 0..20_000 {
+            _ = store.insert(&root(&ty("log"), number), head(1)).unwrap();
+        }
         for step in 0..20 * changes {
             hold(&mut store, &root(&order, step % 20), &format!("step {step}")).unwrap();
         }
@@ -337,7 +351,9 @@ fn one_wrong_stub_among_many_is_found_within_a_hundred_steps() {
     let (mut store, log) = (device(&SimDisk::new(0), 1 << 20), ty("log"));
     let ids = Vec::from_iter((0..20_000).map(|number| store.insert(&root(&log, number), head(1)).unwrap()));
     store.harm(SPACE, &log, &ids[..1], instep_store::Half::Stub, instep_store::Harm::Garble).unwrap();
-    (0..100).for_each(|_| _ = store.scrub(48).unwrap());
+    for _ in 0..100 {
+        _ = store.scrub(48).unwrap();
+    }
     assert!(store.needs_scrub() || !store.take_damage().is_empty(), "the wrong stub waits for the slow pass");
 }
 
@@ -345,7 +361,9 @@ fn one_wrong_stub_among_many_is_found_within_a_hundred_steps() {
 fn with_one_long_run() -> (SimDisk, Keys, (String, u64)) {
     let disk = SimDisk::new(0);
     let mut store = device(&disk, 4 << 20);
-    (1..2500).for_each(|number| put(&mut store, number));
+    for number in 1..2500 {
+        put(&mut store, number);
+    }
     store.flush_next();
     put(&mut store, 2500);
     store.run_jobs();
@@ -369,7 +387,9 @@ fn one_place_that_is_damaged_in_both_copies_takes_no_more_than_a_block_of_keys()
     let (sound, all, (path, len)) = with_one_long_run();
     for at in (0..len).rev().step_by(50).take(40).chain((0..len).step_by(2500)) {
         let disk = sound.snapshot();
-        [path.clone(), spare_of(&path)].iter().for_each(|path| disk.flip_byte(path, at));
+        for path in &[path.clone(), spare_of(&path)] {
+            disk.flip_byte(path, at);
+        }
         check_left(&disk, &all, 7, &format!("at {at}"));
     }
 }
@@ -428,7 +448,9 @@ fn a_spare_of_the_commit_log_that_is_far_behind_leaves_the_last_room_to_new_writ
     for is_quota in [false, true] {
         let disk = SimDisk::new(0);
         let mut store = device(&disk, 4 << 20);
-        (1..3000).for_each(|number| put(&mut store, number));
+        for number in 1..3000 {
+            put(&mut store, number);
+        }
         drop(store);
         // As a folder of 0.7.0 is.
         disk.shared().remove_dir("store/index-1/spare-commits").unwrap();
@@ -439,7 +461,9 @@ fn a_spare_of_the_commit_log_that_is_far_behind_leaves_the_last_room_to_new_writ
             disk.set_capacity(Some(limit))
         }
         let mut store = device(&disk, 4 << 20);
-        (3000..3500).for_each(|number| put(&mut store, number));
+        for number in 3000..3500 {
+            put(&mut store, number);
+        }
 
         disk.set_capacity(None);
         put(&mut store, 3500);
@@ -457,7 +481,9 @@ fn a_bad_sector_beyond_the_end_of_the_spare_stops_neither_writes_nor_opening() {
     for next in ["kill", "write", "sync"] {
         let disk = SimDisk::new(0);
         let mut store = device(&disk, 1 << 20);
-        (1..50).for_each(|number| put(&mut store, number));
+        for number in 1..50 {
+            put(&mut store, number);
+        }
         let confirmed = keys(&store);
         store.put_meta(b"received", &[7; 10_000]).unwrap();
         store.commit_written().unwrap();
@@ -480,7 +506,9 @@ fn a_bad_sector_beyond_the_end_of_the_spare_stops_neither_writes_nor_opening() {
 fn a_bad_sector_is_not_given_up_if_it_has_the_only_copy_of_a_write() {
     let disk = SimDisk::new(0);
     let mut store = device(&disk, 1 << 20);
-    (1..50).for_each(|number| put(&mut store, number));
+    for number in 1..50 {
+        put(&mut store, number);
+    }
     disk.set_capacity(Some(disk.used_bytes() + 15_000));
     store.put_meta(b"written", &[7; 10_000]).unwrap();
     put(&mut store, 50);

@@ -139,7 +139,9 @@ pub fn has_merged(disk: &SimDisk) -> bool {
 /// Removes both copies of a device's `format` and `checkpoint`, and gives the problems that a repair then reports.
 pub fn repair_without_small_files(disk: &SimDisk) -> Result<Vec<String>> {
     let small = disk.files().into_iter().filter(|(path, _)| path.ends_with("format") || path.ends_with("checkpoint"));
-    small.for_each(|(path, _)| disk.shared().remove(&path).unwrap());
+    for (path, _) in small {
+        disk.shared().remove(&path).unwrap();
+    }
     instep_store::verify(disk.shared(), &mut |_, _, _| None).map(|report| report.problems)
 }
 
@@ -174,7 +176,8 @@ impl Model {
             let (mut hash, mut count, mut present) = (SetHash::default(), 0, 0);
             for (stub, root) in rooted_stubs(store, ty) {
                 hash.insert(&stub.id, &stub.known);
-                (count, present) = (count + 1, present + u64::from(stub.is_present()));
+                count += 1;
+                present += u64::from(stub.is_present());
                 assert_eq!(store.find(SPACE, stub.id).unwrap(), Some((ty.clone(), stub.clone())));
                 assert_eq!(store.find_prefix(SPACE, ty, stub.id.prefix()).unwrap(), Found::One(stub.clone()));
                 let held = history(store, &root, &stub.held).unwrap();
@@ -277,7 +280,9 @@ impl Workload {
             985..999 => {
                 store.narrow(SPACE, &ty, &[root.id()])?;
                 let narrowed = model.trees.iter_mut().filter(|(other, _)| other.0 == ty && **other != key);
-                narrowed.for_each(|(_, tree)| tree.held.clear());
+                for (_, tree) in narrowed {
+                    tree.held.clear();
+                }
             }
             _ => {
                 store.remove_space(SPACE)?;

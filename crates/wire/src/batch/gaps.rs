@@ -12,10 +12,12 @@ pub(super) fn put(out: &mut Vec<u8>, numbers: &[u64]) {
     out.push(low_bits as u8);
     let (mut pending, mut filled) = (0u128, 0u64);
     let mut push = |value: u64, bits: u64| {
-        (pending, filled) = (pending | u128::from(value) << filled, filled + bits);
+        pending |= u128::from(value) << filled;
+        filled += bits;
         while filled >= 8 {
             out.push(pending as u8);
-            (pending, filled) = (pending >> 8, filled - 8);
+            pending >>= 8;
+            filled -= 8;
         }
     };
     for gap in numbers.windows(2).map(|pair| pair[1] - pair[0]) {
@@ -38,12 +40,16 @@ pub(super) fn read(input: &mut Reader<'_>, count: usize) -> Result<Vec<u64>, Mal
             (high, pending, filled) = (high + u64::from(filled), input.byte()?.into(), 8);
         }
         let zeros = pending.trailing_zeros();
-        (high, pending, filled) = (high + u64::from(zeros), pending >> (zeros + 1), filled - zeros - 1);
+        high += u64::from(zeros);
+        pending >>= zeros + 1;
+        filled = filled - zeros - 1;
         while filled < low_bits {
-            (pending, filled) = (pending | u128::from(input.byte()?) << filled, filled + 8);
+            pending |= u128::from(input.byte()?) << filled;
+            filled += 8;
         }
         let gap = high.checked_mul(step).map(|high| high | pending as u64 & (step - 1));
-        (pending, filled) = (pending >> low_bits, filled - low_bits);
+        pending >>= low_bits;
+        filled -= low_bits;
         number = gap.and_then(|gap| number.checked_add(gap)).ok_or(GAPS)?;
         numbers.push(number);
     }

@@ -57,7 +57,8 @@ impl Item {
     /// Gives its change the `parents` that the hints stand for.
     pub fn set_parents(&mut self, parents: Heads) {
         if let Some(Carried::Unhashed(body, hints)) = &mut self.change {
-            (body.parents, *hints) = (parents, Vec::new());
+            body.parents = parents;
+            *hints = Vec::new();
         }
     }
 

@@ -117,7 +117,8 @@ impl Section {
     pub fn take<T>(&mut self, read: impl FnOnce(&mut Reader<'_>) -> Result<T, Malformed>) -> Result<T, Malformed> {
         if let Some(len) = self.full_len {
             let full = inflate(&self.bytes, len);
-            (self.bytes, self.full_len) = (full.ok_or(Malformed("a section does not inflate as stated"))?.into(), None);
+            self.bytes = full.ok_or(Malformed("a section does not inflate as stated"))?.into();
+            self.full_len = None;
         }
         let input = &mut Reader::sharing(&self.bytes);
         let (value, left) = (read(input)?, input.rest().len());
@@ -136,7 +137,9 @@ mod tests {
         let packed = zstd::bulk::compress(&vec![0; FRAME_BYTES + 1], 1).unwrap();
         for stated in [10, FRAME_BYTES, FRAME_BYTES + 1] {
             let mut bytes = Vec::new();
-            [(stated as u64) << 1 | 1, packed.len() as u64].into_iter().for_each(|len| put_varint(&mut bytes, len));
+            for len in [(stated as u64) << 1 | 1, packed.len() as u64] {
+                put_varint(&mut bytes, len);
+            }
             bytes.extend_from_slice(&packed);
             let section = Section::read(&mut Reader::new(&bytes));
             assert!(section.and_then(|mut section| section.take(|input| input.byte())).is_err(), "{stated}");

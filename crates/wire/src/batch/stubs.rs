@@ -40,7 +40,9 @@ pub(super) fn put(out: &mut Vec<u8>, stubs: &mut [Stub], bits: u32) {
     stubs.sort_by_key(|(prefix, _)| *prefix);
     put_varint(out, stubs.len() as u64);
     out.push(bits as u8);
-    stubs.iter().for_each(|(_, head)| out.extend_from_slice(&head.0));
+    for (_, head) in stubs.iter() {
+        out.extend_from_slice(&head.0);
+    }
     for group in stubs.chunks(GROUP).filter(|_| bits < u64::BITS) {
         let sum = group.iter().enumerate().fold(0, |sum, (place, (prefix, _))| sum ^ term(place, *prefix));
         out.extend_from_slice(&sum.to_le_bytes());
@@ -125,7 +127,8 @@ fn choose(own: &[Prefix], fitting: &[Range<usize>], mut sum: u128) -> Option<Vec
     let (mut pivots, mut rivals) = ([(0u128, 0u128); u128::BITS as usize], Vec::new());
     let reduce = |pivots: &[(u128, u128)], (mut change, mut set): (u128, u128)| {
         while let Some(pivot) = pivots.get(change.leading_zeros() as usize).filter(|pivot| pivot.0 != 0) {
-            (change, set) = (change ^ pivot.0, set ^ pivot.1);
+            change ^= pivot.0;
+            set ^= pivot.1;
         }
         (change, set)
     };
@@ -137,7 +140,9 @@ fn choose(own: &[Prefix], fitting: &[Range<usize>], mut sum: u128) -> Option<Vec
                 return None;
             }
             let row = reduce(&pivots, (first ^ term(name, *rival), 1 << rivals.len()));
-            pivots.get_mut(row.0.leading_zeros() as usize).into_iter().for_each(|pivot| *pivot = row);
+            if let Some(pivot) = pivots.get_mut(row.0.leading_zeros() as usize) {
+                *pivot = row;
+            }
             rivals.push((name, place));
         }
     }

@@ -143,7 +143,9 @@ impl BatchWriter {
                 tag::PARENTS_LISTED
             }
             Parents::Hinted => {
-                change.parents.iter().for_each(|id| self.hashes.extend_from_slice(&Hint::of(id).0));
+                for id in change.parents.iter() {
+                    self.hashes.extend_from_slice(&Hint::of(id).0);
+                }
                 if change.parents.len() == 1 {
                     tag::PARENT_HINTED
                 } else {
@@ -183,10 +185,14 @@ impl BatchWriter {
         // The code has the lengths of inline payloads.
         let size = |size: u64| if coded.is_some() && inline_len(size).is_some() { size % 4 } else { size };
         let mut sizes = Vec::new();
-        self.sizes.iter().for_each(|it| put_varint(&mut sizes, size(*it)));
+        for it in &self.sizes {
+            put_varint(&mut sizes, size(*it));
+        }
         section::put_plain(&mut out, &self.hashes);
         section::put(&mut out, &self.tags, Effort::Quick);
-        [&self.authors, &self.times, &sizes].into_iter().for_each(|numbers| section::put_numbers(&mut out, numbers));
+        for numbers in [&self.authors, &self.times, &sizes] {
+            section::put_numbers(&mut out, numbers);
+        }
         match coded {
             Some(coded) => section::put_plain(&mut out, &coded),
             None => packed.put(&mut out, effort),
@@ -256,7 +262,9 @@ impl BatchWriter {
 
     fn put_ids(&mut self, ids: &Heads) {
         put_varint(&mut self.tags, ids.len() as u64);
-        ids.iter().for_each(|id| self.hashes.extend_from_slice(&id.0));
+        for id in ids.iter() {
+            self.hashes.extend_from_slice(&id.0);
+        }
     }
 
     fn put_heads(&mut self, heads: &Heads) -> u8 {
@@ -264,7 +272,9 @@ impl BatchWriter {
             self.put_ids(heads);
             return tag::HEADS_LISTED;
         }
-        heads.iter().for_each(|head| self.hashes.extend_from_slice(&head.0));
+        for head in heads.iter() {
+            self.hashes.extend_from_slice(&head.0);
+        }
         tag::ONE_HEAD
     }
 

@@ -103,7 +103,8 @@ impl Drop for Announcement {
     /// The thread may have the entry for a moment longer, and must not write in the next host's time.
     fn drop(&mut self) {
         let mut entry = locked(&self.0);
-        (entry.text, entry.file) = (None, None);
+        entry.text = None;
+        entry.file = None;
     }
 }
 

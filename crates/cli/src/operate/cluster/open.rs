@@ -56,7 +56,9 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
             }
         }
         ensure!(is_open, "nothing was opened: no node answers");
-        closed.iter().for_each(|space| note(format_args!("opened {}", space.label())));
+        for space in &closed {
+            note(format_args!("opened {}", space.label()));
+        }
         for node in map.nodes.iter().filter(|node| Retirement::of(folder, node.index).is_some()) {
             note(format_args!("Node {} had been removed, and the restore has brought it back.", node.index));
         }

@@ -133,7 +133,9 @@ impl Stage {
 
 impl Drop for Stage {
     fn drop(&mut self) {
-        self.devices.values().for_each(|(device, _)| device.abort());
+        for (device, _) in self.devices.values() {
+            device.abort();
+        }
     }
 }
 

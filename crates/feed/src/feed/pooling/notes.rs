@@ -25,7 +25,9 @@ impl Feed {
     pub(crate) fn hear_node(&mut self, source: &mut impl Source, node: NodeIndex, message: &[u8]) {
         if let Err(error) = self.take_note(source, node, message) {
             tracing::warn!(node, %error, "giving up relaying with a node");
-            self.relays.mirrors.values_mut().for_each(|mirror| mirror.is_over |= mirror.owner() == Some(node));
+            for mirror in self.relays.mirrors.values_mut() {
+                mirror.is_over |= mirror.owner() == Some(node);
+            }
             self.node_lost(node);
         }
     }
@@ -71,9 +73,13 @@ impl Feed {
     /// The link to another node has dropped, and with it any messages on their way.
     pub(crate) fn node_lost(&mut self, node: NodeIndex) {
         let Relays { pools, supplies, mirrors, outbox, .. } = &mut self.relays;
-        pools.values_mut().for_each(|pool| pool.doubt(node, self.now));
+        for pool in pools.values_mut() {
+            pool.doubt(node, self.now);
+        }
         supplies.retain(|(_, relay), _| *relay != node);
-        mirrors.values_mut().for_each(|mirror| mirror.lose(node, outbox));
+        for mirror in mirrors.values_mut() {
+            mirror.lose(node, outbox);
+        }
     }
 
     /// Looks at the timers and barriers of all three parts, after the cuts of a flush if it `is_flush`.
@@ -87,7 +93,9 @@ impl Feed {
     pub(crate) fn forget_relaying(&mut self, space: SpaceId) {
         self.relays.pools.remove(&space);
         let supplied: Vec<_> = self.relays.supplies.keys().filter(|(of, _)| *of == space).copied().collect();
-        supplied.into_iter().for_each(|key| self.end_supply(key));
+        for key in supplied {
+            self.end_supply(key);
+        }
         self.forget_mirror(space);
     }
 }

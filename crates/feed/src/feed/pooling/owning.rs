@@ -104,7 +104,11 @@ impl Feed {
         let due = self.relays.supplies.iter().filter(|(_, supply)| supply.has_work());
         for key in due.map(|(key, _)| *key).collect::<Vec<_>>() {
             match self.next_down(source, key) {
-                Ok(down) => down.into_iter().for_each(|down| self.send_down(key, down)),
+                Ok(down) => {
+                    if let Some(down) = down {
+                        self.send_down(key, down);
+                    }
+                }
                 Err(_) => self.end_supply(key),
             }
         }

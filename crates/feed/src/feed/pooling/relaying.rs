@@ -85,10 +85,13 @@ impl Feed {
                 if (rank / OWNERS).is_multiple_of(2) {
                     owners[1..].reverse();
                 }
-                (mirror.owners, mirror.ranked_by) = (owners, Some(self.map.version));
+                mirror.owners = owners;
+                mirror.ranked_by = Some(self.map.version);
             }
             mirror.tend(self.spaces.follow_copy(space, now), &mut self.relays.outbox, now);
-            std::mem::take(&mut mirror.events).into_iter().for_each(|event| self.take_event(space, event));
+            for event in std::mem::take(&mut mirror.events) {
+                self.take_event(space, event);
+            }
         }
     }
 
@@ -145,7 +148,9 @@ impl Feed {
     /// Stops relaying a space, if it is relayed. The caller ends its sessions.
     pub(super) fn forget_mirror(&mut self, space: SpaceId) {
         let Some(mirror) = self.relays.mirrors.remove(&space) else { return };
-        mirror.end(&mut self.relays.outbox).for_each(|forwarded| self.give_up(&forwarded));
+        for forwarded in mirror.end(&mut self.relays.outbox) {
+            self.give_up(&forwarded);
+        }
     }
 
     fn give_up(&mut self, forwarded: &Forwarded) {

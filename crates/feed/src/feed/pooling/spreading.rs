@@ -96,13 +96,16 @@ impl Feed {
             if self.relays.pools.contains_key(&space) {
                 let selected = self.selected(space);
                 self.relays.pools.entry(space).and_modify(|pool| {
-                    (pool.own_bytes_per_s, pool.own_late_percent) = (bytes_per_s, meter.late_percent());
+                    pool.own_bytes_per_s = bytes_per_s;
+                    pool.own_late_percent = meter.late_percent();
                     widen(&mut pool.selected, &selected);
                 });
             }
         }
         let is_open = |conn, channel| self.connections.get(&conn).is_some_and(|it| it.sessions.contains_key(&channel));
-        self.relays.mirrors.values_mut().for_each(|mirror| mirror.sweep(is_open));
+        for mirror in self.relays.mirrors.values_mut() {
+            mirror.sweep(is_open);
+        }
     }
 
     /// The types that this node's devices select. A few that select all are left out: they widen their own relay alone.

@@ -117,13 +117,18 @@ impl Lines {
 
     /// Sends to that node, if there is one.
     pub fn send(&mut self, message: &ToNode) {
-        self.serving.iter_mut().filter(|_| self.is_told).for_each(|line| line.connection.send(message));
+        for line in self.serving.iter_mut().filter(|_| self.is_told) {
+            line.connection.send(message);
+        }
     }
 
     /// Closes all, and dials no more.
     pub fn close(&mut self) {
-        (self.serving, self.spare) = (None, None);
-        (self.dial_at, self.start_by, self.home_at) = (None, None, None);
+        self.serving = None;
+        self.spare = None;
+        self.dial_at = None;
+        self.start_by = None;
+        self.home_at = None;
     }
 
     /// The device has started, or its network is back: it starts over, unless its node has just been heard.
@@ -205,7 +210,8 @@ impl Lines {
         loop {
             let due = self.tend(owed);
             if let Some(line) = self.serving.as_mut().filter(|line| !self.is_told && is_up(line)) {
-                (line.since, self.is_told) = (Instant::now(), true);
+                line.since = Instant::now();
+                self.is_told = true;
                 self.start_by = Some(line.since + START_PATIENCE + 2 * self.round_trip);
                 return News::Connected;
             }
@@ -296,7 +302,9 @@ impl Lines {
             Remedy::Ask => {
                 self.ready_next(now);
                 let lines = self.serving.iter_mut().chain(&mut self.spare);
-                lines.filter(|line| is_up(line)).for_each(|line| line.connection.send(&ToNode::Mark));
+                for line in lines.filter(|line| is_up(line)) {
+                    line.connection.send(&ToNode::Mark);
+                }
             }
             Remedy::Redial => self.spare = self.dial_alternative(1),
             Remedy::Leave => return self.take_spare(now),
@@ -322,7 +330,9 @@ impl Lines {
             return self.take_spare(now);
         }
         if at <= now {
-            (self.spare, self.home_at, self.is_homing) = (self.dial(home), Some(end_of_visit()), true);
+            self.spare = self.dial(home);
+            self.home_at = Some(end_of_visit());
+            self.is_homing = true;
         }
         self.home_at
     }
@@ -336,8 +346,12 @@ impl Lines {
 
     /// Closes the serving connection, and after `pause` takes one to the route's node.
     fn move_on(&mut self, pause: Duration) {
-        (self.serving, self.is_told, self.home_at, self.is_homing) = (None, false, None, false);
-        (self.is_raced, self.start_by) = (false, None);
+        self.serving = None;
+        self.is_told = false;
+        self.home_at = None;
+        self.is_homing = false;
+        self.is_raced = false;
+        self.start_by = None;
         self.stall.suspend();
         self.dial_at = (!pause.is_zero()).then(|| Instant::now() + pause);
         if pause.is_zero() {

@@ -86,7 +86,9 @@ impl Route {
 
     /// Starts over with the last relay, or else the first choice.
     pub fn restart(&mut self) {
-        (self.turn, self.detour, self.failing) = (0, self.relay.into_iter().collect(), None);
+        self.turn = 0;
+        self.detour = self.relay.into_iter().collect();
+        self.failing = None;
     }
 
     pub fn served_by(&mut self, node: NodeIndex) {
@@ -112,7 +114,10 @@ impl Route {
 
     pub fn turn_to(&mut self, node: NodeIndex) {
         match self.owners.iter().position(|owner| *owner == node) {
-            Some(turn) => (self.turn, self.detour) = (turn, Vec::new()),
+            Some(turn) => {
+                self.turn = turn;
+                self.detour = Vec::new();
+            }
             None => self.detour.truncate(self.detour.iter().rposition(|it| *it == node).map_or(0, |at| at + 1)),
         }
     }

@@ -18,7 +18,9 @@ impl Cluster {
 
     /// Stops all these nodes, and then starts each with the flag on its backup, or on an empty disk if it has none.
     pub(super) fn restore(&mut self, nodes: &[usize], backups: &[SimDisk]) {
-        nodes.iter().for_each(|node| self.rewind(*node, backups.get(*node).unwrap_or(&SimDisk::new(0))));
+        for node in nodes {
+            self.rewind(*node, backups.get(*node).unwrap_or(&SimDisk::new(0)));
+        }
         for node in nodes {
             self.machines[*node].config.recover = true;
             self.start(*node);
@@ -28,10 +30,16 @@ impl Cluster {
     /// Writes a history, which the backups of nodes 0 and 1 have only between them. Also gives the space's digest.
     pub(super) fn damaged_backups_of_one_history(&mut self, space: SpaceId) -> (Vec<SimDisk>, Digest) {
         let mut history = vec![self.client.create(&writer(), space, 1000)];
-        (0..100).for_each(|_| history.push(self.client.edit(history.last().unwrap(), 1000)));
-        history.iter().for_each(|change| self.save(0, space, std::slice::from_ref(change)));
+        for _ in 0..100 {
+            history.push(self.client.edit(history.last().unwrap(), 1000));
+        }
+        for change in &history {
+            self.save(0, space, std::slice::from_ref(change));
+        }
         let (backups, digest) = (self.back_up(), self.node(0).space(space).unwrap().digest);
-        (1..8).for_each(|eighths| damage_log(&backups[eighths as usize % 2], eighths));
+        for eighths in 1..8 {
+            damage_log(&backups[eighths as usize % 2], eighths);
+        }
         (backups, digest)
     }
 
@@ -73,10 +81,18 @@ fn two_owners_that_lose_data_beside_a_stale_third_close_the_space_with_or_withou
         cluster.isolate(2);
         let revocation = cluster.client.set_role(space, &writer(), None);
         cluster.save(0, space, &[revocation]);
-        (0..2).for_each(|node| cluster.rewind(node, &backups[node]));
-        (0..2).filter(|_| how == "wiped").for_each(|node| cluster.wipe(node));
-        (0..2).for_each(|node| cluster.machines[node].config.recover = how == "restored");
-        (0..2).for_each(|node| cluster.start(node));
+        for (node, backup) in backups[..2].iter().enumerate() {
+            cluster.rewind(node, backup);
+        }
+        for node in (0..2).filter(|_| how == "wiped") {
+            cluster.wipe(node);
+        }
+        for node in 0..2 {
+            cluster.machines[node].config.recover = how == "restored";
+        }
+        for node in 0..2 {
+            cluster.start(node);
+        }
         cluster.blocked.clear();
         cluster.until_ready();
         assert_eq!(cluster.client.streams[&stream], Err(End::Unavailable), "{how}");
@@ -93,7 +109,9 @@ fn two_restored_nodes_that_first_meet_under_their_backups_map_close_what_a_later
     let backups = cluster.back_up();
     cluster.propose(0, &[0, 1, 2]);
     cluster.until_changed();
-    (2..4).for_each(|node| cluster.stop(node));
+    for node in 2..4 {
+        cluster.stop(node);
+    }
     cluster.restore(&[0, 1], &backups);
     cluster.run(seconds(3));
     let seen = cluster.status(0).closure.losses().collect();
@@ -101,7 +119,9 @@ fn two_restored_nodes_that_first_meet_under_their_backups_map_close_what_a_later
     cluster.until_ready();
     cluster.ask(2, &admin(), &AdminRequest::Open(seen));
     cluster.run(seconds(1));
-    spaces.into_iter().for_each(|space| cluster.assert_closed(space));
+    for space in spaces {
+        cluster.assert_closed(space);
+    }
 }
 
 #[test]
@@ -124,7 +144,9 @@ fn owners_that_lose_data_in_turn_close_nothing_and_nor_do_new_nodes_after_them()
         cluster.until_ready();
     }
     cluster.grow_to(5);
-    spaces.into_iter().for_each(|space| assert_eq!(cluster.read(cluster.owners(space)[0], space), Ok(2)));
+    for space in spaces {
+        assert_eq!(cluster.read(cluster.owners(space)[0], space), Ok(2));
+    }
 }
 
 #[test]
@@ -143,7 +165,9 @@ fn two_nodes_that_crash_hundreds_of_times_before_they_meet_a_peer_close_nothing(
 /// Four of five nodes have started, and have a space.
 fn young_cluster() -> (Cluster, SpaceId) {
     let mut cluster = Cluster::cold(5, 0);
-    (0..4).for_each(|node| cluster.start(node));
+    for node in 0..4 {
+        cluster.start(node);
+    }
     cluster.run(seconds(2));
     let is_theirs = |name: &String| cluster.owners(SpaceId::named(&admin().id(), name)).iter().all(|it| *it < 3);
     let name = (0..).map(|number| format!("site{number}")).find(is_theirs).unwrap();
@@ -170,10 +194,16 @@ fn two_lost_disks_close_a_young_cluster_although_one_of_the_two_meets_nobody_who
     cluster.isolate(2);
     let revocation = cluster.client.set_role(space, &writer(), None);
     cluster.save(0, space, &[revocation]);
-    (0..2).for_each(|node| cluster.wipe(node));
+    for node in 0..2 {
+        cluster.wipe(node);
+    }
     cluster.blocked.clear();
-    (2..4).for_each(|node| cluster.cut(1, node));
-    (0..2).for_each(|node| cluster.start(node));
+    for node in 2..4 {
+        cluster.cut(1, node);
+    }
+    for node in 0..2 {
+        cluster.start(node);
+    }
     cluster.run(seconds(5));
     cluster.assert_closed(space);
 }
@@ -222,7 +252,9 @@ fn giving_up_a_peer_closes_their_spaces_although_the_loss_of_the_node_that_waits
         let backups = cluster.back_up();
         cluster.write(0, space, 1, 10);
         cluster.run(seconds(2));
-        (0..3).for_each(|node| cluster.stop(node));
+        for node in 0..3 {
+            cluster.stop(node);
+        }
         match how {
             "wiped" => cluster.wipe(0),
             "rolled back" => cluster.rewind(0, &backups[0]),
@@ -233,7 +265,9 @@ fn giving_up_a_peer_closes_their_spaces_although_the_loss_of_the_node_that_waits
         cluster.ask(0, &admin(), &AdminRequest::ProposeAcceptingLoss(cluster.map.clone()));
         cluster.run(seconds(10));
         let new = cluster.add_machine();
-        [2, new].into_iter().for_each(|node| cluster.start(node));
+        for node in [2, new] {
+            cluster.start(node);
+        }
         cluster.until_changed();
         assert_eq!(cluster.read(2, space).is_ok(), how == "restarted", "{how}");
     }
@@ -280,8 +314,12 @@ fn the_spaces_that_a_late_backup_brings_back_are_closed_and_no_others() {
         cluster.write(0, lost, 2, 10);
         let late = cluster.back_up();
         if how == "never closed" {
-            (0..3).for_each(|node| cluster.wipe(node));
-            (0..3).for_each(|node| cluster.start(node));
+            for node in 0..3 {
+                cluster.wipe(node);
+            }
+            for node in 0..3 {
+                cluster.start(node);
+            }
         } else {
             cluster.restore(&[0, 1, 2], &early);
         }
@@ -313,8 +351,12 @@ fn restore_and_open(cluster: &mut Cluster, early: Option<&[SimDisk]>) {
     if let Some(backups) = early {
         cluster.restore(&[0, 1, 2], backups);
     } else {
-        (0..3).for_each(|node| cluster.wipe(node));
-        (0..3).for_each(|node| cluster.start(node));
+        for node in 0..3 {
+            cluster.wipe(node);
+        }
+        for node in 0..3 {
+            cluster.start(node);
+        }
     }
     cluster.until_ready();
     cluster.run(seconds(2));
@@ -352,7 +394,9 @@ fn the_late_backup_of_a_node_in_the_map_brings_back_the_spaces_that_have_moved()
         let spaces = cluster.fill(16, 2);
         let early = cluster.back_up();
         let (written, idle) = spaces.split_at(12);
-        written.iter().for_each(|space| _ = cluster.write(0, *space, 3, 10));
+        for space in written {
+            _ = cluster.write(0, *space, 3, 10);
+        }
         let late = cluster.back_up();
         restore_and_open(&mut cluster, (how != "never closed").then_some(&early));
         cluster.grow_to(5);
@@ -384,9 +428,15 @@ fn the_late_backup_of_a_node_in_the_map_brings_back_the_spaces_that_have_moved()
         cluster.open();
         cluster.grow_to(7);
         cluster.restore_kept_spaces();
-        written.iter().for_each(|space| assert_eq!(cluster.agree(*space), 5, "{how}"));
-        idle.iter().for_each(|space| assert_eq!(cluster.agree(*space), 2, "{how}"));
-        written.iter().for_each(|space| cluster.assert_closed(*space));
+        for space in written {
+            assert_eq!(cluster.agree(*space), 5, "{how}");
+        }
+        for space in idle {
+            assert_eq!(cluster.agree(*space), 2, "{how}");
+        }
+        for space in written {
+            cluster.assert_closed(*space);
+        }
     }
 }
 
@@ -430,12 +480,18 @@ fn a_backup_shows_an_empty_start_of_all_nodes_although_it_has_lost_its_ledger() 
         let mut cluster = Cluster::new(3);
         let space = cluster.create_space("depot");
         let backups = cluster.back_up();
-        ["ledger-0", "ledger-1"].into_iter().for_each(|name| backups[1].shared().remove(name).unwrap());
+        for name in ["ledger-0", "ledger-1"] {
+            backups[1].shared().remove(name).unwrap();
+        }
         if is_late {
             restore_and_open(&mut cluster, None);
         } else {
-            [0, 2].into_iter().for_each(|node| cluster.wipe(node));
-            [0, 2].into_iter().for_each(|node| cluster.start(node));
+            for node in [0, 2] {
+                cluster.wipe(node);
+            }
+            for node in [0, 2] {
+                cluster.start(node);
+            }
         }
         cluster.rewind(1, &backups[1]);
         cluster.machines[1].config.recover = has_flag;
@@ -453,7 +509,9 @@ fn a_node_that_loses_its_ledger_beside_a_returning_one_closes_nothing() {
     cluster.stop(2);
     cluster.create_space("yard");
     let backups = cluster.back_up();
-    ["ledger-0", "ledger-1"].into_iter().for_each(|name| backups[1].shared().remove(name).unwrap());
+    for name in ["ledger-0", "ledger-1"] {
+        backups[1].shared().remove(name).unwrap();
+    }
     cluster.rewind(1, &backups[1]);
     cluster.start(1);
     cluster.run(seconds(2));
@@ -487,7 +545,9 @@ fn a_backup_shows_an_empty_start_of_all_nodes_even_if_they_have_been_wiped_again
 fn a_cluster_opens_although_hundreds_of_spaces_have_come_back() {
     let mut cluster = Cluster::new(3);
     let early = cluster.back_up();
-    (0..450).for_each(|number| _ = cluster.create_space(&format!("site{number}")));
+    for number in 0..450 {
+        _ = cluster.create_space(&format!("site{number}"));
+    }
     let late = cluster.back_up();
     for (nodes, backups) in [(&[0, 1, 2][..], early), (&[1], late)] {
         cluster.restore(nodes, &backups);
@@ -546,7 +606,9 @@ fn backups_from_before_and_after_changes_of_map_bring_back_every_space_with_its_
     cluster.grow_to(7);
     assert!(spaces.iter().any(|space| cluster.owners(*space).iter().all(|owner| *owner >= 3)));
     backups[0] = cluster.back_up().remove(0);
-    (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    for node in 0..7 {
+        cluster.machines[node].config.map = cluster.map.clone();
+    }
     cluster.restore(&Vec::from_iter(0..7), &backups);
     cluster.until_ready();
     cluster.restore_kept_spaces();
@@ -579,7 +641,9 @@ fn a_restored_node_keeps_a_space_that_a_change_under_way_gives_back_to_it() {
     cluster.restore(&Vec::from_iter(0..6), &backups);
     cluster.until_changed();
     cluster.restore_kept_spaces();
-    spaces.into_iter().for_each(|space| assert_eq!(cluster.agree(space), 5));
+    for space in spaces {
+        assert_eq!(cluster.agree(space), 5);
+    }
 }
 
 #[test]
@@ -594,7 +658,9 @@ fn a_damaged_backup_keeps_a_space_that_a_change_under_way_gives_back_to_its_node
         cluster.restore(&Vec::from_iter(0..6), &backups);
         cluster.until_changed();
         cluster.restore_kept_spaces();
-        spaces.into_iter().for_each(|space| assert_eq!(cluster.agree(space), 5));
+        for space in spaces {
+            assert_eq!(cluster.agree(space), 5);
+        }
     }
 }
 
@@ -604,18 +670,26 @@ fn the_nodes_of_a_lost_map_leave_a_restored_cluster_that_has_begun_an_era() {
     let spaces = cluster.fill(40, 2);
     let (backups, restored) = (cluster.back_up(), cluster.map.clone());
     cluster.grow_to(6);
-    (3..6).for_each(|node| cluster.stop(node));
+    for node in 3..6 {
+        cluster.stop(node);
+    }
     cluster.restore(&[0, 1, 2], &backups);
     cluster.map = restored.begin_era(&admin(), 0, 0).unwrap();
     cluster.until_ready();
     cluster.ask(0, &admin(), &AdminRequest::Propose(cluster.map.clone()));
     cluster.until_changed();
     cluster.open();
-    spaces.iter().for_each(|space| _ = cluster.write(0, *space, 1, 10));
-    (3..6).for_each(|node| cluster.start(node));
+    for space in &spaces {
+        _ = cluster.write(0, *space, 1, 10);
+    }
+    for node in 3..6 {
+        cluster.start(node);
+    }
     cluster.until("they have left", seconds(5), |it| (3..6).all(|node| it.status(node).removed));
     assert!(cluster.has_changed_map());
-    spaces.into_iter().for_each(|space| assert_eq!(cluster.read(1, space), Ok(3)));
+    for space in spaces {
+        assert_eq!(cluster.read(1, space), Ok(3));
+    }
 }
 
 /// Four nodes, of which the first two share a zone, and so no space.
@@ -623,8 +697,12 @@ pub(crate) fn with_two_in_one_zone() -> Cluster {
     let mut cluster = Cluster::cold(4, 0);
     let zoned = |node: usize| NodeInfo { zone: ["east", "east", "west", ""][node].into(), ..info(node) };
     cluster.map = ClusterMap::new(&admin(), (0..4).map(zoned).collect()).unwrap();
-    (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
-    (0..4).for_each(|node| cluster.start(node));
+    for node in 0..4 {
+        cluster.machines[node].config.map = cluster.map.clone();
+    }
+    for node in 0..4 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     cluster
 }
@@ -648,17 +726,25 @@ fn nodes_of_a_lost_map_that_return_before_the_cluster_is_opened_lose_nothing_of_
     cluster.grow_to(6);
     let is_apart = |it: &Cluster, space: &SpaceId| it.owners(*space).iter().any(|owner| *owner >= 3);
     let later = Vec::from_iter(spaces.iter().copied().filter(|space| is_apart(&cluster, space)));
-    later.iter().for_each(|space| _ = cluster.write(cluster.owners(*space)[0], *space, 1, 10));
+    for space in &later {
+        _ = cluster.write(cluster.owners(*space)[0], *space, 1, 10);
+    }
     cluster.run(seconds(2));
-    (3..6).for_each(|node| cluster.stop(node));
+    for node in 3..6 {
+        cluster.stop(node);
+    }
     cluster.restore(&[0, 1, 2], &backups);
     cluster.until("they are ready", seconds(10), |it| (0..3).all(|node| it.status(node).ready));
     assert_eq!(cluster.status(0).map, restored);
-    (3..6).for_each(|node| cluster.start(node));
+    for node in 3..6 {
+        cluster.start(node);
+    }
     cluster.until("they have the later map", seconds(10), Cluster::has_changed_map);
     cluster.until_ready();
     cluster.open();
-    spaces.iter().for_each(|space| assert_eq!(cluster.agree(*space), 2 + u64::from(later.contains(space))));
+    for space in &spaces {
+        assert_eq!(cluster.agree(*space), 2 + u64::from(later.contains(space)));
+    }
 }
 
 /// A known issue with no fix: to nodes that are cut off, the others are only down.
@@ -670,7 +756,11 @@ fn nodes_of_a_lost_map_that_are_cut_off_save_nothing_once_the_restored_cluster_i
     let backups = cluster.back_up();
     cluster.grow_to(6);
     let apart = *spaces.iter().find(|space| cluster.owners(**space).iter().all(|owner| *owner >= 3)).unwrap();
-    (0..3).for_each(|old| (3..6).for_each(|new| cluster.cut(old, new)));
+    for old in 0..3 {
+        for new in 3..6 {
+            cluster.cut(old, new);
+        }
+    }
     cluster.restore(&[0, 1, 2], &backups);
     cluster.until("they are ready", seconds(10), |it| (0..3).all(|node| it.status(node).ready));
     let open = AdminRequest::Open(cluster.status(0).closure.losses().collect());
@@ -688,8 +778,12 @@ fn snapshots_that_are_all_rolled_back_without_the_flag_keep_a_revoked_device_out
     let backups = cluster.back_up();
     let revocation = cluster.client.set_role(space, &writer(), None);
     cluster.save(0, space, &[revocation]);
-    (0..3).for_each(|node| cluster.rewind(node, &backups[node]));
-    (0..3).for_each(|node| cluster.start(node));
+    for (node, backup) in backups[..3].iter().enumerate() {
+        cluster.rewind(node, backup);
+    }
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     assert!(cluster.read(0, space).is_err(), "a revoked device is served");
 }

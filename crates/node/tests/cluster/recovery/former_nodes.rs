@@ -22,14 +22,18 @@ fn moved_cluster() -> (Cluster, Vec<SpaceId>, Vec<SimDisk>) {
         cluster.propose(3, &Vec::from_iter(first..7));
         cluster.until_changed();
     }
-    (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    for node in 0..7 {
+        cluster.machines[node].config.map = cluster.map.clone();
+    }
     (cluster, spaces, backups)
 }
 
 /// The same, once the map's nodes have been restored with nothing. The removed ones are off.
 fn emptied_cluster() -> (Cluster, Vec<SpaceId>, Vec<SimDisk>) {
     let (mut cluster, spaces, backups) = moved_cluster();
-    (0..3).for_each(|node| cluster.stop(node));
+    for node in 0..3 {
+        cluster.stop(node);
+    }
     cluster.restore(&PRESENT, &[]);
     cluster.until_ready();
     (cluster, spaces, backups)
@@ -41,7 +45,9 @@ impl Cluster {
         let restored = self.restore_from(folders);
         assert!(restored.incomplete.is_empty() && restored.lacking_payloads.is_empty(), "{restored:?}");
         self.until_ready();
-        spaces.iter().for_each(|space| self.assert_closed(*space));
+        for space in spaces {
+            self.assert_closed(*space);
+        }
         self.open();
         self.assert_placed(spaces, 5);
     }
@@ -95,14 +101,20 @@ fn a_damaged_folder_restores_a_history_that_takes_several_offers() {
     cluster.write(1, harmed, 300, 1000);
     // All later changes have to wait for the first one's payload.
     let mut history = vec![cluster.client.create(&writer(), space, 100_000)];
-    (0..60).for_each(|_| history.push(cluster.client.edit(history.last().unwrap(), 10_000)));
-    history.iter().for_each(|change| cluster.save(1, space, std::slice::from_ref(change)));
+    for _ in 0..60 {
+        history.push(cluster.client.edit(history.last().unwrap(), 10_000));
+    }
+    for change in &history {
+        cluster.save(1, space, std::slice::from_ref(change));
+    }
     let digest = cluster.node(1).space(space).unwrap().digest;
     let backups = cluster.back_up();
     damage_log(&backups[1], 1);
     cluster.propose(0, &[0, 2, 3]);
     cluster.until_changed();
-    (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    for node in 0..4 {
+        cluster.machines[node].config.map = cluster.map.clone();
+    }
     cluster.stop(1);
     cluster.restore(&[0, 2, 3], &[]);
     cluster.until_ready();
@@ -121,8 +133,12 @@ fn with_two_damaged_backups() -> (Cluster, SpaceId, Vec<SimDisk>, Digest) {
         cluster.propose(3, &Vec::from_iter(first..7));
         cluster.until_changed();
     }
-    (0..7).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
-    (0..3).for_each(|node| cluster.stop(node));
+    for node in 0..7 {
+        cluster.machines[node].config.map = cluster.map.clone();
+    }
+    for node in 0..3 {
+        cluster.stop(node);
+    }
     cluster.restore(&PRESENT, &[]);
     cluster.until_ready();
     (cluster, space, backups, digest)
@@ -147,7 +163,9 @@ fn the_folder_of_a_removed_node_is_restored_although_its_index_was_built_again()
     let backups = [SimDisk::new(0), cluster.back_up().remove(1)];
     assert!(cluster.status(1).removed);
     backups[1].shared().remove("store/index-1/checkpoint").unwrap();
-    (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    for node in 0..4 {
+        cluster.machines[node].config.map = cluster.map.clone();
+    }
     cluster.restore(&[0, 1, 2, 3], &backups);
     cluster.until_ready();
     cluster.assert_restores(&[cluster.machines[1].disk.clone()], &its);
@@ -167,7 +185,9 @@ fn a_folder_from_the_last_step_of_a_nodes_removal_is_restored() {
     assert!(is_sealed(&cluster));
     let backups = [SimDisk::new(0), cluster.machines[1].disk.snapshot()];
     cluster.blocked.clear();
-    (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    for node in 0..4 {
+        cluster.machines[node].config.map = cluster.map.clone();
+    }
     cluster.stop(1);
     cluster.restore(&[0, 2, 3], &[]);
     cluster.until_ready();
@@ -185,16 +205,24 @@ fn overtaken_cluster(cuts: &[(usize, usize)]) -> (Cluster, SpaceId) {
         cluster.until_changed();
     }
     let (mut backups, newest) = (cluster.back_up(), std::mem::replace(&mut cluster.map, first));
-    (0..5).for_each(|node| cluster.wipe(node));
-    (0..3).for_each(|node| cluster.start(node));
+    for node in 0..5 {
+        cluster.wipe(node);
+    }
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     let space = cluster.create_space("depot");
     cluster.write(0, space, 5, 10);
     cluster.run(seconds(2));
     backups.truncate(2);
     cluster.map = newest;
-    (3..5).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
-    cuts.iter().for_each(|(one, other)| cluster.cut(*one, *other));
+    for node in 3..5 {
+        cluster.machines[node].config.map = cluster.map.clone();
+    }
+    for (one, other) in cuts {
+        cluster.cut(*one, *other);
+    }
     cluster.restore(&[1, 3, 4], &backups);
     cluster.until_ready();
     cluster.run(seconds(2));
@@ -221,8 +249,12 @@ fn a_removed_nodes_backup_is_taken_in_by_nodes_that_have_all_started_empty_on_th
     cluster.until_changed();
     let backups = cluster.back_up();
     cluster.map = first;
-    (0..4).for_each(|node| cluster.wipe(node));
-    (0..3).for_each(|node| cluster.start(node));
+    for node in 0..4 {
+        cluster.wipe(node);
+    }
+    for node in 0..3 {
+        cluster.start(node);
+    }
     cluster.until_ready();
     cluster.assert_restores(&backups[3..], &spaces);
 }

@@ -16,8 +16,14 @@ fn with_lost_payloads(count: usize) -> (Cluster, Vec<Payload>) {
     cluster.write(0, space, count, 100_000);
     let backups = cluster.back_up();
     let payloads = payloads(&backups[0]);
-    backups.iter().for_each(|disk| payloads.iter().for_each(|(path, _)| disk.remove(path).unwrap()));
-    cluster.machines.iter_mut().for_each(|machine| machine.config.pledge_after = STEP);
+    for disk in &backups {
+        for (path, _) in &payloads {
+            disk.remove(path).unwrap();
+        }
+    }
+    for machine in &mut cluster.machines {
+        machine.config.pledge_after = STEP;
+    }
     cluster.restore(&[0, 1, 2], &backups);
     cluster.until_lost(&[0, 1, 2], count);
     (cluster, payloads)
@@ -53,8 +59,12 @@ impl Cluster {
     }
 
     fn restart_both(&mut self) {
-        (0..2).for_each(|node| self.stop(node));
-        (0..2).for_each(|node| self.start(node));
+        for node in 0..2 {
+            self.stop(node);
+        }
+        for node in 0..2 {
+            self.start(node);
+        }
     }
 
     #[track_caller]

@@ -13,7 +13,9 @@ pub(super) fn with_moved_spaces() -> (Cluster, Vec<SpaceId>) {
     cluster.grow_to(4);
     cluster.start(2);
     cluster.until_changed();
-    (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    for node in 0..4 {
+        cluster.machines[node].config.map = cluster.map.clone();
+    }
     spaces.retain(|space| !cluster.owners(*space).contains(&1));
     assert!(!spaces.is_empty());
     (cluster, spaces)
@@ -45,7 +47,9 @@ impl Cluster {
         self.restore_kept_spaces();
         let is_back = |space: &SpaceId| self.node(self.owners(*space)[0]).space(*space).is_some();
         assert!(spaces.iter().all(is_back), "a space that had moved has not come back");
-        spaces.iter().for_each(|space| assert_eq!(self.agree(*space), 5));
+        for space in spaces {
+            assert_eq!(self.agree(*space), 5);
+        }
     }
 }
 
@@ -59,7 +63,9 @@ fn a_backup_brings_back_the_spaces_that_had_moved_before_its_index_was_built_aga
         cluster.write_beside_node_1();
         let backup = cluster.back_up().remove(1);
         if how.contains("ledger") {
-            ["ledger-0", "ledger-1"].into_iter().for_each(|name| backup.shared().remove(name).unwrap());
+            for name in ["ledger-0", "ledger-1"] {
+                backup.shared().remove(name).unwrap();
+            }
         }
         cluster.assert_restored_from(backup, &spaces);
     }

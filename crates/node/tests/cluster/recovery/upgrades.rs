@@ -25,7 +25,9 @@ fn as_of_0_7_0(disk: &SimDisk, node: usize, (map, complete): (&ClusterMap, bool)
     let frame = [&checksum[..], &(body.len() as u32).to_le_bytes(), &body].concat();
     let (files, folder) = (copy.files(), copy.shared());
     let is_new = |path: &&String| path.starts_with("ledger-") || path.starts_with("born-");
-    files.iter().map(|(path, _)| path).filter(is_new).for_each(|path| folder.remove(path).unwrap());
+    for path in files.iter().map(|(path, _)| path).filter(is_new) {
+        folder.remove(path).unwrap();
+    }
     let ledger = folder.create("ledger-0").unwrap();
     ledger.write_at(0, &frame).and_then(|()| ledger.sync()).and_then(|()| folder.sync_dir("")).unwrap();
     copy.snapshot()
@@ -44,8 +46,12 @@ impl Cluster {
     /// Starts the map's nodes on these folders, as after a stop.
     fn upgrade(&mut self, folders: &[SimDisk]) {
         let nodes = self.live();
-        nodes.iter().for_each(|node| self.rewind(*node, &folders[*node]));
-        nodes.iter().for_each(|node| self.start(*node));
+        for node in &nodes {
+            self.rewind(*node, &folders[*node]);
+        }
+        for node in &nodes {
+            self.start(*node);
+        }
         assert!(nodes.iter().all(|node| !self.status(*node).has_loss));
         self.until_ready();
     }
@@ -79,7 +85,9 @@ fn closes_at_the_upgrade(is_late: bool) -> bool {
         cluster.rewind(node, &folders[node]);
     }
     cluster.machines[0].config.recover = true;
-    [0, 2].into_iter().for_each(|node| cluster.start(node));
+    for node in [0, 2] {
+        cluster.start(node);
+    }
     cluster.run(seconds(1));
     cluster.start(1);
     cluster.until_ready();
@@ -108,9 +116,13 @@ fn two_late_backups_of_0_7_0_do_not_vouch_for_each_other() {
         cluster.rewind(node, &folders[node]);
         cluster.machines[node].config.recover = node < 2;
     }
-    [0, 1].into_iter().for_each(|node| cluster.start(node));
+    for node in [0, 1] {
+        cluster.start(node);
+    }
     cluster.run(seconds(3));
-    [2, 3].into_iter().for_each(|node| cluster.start(node));
+    for node in [2, 3] {
+        cluster.start(node);
+    }
     cluster.until_ready();
     assert!(cluster.read(2, spaces[0]).is_err(), "a lost space has come back open");
     cluster.open();
@@ -134,7 +146,9 @@ fn the_folder_of_a_node_that_was_removed_under_0_7_0_is_restored_with_the_newest
     cluster.propose(0, &[0, 2, 3]);
     cluster.until_changed();
     let backup = cluster.back_up_as_0_7_0(true, 1).remove(1);
-    (0..4).for_each(|node| cluster.machines[node].config.map = cluster.map.clone());
+    for node in 0..4 {
+        cluster.machines[node].config.map = cluster.map.clone();
+    }
     cluster.restore(&[0, 2, 3], &[]);
     cluster.restore_from(&[backup]);
     cluster.until_ready();

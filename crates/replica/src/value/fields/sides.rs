@@ -94,7 +94,9 @@ impl<'a> List<'a> {
                 sights.entry(*chain).or_default().push((*at, *side));
             }
         }
-        sights.values_mut().for_each(|sights| sights.sort_unstable());
+        for sights in sights.values_mut() {
+            sights.sort_unstable();
+        }
         let values = self.values(field, &mut |write| {
             let seen_by = write.clock.places().flat_map(|(chain, place)| {
                 let sights = sights.get(&chain).map_or(&[][..], Vec::as_slice);

@@ -38,12 +38,16 @@ fn the_pages_of_a_history_are_of_the_heads_that_the_first_had() {
     let mut alone = Alone::new(0);
     let first = alone.write_patch(note(), json!({})).unwrap();
     let append = Target::Append { object: first.object, parents: None };
-    (0..300).for_each(|number| _ = alone.write_patch(append.clone(), json!(number)).unwrap());
+    for number in 0..300 {
+        _ = alone.write_patch(append.clone(), json!(number)).unwrap();
+    }
     let page = |alone: &Alone, after, limit| alone.replica.history(SPACE, first.object, after, limit);
     let whole = page(&alone, None, 1000).unwrap().items;
     let start = page(&alone, None, 200).unwrap();
 
-    (0..5).for_each(|number| _ = alone.write_patch(after(first.object, &[first.change]), json!([number])).unwrap());
+    for number in 0..5 {
+        _ = alone.write_patch(after(first.object, &[first.change]), json!([number])).unwrap();
+    }
     alone.write_patch(append, json!("joined")).unwrap();
     assert_ne!(page(&alone, None, 200).unwrap().items, start.items, "no edit was replayed before the page's end");
     let middle = page(&alone, start.next, 50).unwrap();

@@ -14,7 +14,9 @@ impl Depot {
     fn lose_answers(&mut self, object: TreeId, edit: impl FnOnce(&mut Self) -> ChangeId) -> ChangeId {
         let (office, crew) = (self.office, self.crew);
         self.world.sync(crew);
-        self.world.nodes().to_vec().into_iter().for_each(|node| self.world.set_cut(node, crew, true));
+        for node in self.world.nodes().to_vec() {
+            self.world.set_cut(node, crew, true);
+        }
         let own = edit(self);
         self.world.wait_until("the edit is saved", secs(5), |world| world.heads(office, object) == Heads::one(own));
         self.world.edit(office, object)
@@ -66,7 +68,9 @@ fn nor_does_one_that_the_device_has_created_and_the_index_still_lacks() {
         depot.publish("order", has_others.into(), 10);
         let world = &mut depot.world;
         world.sync(crew);
-        world.nodes().to_vec().into_iter().for_each(|node| world.set_cut(node, crew, true));
+        for node in world.nodes().to_vec() {
+            world.set_cut(node, crew, true);
+        }
         let object = world.create(crew, "order").object;
         world.run_for(secs(1));
         world.sync(office);
@@ -282,7 +286,9 @@ fn heads_cover_what_the_device_holds_although_the_restored_object_has_been_edite
     let backup = world.back_up_cluster();
     world.isolate(office);
     // The backups do not know the crew's cursors, which are of later boots, so it compares.
-    world.owners(depot.space).into_iter().for_each(|node| world.crash_for(node, Crash::PowerLoss, ms(10)));
+    for node in world.owners(depot.space) {
+        world.crash_for(node, Crash::PowerLoss, ms(10));
+    }
     world.run_for(ms(10_000));
     let lost = world.edit(crew, object);
     world.wait_saved(lost);
@@ -317,7 +323,9 @@ fn lose_an_edit_in(depot: &mut Depot, are_boots_lost: bool, opening: fn(&mut Wor
     let backup = world.back_up_cluster();
     world.crash(office, Crash::Kill);
     if are_boots_lost {
-        world.owners(space).into_iter().for_each(|node| world.crash_for(node, Crash::PowerLoss, ms(10)));
+        for node in world.owners(space) {
+            world.crash_for(node, Crash::PowerLoss, ms(10));
+        }
         world.run_for(secs(10));
     }
     let lost = world.edit(crew, object);
@@ -472,7 +480,9 @@ fn what_a_restored_cluster_shows_is_not_unsaved_although_it_follows_a_photo_that
     let (crew, office, object) = (depot.crew, depot.office, depot.publish("order", 1, 100_000)[0]);
     let world = &mut depot.world;
     let photo = world.heads(office, object).sole().unwrap();
-    (0..20).for_each(|_| _ = world.edit(office, object));
+    for _ in 0..20 {
+        _ = world.edit(office, object);
+    }
     world.settle();
     let backup = world.back_up_cluster();
     let lost = world.edit(office, object);
@@ -498,12 +508,16 @@ fn nor_is_it_if_the_restored_object_has_been_edited() {
         let mut depot = Depot::new(0);
         let (crew, office, space, object) = (depot.crew, depot.office, depot.space, depot.publish("order", 1, 10)[0]);
         let world = &mut depot.world;
-        (0..50).for_each(|_| _ = world.edit(office, object));
+        for _ in 0..50 {
+            _ = world.edit(office, object);
+        }
         world.settle();
         let backup = world.back_up_cluster();
         world.crash(office, Crash::Kill);
         // The backups do not know the crew's cursors, which are of later boots, so it compares.
-        world.owners(space).into_iter().for_each(|node| world.crash_for(node, Crash::PowerLoss, ms(10)));
+        for node in world.owners(space) {
+            world.crash_for(node, Crash::PowerLoss, ms(10));
+        }
         world.run_for(secs(10));
         let lost = Vec::from_iter((0..count).map(|_| world.edit(crew, object)));
         world.sync(crew);

@@ -52,7 +52,9 @@ fn an_owner_that_is_behind_or_wiped_costs_each_node_a_few_reads_for_a_change_of_
             world.wipe(owners[2]);
         }
         let reads = reads(&mut world, &owners, |world| {
-            owners.into_iter().for_each(|node| world.start(node));
+            for node in owners {
+                world.start(node);
+            }
             age(world, writer, &objects, 30);
             world.run_for(secs(5));
         });
@@ -198,7 +200,9 @@ fn a_long_history_with_forks_of_every_age_reads_rightly_through_absences_and_cra
             cluster(Options { feed, stash_bytes, check_each_step: false, ..Options::small(seed) });
         let (random, tablets) = (&mut SmallRng::seed_from_u64(seed), [(); 3].map(|()| world.join(space, &["board"])));
         let first = world.create(tablets[0], "board");
-        tablets.into_iter().for_each(|tablet| _ = world.sync(tablet));
+        for tablet in tablets {
+            _ = world.sync(tablet);
+        }
         let mut written: [Vec<ChangeId>; 3] = [(); 3].map(|()| vec![first.change]);
         for number in 0..500 {
             let (at, node) = (random.random_range(0..3), owners[random.random_range(0..3)]);

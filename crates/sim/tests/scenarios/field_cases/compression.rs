@@ -32,7 +32,9 @@ fn a_large_patch_is_compressed_on_its_way_up_and_down() {
         let patch = format!(r#"{{"readings":[{}]}}"#, Vec::from_iter((0..2000).map(reading)).join(","));
         let (bytes, before) = (patch.len(), [world.traffic(writer).bytes_up, world.traffic(reader).bytes_down]);
         world.patch(writer, object, None, patch);
-        tablets.into_iter().for_each(|tablet| _ = world.sync(tablet));
+        for tablet in tablets {
+            _ = world.sync(tablet);
+        }
         let moved = [world.traffic(writer).bytes_up - before[0], world.traffic(reader).bytes_down - before[1]];
         assert!(bytes > 150_000 && moved.iter().all(|moved| *moved < bytes / 3), "{moved:?} at {megabits} Mbit/s");
         world.settle();

@@ -22,11 +22,15 @@ fn a_node_whose_payload_files_are_gone_or_short_is_not_ready_without_them() {
         world.run_for(secs(5));
         world.crash(a, Crash::Kill);
         harm(world.disk(a), &payload_files(world.disk(a))[2]);
-        [b, c].into_iter().for_each(|node| world.hold_jobs(node, READING));
+        for node in [b, c] {
+            world.hold_jobs(node, READING);
+        }
         world.start(a);
         assert_eq!(world.run_until(secs(30), |world| world.node(a).status().ready), None);
         assert!(world.node(a).status().missing_payloads > 0);
-        [b, c].into_iter().for_each(|node| world.hold_jobs(node, None));
+        for node in [b, c] {
+            world.hold_jobs(node, None);
+        }
         wait_ready(&mut world, &[a]);
         assert!(photos.iter().all(|photo| world.is_durable_on(*photo, a)));
     }
@@ -50,7 +54,9 @@ fn a_node_that_is_asked_for_a_payload_whose_file_has_gone_fetches_it_again() {
     saved_photo(&mut world, camera, 100_000);
     world.settle();
     let disk = world.disk(owners[0]);
-    payload_files(disk).iter().for_each(|path| disk.remove(path).unwrap());
+    for path in &payload_files(disk) {
+        disk.remove(path).unwrap();
+    }
     let reader = world.join(space, &["photo"]);
     world.reach_only(reader, owners[0]);
     world.wait_until("it asks", secs(20), |world| world.status(reader).counts.pending == 1);
@@ -68,13 +74,17 @@ fn a_running_node_whose_payload_files_go_soon_says_so_and_fetches_them_again() {
         let photos = Vec::from_iter((0..5).map(|_| saved_photo(&mut world, camera, 20_000)));
         world.settle();
         world.run_for(secs(5));
-        [b, c].into_iter().for_each(|node| world.hold_jobs(node, READING));
+        for node in [b, c] {
+            world.hold_jobs(node, READING);
+        }
         world.hold_jobs(a, Some("scrub payloads"));
         world.note_corruption(a);
         harm(world.disk(a), &payload_files(world.disk(a))[2]);
         let says_so = |world: &mut World| world.node(a).space(space).unwrap().lack == Some(Lack::Payloads);
         world.wait_until("it says what it lacks", secs(2), says_so);
-        [b, c].into_iter().for_each(|node| world.hold_jobs(node, None));
+        for node in [b, c] {
+            world.hold_jobs(node, None);
+        }
         world.wait_until("they are back", secs(30), |world| photos.iter().all(|it| world.is_durable_on(*it, a)));
     }
 }

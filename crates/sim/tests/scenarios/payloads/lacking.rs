@@ -18,7 +18,9 @@ fn fill_disks(world: &mut World, camera: Tablet, owners: [Host; 3]) -> [ChangeId
         }
         saved_photo(world, camera, bytes)
     });
-    owners.into_iter().for_each(|node| world.leave_no_room_for_payloads(node));
+    for node in owners {
+        world.leave_no_room_for_payloads(node);
+    }
     world.run_for(secs(5));
     assert_eq!(photos.map(|photo| copies(world, photo, &owners)), [2; 3]);
     photos
@@ -34,7 +36,9 @@ fn owners_without_room_start_again_if_both_others_have_what_they_lack() {
     let (mut world, space, owners) = cluster(Options::large(7));
     let camera = world.join(space, &["photo"]);
     fill_disks(&mut world, camera, owners);
-    owners.into_iter().for_each(|node| restart(&mut world, node));
+    for node in owners {
+        restart(&mut world, node);
+    }
     wait_ready(&mut world, &owners);
     assert!(saves_a_small_write(&mut world, camera));
     world.settle();

@@ -14,7 +14,11 @@ use crate::cluster;
 
 fn restore_without_payloads(world: &mut World, owners: [Host; 3]) {
     let backups = world.back_up_cluster();
-    backups.iter().for_each(|disk| payload_files(disk).iter().for_each(|path| disk.remove(path).unwrap()));
+    for disk in &backups {
+        for path in &payload_files(disk) {
+            disk.remove(path).unwrap();
+        }
+    }
     world.restore_cluster(&backups);
     wait_ready(world, &owners);
 }
@@ -134,7 +138,9 @@ fn a_lost_payload_holds_up_no_restart_of_both_pledged_owners_at_once() {
     let (mut world, [a, b, c]) = with_a_lost_photo(25);
     world.crash(c, Crash::Kill);
     world.run_for(secs(20));
-    [a, b].into_iter().for_each(|node| restart(&mut world, node));
+    for node in [a, b] {
+        restart(&mut world, node);
+    }
     let ready = world.run_until(secs(30), |world| world.node(a).status().ready);
     assert!(ready.is_some(), "they wait for the dead owner to say that it lacks the payload");
 }
@@ -161,7 +167,9 @@ fn an_old_disk_that_recalls_a_loss_does_not_give_up_a_payload_that_has_come_back
     world.run_for(secs(20));
     world.crash(b, Crash::Kill);
     world.restore(a, &old, false);
-    [a, b].into_iter().for_each(|node| world.start(node));
+    for node in [a, b] {
+        world.start(node);
+    }
     let goes_on = |world: &mut World| [a, b].iter().any(|node| world.node(*node).status().lost_payloads > 0);
     assert_eq!(world.run_until(secs(30), goes_on), None, "the payload is given up");
     world.start(c);

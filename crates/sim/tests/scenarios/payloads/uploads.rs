@@ -17,7 +17,9 @@ fn the_remains_of_an_upload_give_way_to_small_writes_under_a_quota() {
     world.wait_until("most is uploaded", secs(20), |world| world.traffic(office).bytes_up > 10 * MB);
     world.wipe(office);
     world.run_for(secs(60));
-    owners.into_iter().for_each(|node| world.set_quota(node, 0));
+    for node in owners {
+        world.set_quota(node, 0);
+    }
     fill(&mut world, tablet, "photo", 100, Some(10_000));
 }
 
@@ -25,8 +27,12 @@ fn the_remains_of_an_upload_give_way_to_small_writes_under_a_quota() {
 fn uploads_that_fit_on_one_owner_alone_hold_up_none_that_fits_on_two() {
     let (mut world, space, [_, b, c]) = cluster(Options::large(14));
     let camera = world.join(space, &["photo"]);
-    [b, c].into_iter().for_each(|node| world.set_free_bytes(node, Some(MB as u64 / 2)));
-    (0..140).for_each(|_| _ = photo(&mut world, camera, MB / 2));
+    for node in [b, c] {
+        world.set_free_bytes(node, Some(MB as u64 / 2));
+    }
+    for _ in 0..140 {
+        _ = photo(&mut world, camera, MB / 2);
+    }
     for _ in 0..5 {
         world.run_for(secs(5));
         let small = photo(&mut world, camera, 20_000);
@@ -45,7 +51,9 @@ fn slow_uploads_leave_a_place_for_another_devices() {
         world.reach_only(tablet, a);
         world.set_link(tablet, link(0.25, 50));
         let batch = || (0..64).map(|_| (Target::Create("scan".parse().unwrap()), Some(17_000))).collect();
-        (0..16).for_each(|_| drop(world.write_batch(tablet, batch()).unwrap()));
+        for _ in 0..16 {
+            drop(world.write_batch(tablet, batch()).unwrap());
+        }
     }
     for _ in 0..5 {
         world.run_for(secs(5));
@@ -73,11 +81,15 @@ fn uploads_whose_batch_never_came_give_way_and_saved_ones_do_not() {
     let (mut world, space, owners) = cluster(Options::large(17));
     let [camera, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
     let saved = saved_photo(&mut world, tablet, MB);
-    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(20 * MB as u64)));
+    for node in owners {
+        world.set_free_bytes(node, Some(20 * MB as u64));
+    }
     begin_batch(&mut world, camera, owners[0]);
     world.wipe(camera);
     world.run_for(secs(5));
-    owners.into_iter().for_each(|node| restart(&mut world, node));
+    for node in owners {
+        restart(&mut world, node);
+    }
     saved_photo(&mut world, tablet, 10 * MB);
     assert_eq!(copies(&world, saved, &owners), 3);
 }
@@ -86,7 +98,9 @@ fn uploads_whose_batch_never_came_give_way_and_saved_ones_do_not() {
 fn the_second_copies_of_a_batch_that_is_still_arriving_do_not_give_way() {
     let (mut world, space, owners @ [a, b, c]) = cluster(Options::large(18));
     let [camera, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
-    owners.into_iter().for_each(|node| world.set_free_bytes(node, Some(20 * MB as u64)));
+    for node in owners {
+        world.set_free_bytes(node, Some(20 * MB as u64));
+    }
     world.reach_only(camera, a);
     let last = begin_batch(&mut world, camera, b);
     world.set_link(camera, link(0.5, 10));
@@ -104,7 +118,9 @@ fn many_payloads_that_each_fit_leave_room_for_small_writes_under_a_quota() {
     let (mut world, space, owners) = cluster(Options { reserve_bytes: Some(3 * MB as u64), ..Options::large(13) });
     let [camera, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
     world.settle();
-    owners.into_iter().for_each(|node| world.set_quota(node, 8 * MB as u64));
+    for node in owners {
+        world.set_quota(node, 8 * MB as u64);
+    }
     let is_full = (0..100).any(|_| {
         let change = photo(&mut world, camera, 200_000);
         world.run_until(secs(10), |world| world.is_saved(change)).is_none()
@@ -122,7 +138,9 @@ fn an_album_that_meets_a_quota_goes_up_once_and_holds_up_no_photo() {
     let (mut world, space, owners) = cluster(Options::large(13));
     let [camera, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
     world.settle();
-    owners.into_iter().for_each(|node| world.set_quota(node, 24 * MB as u64));
+    for node in owners {
+        world.set_quota(node, 24 * MB as u64);
+    }
     album(&mut world, camera, 40, MB);
     world.run_for(secs(20));
     let before = world.traffic(camera).bytes_up;
@@ -160,13 +178,17 @@ fn owners_that_turn_an_upload_away_say_that_they_lack_room_until_they_have_it() 
         let (mut world, space, owners) = cluster(Options::large(23));
         let camera = world.join(space, &["photo"]);
         world.settle();
-        owners.into_iter().for_each(|node| limit(&mut world, node));
+        for node in owners {
+            limit(&mut world, node);
+        }
         let lacks_room = |world: &mut World| owners.iter().any(|node| world.node(*node).status().lacks_room);
         assert!(!lacks_room(&mut world));
         let change = photo(&mut world, camera, 3 * MB);
         world.wait_until("an owner says so", secs(5), lacks_room);
         assert_eq!(world.run_until(secs(600), |world| !lacks_room(world)), None);
-        owners.into_iter().for_each(|node| world.set_free_bytes(node, None));
+        for node in owners {
+            world.set_free_bytes(node, None);
+        }
         world.wait_saved(change);
         world.wait_until("none says so", secs(5), |world| !lacks_room(world));
     }

@@ -66,7 +66,9 @@ fn a_second_copy_does_not_count_once_its_owner_has_started_again() {
 #[test]
 fn a_payload_that_both_pledged_owners_lose_in_turn_comes_from_its_author() {
     let (mut world, space, [a, b, c]) = cluster(Options { pledge_after: Some(secs(2)), ..Options::small(3) });
-    [a, b, c].into_iter().for_each(|node| world.set_link(node, Link { delay: ms(10), ..Link::LAN }));
+    for node in [a, b, c] {
+        world.set_link(node, Link { delay: ms(10), ..Link::LAN });
+    }
     let camera = world.join(space, &["photo"]);
     world.sync(camera);
     let have_notes = |world: &mut World| [a, b].iter().all(|node| world.node(*node).report().holds_note(space));

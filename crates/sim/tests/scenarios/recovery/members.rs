@@ -27,7 +27,9 @@ fn a_tablet_whose_appeal_is_cut_off_makes_it_again() {
         world.run_for(std::time::Duration::from_micros(50));
     }
     // The denial reaches the tablet, and its answer is lost with the connection.
-    owners.into_iter().for_each(|node| world.set_cut(tablet, node, true));
+    for node in owners {
+        world.set_cut(tablet, node, true);
+    }
     world.run_for(ms(100));
     world.drop_connections(tablet, None);
     world.heal();

@@ -16,7 +16,9 @@ fn a_node_that_has_only_an_index_left_starts_as_an_empty_one() {
         world.run_for(secs(2));
         let rest = world.disk(a).snapshot();
         let is_kept = |path: &str| path.starts_with("store/index-") || keeps_ledger && path.starts_with("ledger-");
-        rest.files().iter().filter(|(path, _)| !is_kept(path)).for_each(|(path, _)| rest.remove(path).unwrap());
+        for (path, _) in rest.files().iter().filter(|(path, _)| !is_kept(path)) {
+            rest.remove(path).unwrap();
+        }
         world.restore(a, &rest, false);
         world.start(a);
         assert!(world.is_up(a), "the folder does not open");

@@ -15,7 +15,9 @@ fn devices_outlive_their_relay_and_its_owner_without_comparing() {
         hot.world.crash(node, Crash::Kill);
         hot.write_for(5);
     }
-    hot.readers.clone().into_iter().for_each(|reader| _ = hot.world.sync(reader));
+    for reader in hot.readers.clone() {
+        _ = hot.world.sync(reader);
+    }
     assert_eq!(hot.comparisons(), comparisons);
     hot.world.settle();
 }
@@ -73,7 +75,9 @@ fn a_relay_that_changes_to_an_owner_with_another_order_has_no_device_compare() {
     let (before, relays) = (comparisons(&hot), Vec::from_iter(hot.world.nodes().iter().copied()));
     hot.world.separate(hot.writer, &owners[1..]);
     hot.world.separate(rival, &[owners[0], owners[2]]);
-    [hot.writer, rival].into_iter().for_each(|writer| hot.world.drop_connections(writer, None));
+    for writer in [hot.writer, rival] {
+        hot.world.drop_connections(writer, None);
+    }
     hot.world.run_for(secs(3));
     hot.world.set_link(owners[1], Link { delay: ms(30), ..Link::LAN });
     for moment in 0..600 {
@@ -85,7 +89,9 @@ fn a_relay_that_changes_to_an_owner_with_another_order_has_no_device_compare() {
         }
     }
     hot.world.heal();
-    relayed.iter().for_each(|reader| _ = hot.world.sync(*reader));
+    for reader in &relayed {
+        _ = hot.world.sync(*reader);
+    }
     assert_eq!(comparisons(&hot), before);
     hot.world.settle();
 }
@@ -102,7 +108,9 @@ fn a_sync_in_its_last_step_ends_although_its_relay_changes_owner() {
         calls.push((reader, hot.world.start_sync(reader).unwrap(), hot.world.now()));
     }
     for moment in 0..600 {
-        [photo, hot.objects[0]].into_iter().for_each(|object| _ = hot.world.edit(hot.writer, object));
+        for object in [photo, hot.objects[0]] {
+            _ = hot.world.edit(hot.writer, object);
+        }
         hot.world.run_for(ms(50));
         for &(_, relay) in relayed.iter().filter(|_| moment % 67 == 66) {
             hot.world.drop_connections(hot.world.nodes()[relay], Some(owners[moment / 67 % 3]));
@@ -110,7 +118,8 @@ fn a_sync_in_its_last_step_ends_although_its_relay_changes_owner() {
         for (reader, token, since) in &mut calls {
             assert!(hot.world.now() < *since + secs(4), "a sync hangs at moment {moment}");
             if hot.world.has_synced(*reader, *token) {
-                (*token, *since) = (hot.world.start_sync(*reader).unwrap(), hot.world.now());
+                *token = hot.world.start_sync(*reader).unwrap();
+                *since = hot.world.now();
             }
         }
     }
@@ -155,7 +164,9 @@ fn relays_keep_their_devices_through_a_change_of_map() {
 #[test]
 fn relays_keep_their_devices_through_a_change_of_map_whose_links_are_slow_to_come_back() {
     let mut hot = HotSpace::new();
-    (0..40).for_each(|_| _ = hot.world.create_space());
+    for _ in 0..40 {
+        _ = hot.world.create_space();
+    }
     for node in hot.world.nodes().to_vec() {
         hot.world.set_link(node, Link { delay: ms(30), ..Link::LAN });
     }
@@ -167,9 +178,11 @@ fn relays_keep_their_devices_through_a_change_of_map_whose_links_are_slow_to_com
     let (new, owners) = (*hot.world.nodes().last().unwrap(), hot.world.owners(hot.space));
     hot.world.separate(new, &owners);
     for _ in 0..8 {
-        hot.world.nodes().to_vec().into_iter().for_each(|node| {
-            hot.world.owners(hot.space).into_iter().for_each(|owner| hot.world.drop_connections(node, Some(owner)));
-        });
+        for node in hot.world.nodes().to_vec() {
+            for owner in hot.world.owners(hot.space) {
+                hot.world.drop_connections(node, Some(owner));
+            }
+        }
         hot.write_for(1);
     }
     hot.write_for(5);
@@ -186,16 +199,26 @@ fn relays_keep_their_devices_while_all_owners_restart_and_lose_their_histories()
     let relays = BTreeSet::from_iter(relayed.iter().map(|(_, relay)| hot.world.nodes()[*relay]));
     hot.moves.take();
     // The relays miss the last changes, and have to serve those from stored runs.
-    relays.iter().for_each(|relay| hot.world.separate(*relay, &owners));
+    for relay in &relays {
+        hot.world.separate(*relay, &owners);
+    }
     hot.write_for(1);
-    owners.iter().for_each(|owner| hot.world.crash(*owner, Crash::Kill));
-    relays.iter().for_each(|relay| hot.world.drop_connections(*relay, Some(owners[0])));
+    for owner in &owners {
+        hot.world.crash(*owner, Crash::Kill);
+    }
+    for relay in &relays {
+        hot.world.drop_connections(*relay, Some(owners[0]));
+    }
     hot.world.heal();
-    owners.iter().for_each(|owner| hot.world.start(*owner));
+    for owner in &owners {
+        hot.world.start(*owner);
+    }
     hot.write_for(12);
     let moved = hot.moves.take();
     assert!(relayed.iter().all(|(reader, relay)| hot.node_of(*reader) == Some(*relay) && !moved.contains(reader)));
-    relayed.iter().for_each(|(reader, _)| _ = hot.world.sync(*reader));
+    for (reader, _) in &relayed {
+        _ = hot.world.sync(*reader);
+    }
     assert_eq!(hot.comparisons(), comparisons);
     hot.world.settle();
 }

@@ -39,8 +39,12 @@ fn after_a_restart_of_the_cluster_owners_start_few_of_a_crowd_and_new_relays_tak
     hot.readers = crowd;
     hot.send_readers_away();
     hot.write_for(3);
-    hot.world.nodes().to_vec().into_iter().for_each(|node| hot.world.crash(node, Crash::Kill));
-    owners.into_iter().for_each(|owner| hot.world.start(owner));
+    for node in hot.world.nodes().to_vec() {
+        hot.world.crash(node, Crash::Kill);
+    }
+    for owner in owners {
+        hot.world.start(owner);
+    }
     // Those who have stayed make the owners want relays, which are not there yet.
     hot.world
         .wait_until("the early ones are served", secs(30), |world| early.iter().all(|it| world.status(*it).in_step));
@@ -51,7 +55,9 @@ fn after_a_restart_of_the_cluster_owners_start_few_of_a_crowd_and_new_relays_tak
     let served: usize = hot.spread().values().sum();
     assert!((1..=54).contains(&served), "{served} of 108 are served");
 
-    others.into_iter().for_each(|node| hot.world.start(node));
+    for node in others {
+        hot.world.start(node);
+    }
     hot.write_for(12);
     assert!(hot.relayed().len() >= 84, "{:?}", hot.spread());
     assert_eq!((hot.spread().values().sum(), hot.comparisons()), (108, comparisons));
@@ -103,9 +109,9 @@ fn a_crowd_without_cursors_is_started_a_few_at_a_time_and_then_handed_on() {
 fn overloaded() -> HotSpace {
     let feed = FeedConfig { serve_bytes_per_s: 300_000, ..FeedConfig::default() };
     let mut hot = HotSpace::quiet(9, 24, feed);
-    hot.readers
-        .iter()
-        .for_each(|reader| hot.world.set_link(*reader, Link { bits_per_second: 3_000_000, ..Link::WIFI }));
+    for reader in &hot.readers {
+        hot.world.set_link(*reader, Link { bits_per_second: 3_000_000, ..Link::WIFI });
+    }
     hot
 }
 
@@ -113,7 +119,9 @@ fn overloaded() -> HotSpace {
 fn devices_whose_cursors_are_from_before_a_change_of_map_do_not_weigh_their_owner_down() {
     let mut hot = overloaded();
     // Owners take a new boot id when they give up any space.
-    (0..40).for_each(|_| _ = hot.world.create_space());
+    for _ in 0..40 {
+        _ = hot.world.create_space();
+    }
     hot.flood_for(10);
     hot.send_readers_away();
     hot.add_node(HotSpace::flood_for);
@@ -130,15 +138,21 @@ fn new_relays_take_a_crowd_that_is_far_behind_and_has_long_been_held_back() {
     hot.send_readers_away();
     hot.flood_for(30);
     // More of the log than a relay's copy reaches back by itself.
-    (0..1000).for_each(|_| _ = hot.world.try_create(hot.writer, "photo", Some(14_000)).unwrap());
+    for _ in 0..1000 {
+        _ = hot.world.try_create(hot.writer, "photo", Some(14_000)).unwrap();
+    }
     hot.world.sync(hot.writer);
     let owners = hot.world.owners(hot.space);
     let others: Vec<_> = hot.world.nodes().iter().copied().filter(|node| !owners.contains(node)).collect();
-    others.iter().for_each(|node| hot.world.set_paused(*node, true));
+    for node in &others {
+        hot.world.set_paused(*node, true);
+    }
     hot.bring_readers_back();
     // Longer than it takes for content to begin to trail its heads.
     hot.flood_for(12);
-    others.iter().for_each(|node| hot.world.set_paused(*node, false));
+    for node in &others {
+        hot.world.set_paused(*node, false);
+    }
     hot.flood_for(6);
     assert!(hot.relayed().len() >= 16, "{:?}", hot.spread());
     hot.flood_for(20);

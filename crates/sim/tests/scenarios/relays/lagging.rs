@@ -49,7 +49,9 @@ fn changes_that_a_late_relay_lacks_count_as_behind() {
     let mut hot = HotSpace::new();
     let (reader, relay) = hot.relayed()[0];
     hot.hold_up(&hot.relayed().into_iter().map(|(_, relay)| relay).collect());
-    (0..40).for_each(|_| hot.make_order());
+    for _ in 0..40 {
+        hot.make_order();
+    }
     hot.write_for(5);
     let status = hot.world.status(reader);
     let (missing, counted) = (hot.orders - status.counts.present, status.changes_behind);

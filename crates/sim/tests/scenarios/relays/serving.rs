@@ -55,7 +55,9 @@ fn a_revoked_device_that_reaches_only_its_relay_is_told_so_and_goes_on_after_a_g
     let is_denied = |world: &World, it| matches!(world.status(it).link, instep_replica::Link::Denied(_));
     let relayed = Vec::from_iter(hot.relayed().into_iter().take(3));
     let revoked = Vec::from_iter(relayed.iter().map(|(reader, _)| *reader));
-    relayed.iter().for_each(|(reader, relay)| hot.world.reach_only(*reader, hot.world.nodes()[*relay]));
+    for (reader, relay) in &relayed {
+        hot.world.reach_only(*reader, hot.world.nodes()[*relay]);
+    }
     let revocation = hot.world.grant(&revoked, None::<Role>);
     hot.world.wait_saved(revocation);
     hot.write_for(10);
@@ -73,7 +75,8 @@ fn a_device_that_must_compare_is_not_passed_to_and_fro() {
         let counted = ends.clone();
         hot.world.intercept(reader, move |message| match message {
             ToDevice::Feed { state: Some(state), .. } if !is_spoilt => {
-                (state.digest.0[0], is_spoilt) = (!state.digest.0[0], true)
+                state.digest.0[0] = !state.digest.0[0];
+                is_spoilt = true;
             }
             ToDevice::Ended { .. } => counted.set(counted.get() + 1),
             _ => {}
@@ -100,9 +103,13 @@ fn a_device_on_a_relay_brings_back_a_payload_that_all_owners_have_lost() {
         hot.world.crash(owner, Crash::Kill);
         let disk = hot.world.disk(owner);
         let payloads = disk.files().into_iter().filter(|(path, _)| path.starts_with("payloads/"));
-        payloads.for_each(|(path, _)| instep_disk::Disk::remove(disk, &path).unwrap());
+        for (path, _) in payloads {
+            instep_disk::Disk::remove(disk, &path).unwrap();
+        }
     }
-    owners.into_iter().for_each(|owner| hot.world.start(owner));
+    for owner in owners {
+        hot.world.start(owner);
+    }
     hot.world.keep_opening();
     hot.write_for(60);
     let is_back = owners.iter().all(|owner| hot.world.is_durable_on(scan, *owner));
@@ -114,7 +121,9 @@ fn a_device_on_a_relay_brings_back_a_payload_that_all_owners_have_lost() {
 fn a_device_on_a_relay_gets_a_photo_that_the_relays_owner_has_no_room_for() {
     for full in 0..3 {
         let mut hot = HotSpace::quiet(4, 24, FeedConfig { serve_bytes_per_s: 3000, ..FeedConfig::default() });
-        hot.readers.iter().for_each(|reader| hot.world.select(*reader, &["order", "photo"]));
+        for reader in &hot.readers {
+            hot.world.select(*reader, &["order", "photo"]);
+        }
         hot.write_for(10);
         assert!(hot.relayed().len() >= 4, "{:?}", hot.spread());
         let owner = hot.world.nodes()[usize::from(hot.world.map().owners(&hot.space)[full])];
@@ -153,9 +162,13 @@ fn a_device_goes_to_its_relays_owner_if_a_comparison_has_ended_its_stream_before
     let mut hot = HotSpace::new();
     let ((reader, _), writer) = (hot.relayed()[0], hot.writer);
     let world = &mut hot.world;
-    [reader, writer].into_iter().for_each(|tablet| world.select(tablet, &["order", "zone"]));
+    for tablet in [reader, writer] {
+        world.select(tablet, &["order", "zone"]);
+    }
     let object = world.create(writer, "zone").object;
-    [writer, reader].into_iter().for_each(|tablet| _ = world.sync(tablet));
+    for tablet in [writer, reader] {
+        _ = world.sync(tablet);
+    }
     // The frames of one round arrive well apart, and within a round trip.
     world.set_link(reader, crate::link(0.1, 400));
     let ends = Rc::new(RefCell::new(Vec::new()));
@@ -174,7 +187,9 @@ fn a_device_goes_to_its_relays_owner_if_a_comparison_has_ended_its_stream_before
     world.select(reader, &[]);
     world.wait_until("the edit is saved", secs(1), |world| world.heads(writer, object).has(&own));
     world.edit(writer, object);
-    (0..50).for_each(|_| _ = world.create(writer, "zone"));
+    for _ in 0..50 {
+        _ = world.create(writer, "zone");
+    }
     world.create(writer, "order");
     world.wait_until("it has compared and asked", secs(5), |_| ends.borrow().len() >= 2);
     let ends = ends.take();

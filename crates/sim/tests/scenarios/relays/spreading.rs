@@ -37,7 +37,9 @@ fn devices_that_reach_only_the_owners_stay_with_them() {
         let mut hot = HotSpace::quiet(nodes, 16, FeedConfig { serve_bytes_per_s: 3000, ..FeedConfig::default() });
         let owners = hot.world.owners(hot.space);
         let others: Vec<_> = hot.world.nodes().iter().copied().filter(|node| !owners.contains(node)).collect();
-        hot.readers.iter().for_each(|reader| hot.world.separate(*reader, &others));
+        for reader in &hot.readers {
+            hot.world.separate(*reader, &others);
+        }
         hot.write_for(60);
         assert!(!hot.moves.take().is_empty());
         hot.write_for(30);

@@ -32,7 +32,9 @@ impl Story {
             store.put_meta(b"~filler", &[0; OVERLAY_BYTES]).and_then(|()| store.remove_meta(b"~filler")).unwrap();
             store.commit().unwrap();
         });
-        photos[PHOTOS - IN_OVERLAY..].iter().for_each(|photo| _ = world.edit(writer, *photo));
+        for photo in &photos[PHOTOS - IN_OVERLAY..] {
+            _ = world.edit(writer, *photo);
+        }
         world.sync(writer);
         world.sync(reader);
         world.set_link(reader, link(5.0, 20));
@@ -43,7 +45,9 @@ impl Story {
     fn miss_edits(&mut self) {
         let Self { world, writer, reader, photos } = self;
         world.crash(*reader, Crash::Kill);
-        photos.iter().for_each(|photo| _ = world.edit(*writer, *photo));
+        for photo in photos.iter() {
+            _ = world.edit(*writer, *photo);
+        }
         world.sync(*writer);
         world.start(*reader);
     }

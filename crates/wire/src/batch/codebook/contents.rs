@@ -35,7 +35,9 @@ impl Contents {
     pub fn put(&self, out: &mut Vec<u8>) {
         let [mut numbers, mut shared, mut texts, mut weights] = [(); 4].map(|()| Vec::new());
         let counts = [self.tokens.len(), self.local.len(), self.spellings.len()];
-        counts.into_iter().for_each(|count| put_varint(&mut numbers, count as u64));
+        for count in counts {
+            put_varint(&mut numbers, count as u64);
+        }
         let mut before: &[u8] = &[];
         for (role, text) in &self.tokens {
             let role = match role {
@@ -50,7 +52,9 @@ impl Contents {
             before = text;
         }
         let mut put_table = |key: usize, table: &Weights| {
-            [key, table.len()].into_iter().for_each(|number| put_varint(&mut numbers, number as u64));
+            for number in [key, table.len()] {
+                put_varint(&mut numbers, number as u64);
+            }
             let mut next = 0;
             for (symbol, weight) in table {
                 put_varint(&mut numbers, u64::from(symbol - std::mem::replace(&mut next, symbol + 1)));
@@ -58,9 +62,15 @@ impl Contents {
             }
         };
         put_table(0, &self.general);
-        self.local.iter().for_each(|(context, table)| put_table(context.place(), table));
-        self.spellings.iter().for_each(|(before, table)| put_table(usize::from(*before), table));
-        [numbers, shared, texts, weights].iter().for_each(|bytes| section::put(out, bytes, Effort::Thorough));
+        for (context, table) in &self.local {
+            put_table(context.place(), table);
+        }
+        for (before, table) in &self.spellings {
+            put_table(usize::from(*before), table);
+        }
+        for bytes in &[numbers, shared, texts, weights] {
+            section::put(out, bytes, Effort::Thorough);
+        }
     }
 
     pub fn read(input: &mut Reader<'_>) -> Result<Self, Malformed> {

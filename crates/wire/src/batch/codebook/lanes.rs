@@ -33,7 +33,9 @@ pub(super) fn encode(tables: &Tables, vocabulary: &Vocabulary, payloads: &[&[u8]
     put_varint(&mut out, payloads.len() as u64);
     for lane in payloads.chunks(lane_payloads(payloads.len())) {
         let coded = tables.encode(vocabulary, lane.iter().copied());
-        [len(lane), coded.len() as u64 / 4].into_iter().for_each(|number| put_varint(&mut out, number));
+        for number in [len(lane), coded.len() as u64 / 4] {
+            put_varint(&mut out, number);
+        }
         out.extend_from_slice(&coded);
     }
     out

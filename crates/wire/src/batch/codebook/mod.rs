@@ -68,10 +68,14 @@ impl Codebook {
         let authors = Vec::from_iter(authors.into_iter().take(MOST_AUTHORS).map(|(author, _)| author));
         let mut bytes = Vec::new();
         put_varint(&mut bytes, authors.len() as u64);
-        authors.iter().for_each(|author| bytes.extend_from_slice(&author.0));
+        for author in &authors {
+            bytes.extend_from_slice(&author.0);
+        }
         let is_noise = section::Packed::new(&trial).len() * 10 >= trial.len() * 9;
         let contents = (!is_noise).then(|| train::train(&payloads));
-        contents.iter().for_each(|contents| contents.put(&mut bytes));
+        if let Some(contents) = &contents {
+            contents.put(&mut bytes);
+        }
         let vocabulary = Vocabulary::new(contents.as_ref().map_or(&[], |contents| &contents.tokens));
         let index = Index { authors: authors.into_iter().zip(0..).collect(), vocabulary };
         let codebook = Self { index: Some(index), ..Self::new(bytes.into()) };

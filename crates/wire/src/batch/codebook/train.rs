@@ -32,12 +32,16 @@ pub(super) fn train(sample: &[&[u8]]) -> Contents {
     for payload in sample {
         vocabulary.symbols(payload, |context, symbol, text| {
             *seen.entry((context, symbol)).or_default() += 1;
-            spelling(text).filter(|_| !text.is_empty()).for_each(|pair| *spelled.entry(pair).or_default() += 1);
+            for pair in spelling(text).filter(|_| !text.is_empty()) {
+                *spelled.entry(pair).or_default() += 1;
+            }
         });
     }
     let (seen, spelled) = (by_context(seen), by_context(spelled));
     let mut everywhere = vec![0; usize::from(FIRST_TOKEN) + tokens.len()];
-    seen.values().flatten().for_each(|(symbol, count)| everywhere[usize::from(*symbol)] += count);
+    for (symbol, count) in seen.values().flatten() {
+        everywhere[usize::from(*symbol)] += count;
+    }
     let all_tokens: u32 = everywhere[usize::from(FIRST_TOKEN)..].iter().sum();
     // The general table has what no context's own table takes.
     let (mut left, mut room) = (everywhere.clone(), MOST_ENTRIES / 2);
@@ -52,7 +56,9 @@ pub(super) fn train(sample: &[&[u8]]) -> Contents {
         let own: Vec<_> = counts.into_iter().filter(|it| visits >= LEAST_VISITS && pays(it)).collect();
         let table = with_escape(with_all_digits(own.clone()), visits);
         room = room.checked_sub(table.len()).filter(|_| !own.is_empty())?;
-        own.iter().for_each(|(symbol, count)| left[usize::from(*symbol)] -= count);
+        for (symbol, count) in &own {
+            left[usize::from(*symbol)] -= count;
+        }
         Some((context, table))
     };
     let local = seen.into_iter().filter_map(local).collect();
@@ -69,7 +75,9 @@ pub(super) fn train(sample: &[&[u8]]) -> Contents {
 
 fn by_context<C: Ord>(counts: Counts<(C, Symbol)>) -> BTreeMap<C, Vec<(Symbol, u32)>> {
     let mut tables = BTreeMap::<_, Vec<_>>::new();
-    counts.into_iter().for_each(|((context, symbol), count)| tables.entry(context).or_default().push((symbol, count)));
+    for ((context, symbol), count) in counts {
+        tables.entry(context).or_default().push((symbol, count));
+    }
     tables
 }
 
@@ -101,7 +109,8 @@ fn tokens<'a>(sample: &[&'a [u8]]) -> Vec<(Role, Box<[u8]>)> {
             field = lexemes::field_name(glue).or(field);
             *glues.entry((true, glue)).or_default() += 1;
             let (count, _, last) = fields.entry(field).or_default().entry(value).or_insert((0, at, at));
-            (*count, *last) = (*count + 1, at);
+            *count += 1;
+            *last = at;
         });
     }
     let mut texts = glues;
