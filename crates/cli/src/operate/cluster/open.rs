@@ -116,27 +116,29 @@ fn ensure_no_space_is_left_behind(survey: &Survey) -> Result<()> {
 
 /// A survey that shows every closed space.
 pub async fn settled(client: &Client) -> Result<Survey> {
-    let waiting = Stopwatch::start();
-    loop {
-        let survey = Survey::take(client, Depth::Spaces).await;
-        match why_unsettled(&survey) {
-            None => return Ok(survey),
-            Some(why) if waiting.elapsed() >= SETTLING => bail!("nothing was opened: {why}"),
-            Some(_) => tokio::time::sleep(LOOK_EVERY).await,
-        }
+    let survey = survey_until(client, Depth::Spaces, |survey| why_unsettled(survey).is_none()).await;
+    match why_unsettled(&survey) {
+        None => Ok(survey),
+        Some(why) => bail!("nothing was opened: {why}"),
     }
 }
 
-/// Asks until a node answers, for as long as [`settled`] would. A restore follows straight on the start of its nodes.
+/// A survey that some node has answered. A restore follows straight on the start of its nodes.
 pub async fn started(client: &Client) -> Result<Survey> {
+    let survey = survey_until(client, Depth::Nodes, |survey| survey.require_newest().is_ok()).await;
+    survey.require_newest()?;
+    Ok(survey)
+}
+
+/// The first survey that will do, or the last one once [`SETTLING`] has passed.
+async fn survey_until(client: &Client, depth: Depth, will_do: fn(&Survey) -> bool) -> Survey {
     let waiting = Stopwatch::start();
     loop {
-        let survey = Survey::take(client, Depth::Nodes).await;
-        match survey.require_newest() {
-            Ok(_) => return Ok(survey),
-            Err(silence) if waiting.elapsed() >= SETTLING => return Err(silence.into()),
-            Err(_) => tokio::time::sleep(LOOK_EVERY).await,
+        let survey = Survey::take(client, depth).await;
+        if will_do(&survey) || waiting.elapsed() >= SETTLING {
+            return survey;
         }
+        tokio::time::sleep(LOOK_EVERY).await;
     }
 }
 

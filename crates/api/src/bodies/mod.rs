@@ -1,0 +1,17 @@
+//! The JSON that the API takes and gives. Rust clients can use these types too.
+
+mod changes;
+mod objects;
+mod scalars;
+mod spaces;
+mod tables;
+mod writes;
+
+pub use changes::{Change, Changed, ChangedInSpace, ChangedInSpaces, ChangedObjects, Changes};
+pub use instep_device::{Pace, State};
+pub use objects::{Conflict, Conflicted, Content, Contents, Entries, Entry, Listed, Object, Opaque, Pinned, Side};
+pub use scalars::{Base64, Id, Type};
+pub(crate) use scalars::{STATES, StateName};
+pub use spaces::{AllTypes, Counts, DeviceInfo, Pacing, Progress, Resolved, Select, Status, Types};
+pub use tables::{Rows, SqlQuery, Table};
+pub use writes::{Batch, BatchWrite, BatchWritten, Refusal, Refusals, Unsaved, UnsavedChanges, Written};
