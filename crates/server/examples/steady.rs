@@ -1,6 +1,6 @@
 //! What a saved change costs its owners at a steady rate, where wake-ups and messages outweigh the work. Linux only.
 //!
-//! `cargo run --release -p instep-server --example steady -- [busy|small|full] [SECONDS] [NODES]`
+//! `cargo run --release -p instep-server --example steady -- [busy|small|full] [SECONDS] [NODES] [CLUSTERS]`
 //!
 //! | load | nodes | spaces | writers | changes a second | in an offer |
 //! |---|---|---|---|---|---|
@@ -9,13 +9,13 @@
 //! | `full` | 30 | 20 a node | 100 a node | all that can be saved | 1 |
 //!
 //! Offers come at random times, but in `full` each writer waits for its last save and then offers the next.
+//! The nodes can be split into several clusters, which are measured over the same seconds and under the same load.
 //! The data goes under `TMPDIR`, so point that at the disk to be measured.
 
 mod writers;
 
 use std::{
     fs,
-    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -38,7 +38,7 @@ const WARMING: Duration = Duration::from_secs(2);
 fn main() {
     rlimit::increase_nofile_limit(u64::MAX).expect("the limit on open files can be raised");
     let argument = |at, usual| std::env::args().nth(at).map_or(usual, |text| text.parse().expect("a number"));
-    let (seconds, nodes): (usize, usize) = (argument(2, 10), argument(3, 30));
+    let (seconds, nodes, clusters): (usize, usize, usize) = (argument(2, 10), argument(3, 30), argument(4, 1));
     let load = std::env::args().nth(1);
     let (nodes, spaces, writers, changes_per_s, per_offer) = match load.as_deref() {
         None | Some("busy") => (3, 1, 12, 5000, 5),
@@ -47,16 +47,18 @@ fn main() {
         Some("full") => (nodes, 20 * nodes, 100 * nodes, 12_000 * nodes, 1),
         Some(other) => panic!("there is no load called {other}"),
     };
-    let mut cluster = TestCluster::start(nodes);
-    for node in 0..nodes {
-        cluster.restart_with(node, |options| options.threads = 4.try_into().expect("not zero"));
-    }
-    cluster.wait_ready();
-    let spaces = in_turns(spaces, |number| cluster.create_space(&format!("measured-{number}")));
-    let (map, objects) = (Arc::new(cluster.map().clone()), OBJECTS / writers);
+    assert!(nodes.is_multiple_of(clusters), "{nodes} nodes make no {clusters} equal clusters");
+    let size = nodes / clusters;
+    let clusters = each(0..clusters, |_| start(size));
+    let spaces = in_turns(spaces, |number| {
+        let cluster = &clusters[number % clusters.len()];
+        (cluster, cluster.create_space(&format!("measured-{number}")))
+    });
+    let objects = OBJECTS / writers;
     let changes = (seconds + WARMING.as_secs() as usize + 2) * changes_per_s / writers;
     let loads = in_turns(writers, |number| {
-        let (space, mut random) = (spaces[number % spaces.len()], SmallRng::seed_from_u64(number as u64));
+        let (cluster, space) = spaces[number % spaces.len()];
+        let (map, mut random) = (cluster.map().clone(), SmallRng::seed_from_u64(number as u64));
         let mut writer = Writer::new(number, writers, space, objects);
         cluster.grant(space, &[writer.key.id()], Role::Writer);
         // A small space's devices stay at its home.
@@ -64,38 +66,50 @@ fn main() {
         let made = writer.sign(0..objects, 200);
         instep_server::testing::block_on(writer.save(&map, node, made.iter(), Duration::ZERO, 200));
         let edits = writer.sign((0..changes).map(|_| random.random_range(0..objects)), per_offer);
-        (writer, space, node, edits)
+        (map, (writer, space, node, edits))
     });
 
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build().expect("a runtime");
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(nodes.max(4))
+        .enable_all()
+        .build()
+        .expect("a runtime");
     let every = Duration::from_secs_f64((writers * per_offer) as f64 / changes_per_s as f64);
     let every = if load.as_deref() == Some("full") { Duration::ZERO } else { every };
     let (began, span) = (Instant::now() + WARMING, Duration::from_secs(seconds as u64));
     println!("loaded {OBJECTS} objects");
     let playing = runtime.spawn(async move {
-        let play = |load| play(map.clone(), load, every, began..began + span);
+        let play = |(map, load)| play(map, load, every, began..began + span);
         loads.into_iter().map(play).collect::<JoinSet<_>>().join_all().await.concat()
     });
     let totals = |at: Instant| {
         std::thread::sleep(at.saturating_duration_since(Instant::now()));
-        let counters = Vec::from_iter((0..nodes).map(|node| cluster.status(node).counters));
+        let counters = Vec::from_iter((0..nodes).map(|node| clusters[node / size].status(node % size).counters));
         let (saved, syncs) = counters.iter().fold((0, 0), |sums, it| (sums.0 + it.saved, sums.1 + it.log_syncs));
         (thread_times_s(), [saved, syncs, sleeps()])
     };
     let ((times_before, before), (times, after)) = (totals(began), totals(began + span));
     let waits = runtime.block_on(playing).expect("the writers end well");
-    for space in &spaces {
-        _ = cluster.agreed_digest(*space);
+    for (cluster, space) in spaces {
+        cluster.agreed_digest(space);
     }
 
     let [saved, syncs, sleeps] = [0, 1, 2].map(|figure| after[figure].saturating_sub(before[figure]) as f64);
     let each_s = |total: f64| total / nodes as f64 / seconds as f64;
     let spent = times.iter().map(|(name, s)| (name, 1e6 * (s - times_before.get(name).unwrap_or(&0.0)) / 3.0 / saved));
     let threads = Vec::from_iter(spent.clone().filter(|it| it.1 >= 0.1).map(|(name, us)| format!("{name} {us:.1}")));
-    println!("{:.0} changes/s; {}", saved / seconds as f64, summary(waits));
+    println!("{:.0} changes/s; {}", (waits.len() * per_offer) as f64 / seconds as f64, summary(waits));
     println!("each node: {:.0} fsyncs/s, {:.0} wake-ups/s", each_s(syncs), each_s(sleeps));
     println!("{:.1} µs of each owner for a change: {}", spent.map(|it| it.1).sum::<f64>(), threads.join(", "));
+}
+
+fn start(nodes: usize) -> TestCluster {
+    let mut cluster = TestCluster::start(nodes);
+    for node in 0..nodes {
+        cluster.restart_with(node, |options| options.threads = 4.try_into().expect("not zero"));
+    }
+    cluster.wait_ready();
+    cluster
 }
 
 /// Does `work` for each number below `count`, a few at a time.
@@ -106,12 +120,12 @@ fn in_turns<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
 /// Makes offers at random times until the end of `measured`, and returns how many seconds each of those in it waited.
 /// If they are no time apart, it has one on its way at a time.
 async fn play(
-    map: Arc<ClusterMap>,
+    map: ClusterMap,
     (writer, space, node, offers): (Writer, SpaceId, usize, Vec<Offer>),
     every: Duration,
     measured: std::ops::Range<Instant>,
 ) -> Vec<f64> {
-    let mut session = Client::new(writer.key.clone(), (*map).clone()).session(&map.nodes[node]);
+    let mut session = Client::new(writer.key.clone(), map.clone()).session(&map.nodes[node]);
     let (mut random, mut offers) = (SmallRng::seed_from_u64(writer.number as u64), offers.into_iter().peekable());
     let mut pause = || every.mul_f64(-(1.0 - random.random::<f64>()).ln());
     let (mut due, mut open, mut waits) = (Instant::now() + pause(), std::collections::VecDeque::new(), Vec::new());
