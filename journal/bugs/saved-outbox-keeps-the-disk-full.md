@@ -50,7 +50,7 @@ The records now have [files of their own](../room-for-a-backlog.md), a refusal s
 After a kill, a change whose verdict waited in memory is unsaved until it has been offered again.
 
 **Left.** The records of 0.7.0 lie in `meta`, with neither a reserve nor a second copy to give up. They are saved, but their room comes back only in a merge, once the heads of nearly all have fitted.
-Thinning needed room for half of them. No test has such a folder: those of a backlog "that has no reserve" write today's format.
+Thinning needed room for half of them. `full_disk::a_backlog_of_0_7_0…` and `a_refused_backlog_of_0_8_0…` move a backlog into `meta`, and are expected to fail. Both first check that all is well once space is freed.
 
 The records of 0.8.0 lie there too, but have their reserve. Its own command filled a tmpfs of 60 MB with records of 1 kB, and this release then ran for 70 s:
 

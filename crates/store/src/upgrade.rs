@@ -4,7 +4,13 @@
 
 use instep_disk::Disk;
 
-use crate::{Result, device::Store, index::Index, log::Segments, spare::spare_path};
+use crate::{
+    Result,
+    device::Store,
+    index::{Index, Section, TableId, is_outbox_key},
+    log::Segments,
+    spare::spare_path,
+};
 
 /// A device never starts its index afresh.
 const COMMITS_DIR: &str = "store/index-1/commits";
@@ -39,6 +45,22 @@ pub fn drop_short_segments(disk: &dyn Disk) -> Result<()> {
 }
 
 impl Store {
+    /// For tests of upgrades: moves the outbox's records into the metadata, where releases up to 0.8.0 have left theirs.
+    #[doc(hidden)]
+    pub fn store_outbox_as_before_format_6(&mut self) -> Result<()> {
+        for (key, value) in self.scan_meta(&[], &[]).collect::<Result<Vec<_>>>()? {
+            let key = [&[Section::Caller as u8], &key[..]].concat();
+            if is_outbox_key(&key) {
+                self.index.put_outbox_record(&key, None)?;
+                self.index.put(TableId::Meta, &key, Some(&value));
+            }
+        }
+        self.flush_next();
+        self.commit_durably()?;
+        self.run_jobs();
+        Ok(())
+    }
+
     /// Flushes a commit log that is in long segments, and goes on in short ones. Until that has succeeded at some opening,
     /// the log only gives its room back later. Fails only if the store is then left without a log.
     pub(crate) fn shorten_segments(&mut self) -> Result<()> {

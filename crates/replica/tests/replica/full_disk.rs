@@ -416,6 +416,59 @@ fn a_backlog_of_tiny_writes_that_has_no_reserve_leaves_a_disk_with_no_room_for_i
     assert!(are_records_gone(&world, tablet) || !world.status(tablet).storage_full, "saved records keep the disk full");
 }
 
+/// A tablet that is upgraded with a backlog in the metadata, where releases up to 0.8.0 kept it, and with nothing free.
+fn upgrade_on_a_full_disk(limit: Limit, batch: (usize, usize)) -> (World, Tablet) {
+    let (mut world, tablet) = fill(limit, 50, batch, false);
+    world.set_free_bytes(tablet, None);
+    world.call(tablet, |replica, _| replica.store_mut().store_outbox_as_before_format_6()).unwrap();
+    world.run_for(secs(5));
+    world.crash(tablet, Crash::Kill);
+    assert_eq!(file_bytes(&world, tablet, "outbox/"), 0);
+    assert!(!are_records_gone(&world, tablet));
+    if limit == Limit::Unreserved {
+        drop_backlogs_reserve(&world, tablet);
+    }
+    world.set_free_bytes(tablet, Some(0));
+    world.start(tablet);
+    (world, tablet)
+}
+
+#[test]
+fn a_backlog_of_0_8_0_leaves_a_disk_that_it_has_filled() {
+    let (mut world, tablet) = upgrade_on_a_full_disk(Limit::Disk, (4000, 20));
+    get_in_step(&mut world, tablet);
+    assert!(are_records_gone(&world, tablet));
+}
+
+#[test]
+#[should_panic(expected = "refusals wait for disk space")]
+fn a_refused_backlog_of_0_8_0_is_listed_on_a_disk_that_it_has_filled() {
+    let (mut world, tablet) = upgrade_on_a_full_disk(Limit::Disk, (4000, 20));
+    let written = world.status(tablet).unsaved;
+    let change = world.grant(&[tablet], None);
+    world.wait_saved(change);
+    world.heal();
+    let is_listed = |world: &mut World| world.status(tablet).refused == written;
+    let waited = world.run_until(secs(120), is_listed);
+    world.set_free_bytes(tablet, None);
+    world.wait_until("all is listed once space is freed", secs(120), is_listed);
+    assert!(waited.is_some(), "refusals wait for disk space");
+}
+
+#[test]
+#[should_panic(expected = "saved records keep the disk full")]
+fn a_backlog_of_0_7_0_leaves_a_disk_with_no_room_for_its_heads() {
+    let (mut world, tablet) = upgrade_on_a_full_disk(Limit::Unreserved, (100, 500));
+    let written = world.status(tablet).unsaved;
+    world.heal();
+    wait_until_saved(&mut world, tablet);
+    let waited = world.run_until(secs(120), |world| are_records_gone(world, tablet));
+    world.set_free_bytes(tablet, None);
+    get_in_step(&mut world, tablet);
+    assert_eq!(world.status(tablet).counts.present, written);
+    assert!(waited.is_some(), "saved records keep the disk full");
+}
+
 /// A tablet that has taken photos offline until its disk was full, or until another program filled it.
 fn fill_with_photos(limit: Limit, bytes: usize) -> (World, Tablet) {
     println!("{limit:?}, photos of {bytes} bytes");
