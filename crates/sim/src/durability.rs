@@ -6,22 +6,13 @@ use instep_node::Incoming;
 use crate::{Host, World, machine::Machine, process::Process};
 
 impl Machine {
-    /// Makes a call on the process, if it runs. An open node must leave every fsync to a job, except where it builds
-    /// its index again.
+    /// Makes a call on the process, if it runs. An open node must leave every fsync to a job.
     pub(crate) fn call_process<T>(&mut self, call: impl FnOnce(&mut Process) -> T) -> Option<T> {
         let process = self.process.as_mut()?;
-        let counts = |process: &Process| match process {
-            Process::Node(node) => Some((self.disk.syncs(), node.report().index_rebuilds())),
-            Process::Device(_) | Process::Operator(_) | Process::Command(_) => None,
-        };
-        let before = counts(process);
+        let syncs = self.disk.syncs();
         let result = call(process);
-        if let Some(((syncs_before, rebuilds_before), (syncs, rebuilds))) = before.zip(counts(process)) {
-            assert!(
-                syncs == syncs_before || rebuilds > rebuilds_before,
-                "{} made an fsync on its saving thread",
-                self.name
-            );
+        if matches!(process, Process::Node(_)) {
+            assert_eq!(self.disk.syncs(), syncs, "{} made an fsync on its saving thread", self.name);
         }
         Some(result)
     }

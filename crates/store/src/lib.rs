@@ -62,7 +62,7 @@ pub use index::{
 };
 pub use lacking::Lacking;
 pub use log::Contents as PackContents;
-pub use node_log::{DurableLog, NodeLog, Store, WARMED_TREES};
+pub use node_log::{DurableLog, EmptyIndex, NodeLog, Store, WARMED_TREES};
 pub use packing::{PACK_JOB, PackSummary, Packed};
 pub use places::Fit;
 pub use record::{Entry, Logged, Record, Ties};

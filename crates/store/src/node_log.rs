@@ -450,8 +450,19 @@ impl Store {
 
     /// Empties the index and the metadata, and keeps the log.
     pub fn reset_index(&mut self) -> Result<()> {
+        self.replace_index(self.empty_index_later()()?)
+    }
+
+    /// The part of [`Self::reset_index`] that waits for the disk. Commit nothing until [`Self::replace_index`].
+    pub fn empty_index_later(&self) -> impl FnOnce() -> Result<EmptyIndex> + Send + use<> {
+        let (folder, from) = (self.index.folder.clone(), self.index.commits.end());
+        move || Index::create(&folder, from).map(EmptyIndex)
+    }
+
+    /// The rest of [`Self::reset_index`].
+    pub fn replace_index(&mut self, EmptyIndex(empty): EmptyIndex) -> Result<()> {
         let (era, revision) = (self.index.era, self.index.revision);
-        self.index = Index::create(&self.index.folder, self.index.commits.end())?;
+        self.index = empty;
         self.index.era += era + 1;
         self.index.revision += revision + 1;
         self.side.marked = 0;
@@ -461,3 +472,7 @@ impl Store {
         self.list_deletions_of_packs()
     }
 }
+
+/// An index that has taken the place of a store's on the disk, and not yet in memory.
+#[derive(Debug)]
+pub struct EmptyIndex(Index);

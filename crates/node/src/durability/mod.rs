@@ -5,6 +5,7 @@ pub(crate) mod disk_watch;
 mod imprint;
 pub(crate) mod opening;
 mod persister;
+pub(crate) mod reindexing;
 pub(crate) mod room_watch;
 
 pub(crate) use birthmark::Birthmark;

@@ -1,11 +1,14 @@
 //! Opening a node's folder: noting any sign that it has lost data, and bringing the index up to the log.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use instep_disk::Disk;
 use instep_store::{Damage, Entry, Record, Store};
 
-use super::{Birthmark, Imprint, Persister};
+use super::{
+    Birthmark, Imprint, Persister,
+    reindexing::{Next, Reindexing},
+};
 use crate::{
     driver::{Config, Error},
     ledger::{Ledger, LedgerFile, LossId},
@@ -148,51 +151,17 @@ fn find_leftovers(store: &Store, ledger: &mut Ledger) {
 }
 
 /// Indexes what the index lacks of the log, or all of it anew. If that cannot be read, the log is set apart.
-pub(crate) fn catch_up_index(
-    log: &mut Log,
-    ledger: &mut Ledger,
-    ledger_file: &mut LedgerFile,
-    anew: bool,
-) -> Result<(), Error> {
-    let outcome = match replay(log, ledger, ledger_file, anew) {
-        Err(Error::Store(instep_store::Error::Damaged(_))) if !anew => replay(log, ledger, ledger_file, true),
-        other => other,
-    };
-    if matches!(outcome, Err(Error::Damaged)) {
-        tracing::warn!("cannot read the log to index it");
-        damage::set_apart(&log.store, ledger)()?;
-    }
-    outcome
-}
-
-fn replay(log: &mut Log, ledger: &mut Ledger, ledger_file: &mut LedgerFile, anew: bool) -> Result<(), Error> {
-    if anew {
-        tracing::warn!("the index is damaged; building it again from the log");
-        log.index_rebuilds += 1;
-        log.store.rollback();
-        log.store.reset_index()?;
-    }
-    for (space, dropped) in &ledger.dropped {
-        if log.has_saved(*space) && log.store.types(*space).all(|(_, summary)| summary.changed <= *dropped) {
-            log.store.remove_space(*space)?;
-            log.store.commit()?;
-        }
-    }
-    let (mut replay, mut left, mut noted) = (log.begin_replay(ledger.saved)?, BTreeSet::new(), 0);
-    while log.read_part(&mut replay, |space, end| {
-        left.extend(ledger.is_left_behind(space, end).then_some(space));
-        ledger.is_live(space, end)
-    })? {
-        // Once the index is past the spaces that have moved away, nothing else shows that they are here.
-        if left.len() > noted {
-            for space in &left {
-                ledger.keep_leftovers(*space, log.end());
+fn catch_up_index(log: &mut Log, ledger: &mut Ledger, ledger_file: &mut LedgerFile, anew: bool) -> Result<(), Error> {
+    let mut reindexing = if anew { Reindexing::anew() } else { Reindexing::of_the_rest() };
+    loop {
+        match reindexing.step(log, ledger)? {
+            Next::Nothing | Next::Wait => {}
+            Next::Run(job) => job.run(),
+            Next::PersistLedger => {
+                ledger.synced = log.synced();
+                ledger_file.save(ledger).map_err(Error::Ledger)?;
             }
-            ledger.synced = log.synced();
-            ledger_file.save(ledger).map_err(Error::Ledger)?;
-            noted = left.len();
+            Next::Done => return Ok(()),
         }
-        log.index_part(&replay);
     }
-    Ok(())
 }

@@ -262,7 +262,10 @@ impl Shipper {
             } else if may_read {
                 let next_copy =
                     log.store.extent_from(self.next).map(|it| if it.start > self.next { it.start } else { it.end });
-                let gap = self.next..limit.min(log.next_shipment(self.next)).min(next_copy.unwrap_or(limit));
+                let gap = self.next
+                    ..limit
+                        .min(log.shipments.next_start(self.next).unwrap_or(log.end()))
+                        .min(next_copy.unwrap_or(limit));
                 self.need.review(&self.absorbed, sources);
                 self.read_back.begin(log, ledger, ready, &self.need, gap)?;
                 may_read = !self.read_back.is_ready();
@@ -293,7 +296,7 @@ impl Shipper {
 
     /// Takes the next run of records from memory, if it is there.
     fn load_kept(&mut self, log: &Log, ledger: &Ledger, limit: Offset, haste: &Haste, now: Now) -> bool {
-        let Some(kept) = log.shipment(self.next).filter(|kept| kept.end <= limit) else { return false };
+        let Some(kept) = log.shipments.at(self.next).filter(|kept| kept.end <= limit) else { return false };
         let (start, space, via) = (std::mem::replace(&mut self.next, kept.end), kept.batch.space, kept.via);
         let Some(first_needed) = self.need.floor(ledger, space) else { return true };
         let is_urgent =
@@ -311,7 +314,7 @@ impl Shipper {
         });
         if self.next > first_needed
             && via != Some(self.need.boot)
-            && let Some(kept) = log.shipment(start).filter(|kept| !self.has_by_origin(ledger, &kept.batch))
+            && let Some(kept) = log.shipments.at(start).filter(|kept| !self.has_by_origin(ledger, &kept.batch))
         {
             self.load.bytes += kept.batch.records.len();
             self.load.batches.push(kept.batch.clone());

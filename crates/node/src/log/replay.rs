@@ -11,7 +11,7 @@ use crate::driver::Error;
 /// How many records are read at a time.
 const REPLAY_CHANGES: usize = 4096;
 
-/// A replay under way. [`Log::read_part`] and [`Log::index_part`] take turns.
+/// A replay under way. [`Log::read_part`] and [`Log::index_some`] take turns.
 pub(crate) struct Replay {
     next: Offset,
     /// The records before this go straight into the index.
@@ -65,8 +65,7 @@ impl Log {
         }
         self.members.clear();
         self.lately.clear();
-        self.tail = Default::default();
-        self.tail_bytes = Default::default();
+        self.shipments.clear();
         Ok(Replay { next: indexed(&self.store)?, saved, copied: BTreeMap::new() })
     }
 
@@ -116,14 +115,12 @@ impl Log {
         Ok(true)
     }
 
-    /// Indexes the saved changes that have been read. On a full disk they just stay in memory, as unsaved ones do.
-    pub fn index_part(&mut self, Replay { next, saved, copied }: &Replay) {
+    /// Indexes some of the saved changes that have been read, and returns whether it could. On a full disk they just stay
+    /// in memory, as unsaved ones do.
+    pub fn index_some(&mut self, Replay { next, saved, copied }: &Replay) -> bool {
         let frontier = |space| copied.get(&space).map_or(*saved, |end| *end.max(saved));
         let nobody = &mut Default::default();
-        while self.reveal(frontier, (*next, REPLAY_CHANGES), |_, _| {}, nobody).is_ok_and(|revealed| revealed.count > 0)
-        {
-            self.store.run_jobs();
-        }
+        self.reveal(frontier, (*next, REPLAY_CHANGES), |_, _| {}, nobody).is_ok_and(|revealed| revealed.count > 0)
     }
 
     fn is_indexed(&self, logged: &Logged) -> Result<bool> {

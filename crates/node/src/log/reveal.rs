@@ -71,7 +71,7 @@ impl Log {
         let Some(unsaved) = self.unsaved.get_mut(&space) else { return };
         self.unsaved_bytes -= unsaved.changes().range(..count).map(weight).sum::<u64>();
         unsaved.drop_first(count, |change| {
-            self.members.entry(space).and_modify(|members| members.apply_saved(&change));
+            self.members.edit_saved(space, &change);
         });
         unsaved.new_types.retain(|ty| self.store.summary(space, ty).trees == 0);
         if unsaved.changes().is_empty() {

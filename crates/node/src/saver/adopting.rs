@@ -41,8 +41,8 @@ impl Saver {
     /// Drivers pass on one that an unknown key has shown at a peer's address.
     pub fn learn_map(&mut self, map: ClusterMap, now: Now) {
         self.now = now;
-        // Nothing may change the store under an installation. The map comes again.
-        if self.installing.is_none() && map.supersedes(self.ledger.layout.target()) {
+        // Nothing may change the store under an installation or a rebuild. The map comes again.
+        if self.installing.is_none() && !self.is_rebuilding() && map.supersedes(self.ledger.layout.target()) {
             tracing::warn!(
                 map = map.version,
                 "the cluster has been rebuilt without this node, which saves nothing more"

@@ -6,6 +6,7 @@
 mod adopting;
 mod installing;
 mod outputs;
+mod rebuilding;
 mod relaying;
 mod report;
 mod restoring;
@@ -26,6 +27,7 @@ use instep_model::{ClusterMap, DeviceId};
 use instep_payload::Files;
 use instep_store::Store;
 use instep_wire::{Capabilities, ConnId, Now};
+use rebuilding::Rebuilding;
 pub use report::Report;
 use serving::Serving;
 use turn::Timers;
@@ -83,6 +85,7 @@ pub struct Saver {
     giving: Giving,
     taking: Taking,
     installing: Option<Installing>,
+    rebuilding: Option<Rebuilding>,
     scrub: Scrub,
     audit: Audit,
     backups: Backups,
@@ -141,6 +144,7 @@ impl Saver {
             capabilities: BTreeMap::new(),
             stirred: true,
             installing: None,
+            rebuilding: None,
             is_draining: false,
             stopped: false,
             disk_bytes: 0,
@@ -164,7 +168,7 @@ impl Saver {
         let layout = &self.ledger.layout;
         let (is_admin, is_peer) = (peer == layout.map.admin, layout.index_of(&peer).is_some());
         let is_unfit = self.disk_watch.health() == Health::Hung || self.is_held_for_long() && !is_peer;
-        if is_unfit && !is_admin {
+        if is_unfit && !is_admin || self.is_rebuilding() {
             match dial {
                 Some(dial) => self.dial_failed(dial, now),
                 None => self.tell(Notice::Closed(conn)),
@@ -172,6 +176,8 @@ impl Saver {
             // A peer would dial again at once, so it is left to time out.
             if dial.is_some() || !is_peer {
                 self.ready.close(conn);
+            } else if let Some(rebuilding) = &mut self.rebuilding {
+                rebuilding.unanswered.insert(conn);
             }
         } else if let Some(dial) = dial {
             match Dial::of(dial) {
@@ -244,6 +250,9 @@ impl Saver {
         self.relay_links.closed(conn);
         self.take_relay_events();
         self.giving.closed(conn);
+        if let Some(rebuilding) = &mut self.rebuilding {
+            rebuilding.unanswered.remove(&conn);
+        }
         self.capabilities.remove(&conn);
         if let Some(number) = self.taking.number_of(conn) {
             self.taking.lost(&self.log, &self.ledger, &mut self.ready, &mut self.replication, number, self.now)
@@ -261,13 +270,12 @@ impl Saver {
         }
     }
 
-    /// Closes every connection but the operator's.
-    fn fall_silent(&mut self) {
+    /// Closes every connection but those of the `spared` device.
+    fn fall_silent(&mut self, spared: Option<DeviceId>) {
         self.close_links();
         self.relay_links.close_with(&mut self.ready, |_| true);
         self.take_relay_events();
-        let admin = self.ledger.layout.map.admin;
-        for conn in Vec::from_iter(self.devices.iter().filter(|(_, id)| **id != admin).map(|(conn, _)| *conn)) {
+        for conn in Vec::from_iter(self.devices.iter().filter(|(_, id)| Some(**id) != spared).map(|(conn, _)| *conn)) {
             self.ready.close(conn);
             self.forget_device(conn);
         }
@@ -288,6 +296,8 @@ impl Saver {
             return self.timers.next_look().max(now);
         } else if self.ready.busy {
             return now;
+        } else if self.is_rebuilding() {
+            return self.timers.next_look().max(now);
         }
         let others = [
             self.payloads.fetcher.next_wake(),

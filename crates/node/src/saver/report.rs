@@ -36,11 +36,6 @@ impl Report<'_> {
         self.saver.audit.short_trees
     }
 
-    /// How often the index has been built again, for which the saving thread waits for the disk itself.
-    pub fn index_rebuilds(&self) -> u64 {
-        self.saver.log.index_rebuilds
-    }
-
     /// Whether the disk has not answered for so long that the node has closed its links.
     pub fn is_disk_hung(&self) -> bool {
         self.saver.disk_watch.health() == Health::Hung
@@ -126,8 +121,9 @@ impl Report<'_> {
                 && serves_all
                 && hears_voter
                 && !self.saver.intake.paused
+                && !self.saver.is_rebuilding()
                 && !is_full,
-            recovering: !ledger.owed.is_empty() || is_lossy || log.is_in_doubt(),
+            recovering: !ledger.owed.is_empty() || is_lossy || log.is_in_doubt() || self.saver.is_rebuilding(),
             awaited: self.saver.replication.groups().standing().awaited.clone(),
             waits: waits.into_iter().map(for_room).collect(),
             only_holders: self.saver.payloads.only_holders(log, ledger, replication, now).into_iter().collect(),
@@ -238,7 +234,7 @@ impl Report<'_> {
             digest: self.saver.log.store.space_digest(space),
             objects: types.map(|(_, summary)| summary.trees).sum(),
             closed: ledger.is_closed(space),
-            serving: self.saver.replication.groups().is_clear(ledger, &place),
+            serving: !self.saver.is_rebuilding() && self.saver.replication.groups().is_clear(ledger, &place),
             can_save: self.can_save(&place),
             lack: self.lack(&place),
             lost_payloads,
@@ -262,7 +258,7 @@ impl Report<'_> {
         Some(match () {
             () if taking.shown(place.space).is_some() => Lack::Content,
             () if !replication.groups().is_clear(ledger, place) => Lack::Confirmation,
-            () if !replication.is_current(log, ledger, place, now) => Lack::Changes,
+            () if self.saver.is_rebuilding() || !replication.is_current(log, ledger, place, now) => Lack::Changes,
             () => match payloads.lacking().worst(place.space, replication.recent_from(log, now))? {
                 Finding::Lost => Lack::LostPayloads,
                 Finding::Owed if payloads.failures.has_any_in(place.space) => Lack::Storage,

@@ -64,7 +64,7 @@ impl Saver {
 
     /// Whether a visit would get anywhere. If not, a [`Notice::Visit`] comes once it would.
     pub fn can_host(&self) -> bool {
-        !self.ready.is_held() || self.is_stuck() && !self.serving.requests.is_empty()
+        !self.is_rebuilding() && (!self.ready.is_held() || self.is_stuck() && !self.serving.requests.is_empty())
     }
 
     /// Has the feed [visit](Feed::visit), if the saver [can host](Saver::can_host) it. It must have heard all notices

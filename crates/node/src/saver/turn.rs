@@ -17,7 +17,6 @@ use crate::{
     durability::{
         Imprint,
         disk_watch::{Health, PAYLOAD_PATIENCE},
-        opening,
     },
     groups::Backlog,
     links::{HEARTBEAT, LINKS_UP},
@@ -105,6 +104,9 @@ impl Saver {
         let allowance = share::allowance(now.saturating_sub(self.timers.turned_at));
         self.ready.busy = false;
         self.timers.turned_at = now;
+        if self.is_rebuilding() {
+            return self.advance_rebuild();
+        }
         let beat = is_due(&mut self.timers.beat_at, now, HEARTBEAT);
         self.collect_jobs();
         for (conn, (peer, lane)) in self.replication.keep_time(&self.ledger, &mut self.ready, self.now) {
@@ -165,7 +167,9 @@ impl Saver {
                 self.tell(Notice::Seeking(space, list));
             }
         }
-        self.look_after_store();
+        if self.look_after_store() {
+            return self.begin_rebuild();
+        }
         let backlog = Backlog { payloads: &self.payloads.lacking(), salvaged: self.salvage.salvaged() };
         self.replication.review(&self.log, &mut self.ledger, &mut self.ready, backlog, beat, self.now);
         self.advance_transition(beat);
@@ -218,7 +222,7 @@ impl Saver {
         match self.disk_watch.look(now) {
             Ok(Health::Hung) if before != Health::Hung => {
                 tracing::error!("the disk does not answer; closing all links until it does");
-                self.fall_silent();
+                self.fall_silent(Some(self.ledger.layout.map.admin));
             }
             Ok(_) => self.ready.start_all(self.disk_watch.probe(now)),
             Err(error) => self.ready.fatal = Some(Error::Gone(error)),
@@ -389,6 +393,10 @@ impl Saver {
     /// Makes the index and the ledger durable, so that the next start and `verify` know of all that is in the log.
     pub fn finish(&mut self) -> Result<(), Error> {
         self.sightings.finish(self.now);
+        // A part of an index does not tell which changes are unsaved. The next start builds the rest.
+        if self.is_rebuilding() {
+            return Ok(());
+        }
         self.checkpoint();
         let (ledger, file) = (&self.ledger, self.persister.file());
         file.save(ledger).map_err(Error::Ledger)?;
@@ -396,28 +404,12 @@ impl Saver {
         Ok(self.log.store.sync()?)
     }
 
-    /// Scrubs, and acts on whatever damage that or any read has met.
-    fn look_after_store(&mut self) {
+    /// Scrubs, and acts on whatever damage that or any read has met. Returns whether the index has to be built again.
+    fn look_after_store(&mut self) -> bool {
         self.scrub.step(&mut self.log, &self.ledger, &mut self.ready, &mut self.payloads, self.now);
         // A start beside an absent peer needs a pledge, so that may come first.
         let patience = self.config.pledge_after + 2 * LINKS_UP;
-        // Building the index writes files on this thread.
-        if !self.ready.is_held() && self.log.take_damage(&mut self.ready, patience, self.now) {
-            self.rebuild_index();
-        }
-    }
-
-    /// Builds all of the index anew from the log.
-    fn rebuild_index(&mut self) {
-        self.close_links();
-        self.turn_devices_away();
-        self.ledger.saved = self.ledger.saved.max(self.log.all_visible_to());
-        match opening::catch_up_index(&mut self.log, &mut self.ledger, self.persister.file(), true) {
-            // The new index has no imprint of the ledger yet.
-            Ok(()) => self.ready.try_persist_ledger(),
-            Err(error) => self.ready.fatal = Some(error),
-        }
-        self.replication.restart(&self.log, &self.ledger, self.now);
+        !self.ready.is_held() && self.log.take_damage(&mut self.ready, patience, self.now)
     }
 
     /// Ends every session, and takes back every verdict that waits.

@@ -20,6 +20,7 @@ mod misreads;
 mod network;
 mod parity;
 mod pledges;
+mod rebuilds;
 mod recovery;
 mod refill;
 mod replays;

@@ -404,28 +404,3 @@ fn a_rebuild_that_is_killed_beyond_a_damaged_edit_loses_nothing() {
 fn a_rebuild_that_is_killed_beyond_a_damaged_fork_loses_nothing() {
     killed_after_each_saved_hole(Lost::Fork);
 }
-
-/// A device that subscribes at once renews the barrier, so the feed has only the node's word to go by.
-#[test]
-fn the_feed_is_told_when_the_index_is_built_again() {
-    let mut cluster = Cluster::new(3);
-    let space = cluster.create_space("depot");
-    cluster.write(0, space, 3000, 10);
-    cluster.run(seconds(5));
-    let session = cluster.subscribe(0, space);
-    cluster.until("it is served", seconds(1), |it| it.client.streams.get(&session) == Some(&Ok(3000)));
-    let disk = cluster.machines[0].disk.clone();
-    for (path, len) in disk.files().into_iter().filter(|(path, _)| path.starts_with("store/index-1/stubs")) {
-        for at in (0..len).step_by(500) {
-            disk.flip_byte(&path, at);
-        }
-    }
-    while !disk.files().iter().any(|(path, _)| path.starts_with("store/index-2")) {
-        assert!(cluster.now < seconds(60), "the damage is not found");
-        cluster.step();
-    }
-    let next = cluster.subscribe(0, space);
-    cluster.run(seconds(1) / 100);
-    assert_eq!(cluster.client.streams[&session], Err(instep_wire::End::Unavailable));
-    cluster.until("the next is served", seconds(2), |it| it.client.streams.get(&next) == Some(&Ok(3000)));
-}
