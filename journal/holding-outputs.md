@@ -46,7 +46,15 @@ frame that states a stage, a boot, a vote, a pledge or a closure. That second ch
   dropped spaces out of its index all the same. Its next start no longer saw them: their payloads stayed for good, and none would have been noted for a handover. A node that ends while it is held
   now abandons those commits. The check on frames could not see this, and a crash never drops the store. Test: `maps::a_node_that_fails_to_write_a_stage…` in `crates/node`.
 
-## What is left
+## Building the index again
 
-Building a damaged index again still makes its fsyncs on the saving thread. The simulator allows just that, by a counter. It is the store being
-opened anew, and blocks for the whole replay. Making it a restart would remove it, but a restart needs both co-owners or a note, which a rebuild does not.
+That was the last work to make fsyncs on the saving thread, and it held the saver's lock for the whole replay. Even the closing of connections waited for its end, and `/healthz` failed after 5 s.
+
+| option | verdict |
+|---|---|
+| restart in the same process, as for a damaged log | The least code. But a start needs both co-owners or a note, so damage beside a dead node would stop the space. |
+| hand the whole log to one job | Every input that reads the store would need a guard, and a disk that hangs would still go unnoticed. |
+| **steps that take the place of turns** | A step reads or indexes 4,096 records, or waits for a job. The node has no connections meanwhile, so nothing else reads the store. A start drives the same steps in a loop. |
+
+A clean stop can now come in the middle. Its checkpoint would have taken all of the log for saved, since no unsaved change had been read back yet. So such a stop makes none.
+`crates/node/tests/cluster/rebuilds.rs` has that story, and the simulator no longer allows any fsync in a call on an open node.
