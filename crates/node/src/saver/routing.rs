@@ -148,7 +148,7 @@ impl Saver {
                 self.intake.restorers.add(conn, lacking);
             }
             _ => {
-                self.serving.requests.push((conn, id, request));
+                self.serving.requests.push_back((conn, id, request));
                 self.tell(Notice::Visit);
             }
         }

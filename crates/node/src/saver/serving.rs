@@ -1,6 +1,6 @@
 //! The seam between saving and serving: the notices that the feed gets, and its visits.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use instep_feed::{Feed, Notice, Recorder};
 use instep_model::{Deletion, DeviceId, SpaceId};
@@ -11,6 +11,10 @@ use instep_wire::{ConnId, Now, ToDevice};
 use super::Saver;
 use crate::{driver::Remote, ledger::Ledger, ready::Released, sessions::Served};
 
+/// A visit answers no further operators once its answers have this size. A list of spaces takes milliseconds, and nothing is
+/// saved or served meanwhile.
+const ANSWER_BYTES: usize = 16 << 10;
+
 /// What waits for the feed.
 #[derive(Default)]
 pub(super) struct Serving {
@@ -19,7 +23,7 @@ pub(super) struct Serving {
     /// The version of the map that the feed has.
     map_version: u64,
     /// Operators' requests. The answers have the feed's figures.
-    pub requests: Vec<(ConnId, DeviceId, bytes::Bytes)>,
+    pub requests: VecDeque<(ConnId, DeviceId, bytes::Bytes)>,
     /// Whether to free what only spaces with devices need.
     pub is_sweep_due: bool,
 }
@@ -74,20 +78,7 @@ impl Saver {
         if !self.can_host() {
             return;
         }
-        let is_stuck = self.is_stuck();
-        for (conn, id, request) in std::mem::take(&mut self.serving.requests) {
-            let Some(reply) = self.answer_operator(feed, Remote { conn, id }, &request) else {
-                self.stirred = true;
-                continue;
-            };
-            if is_stuck {
-                feed.hear(Notice::Send(conn, ToDevice::Admin(reply).into()), now);
-            } else {
-                // It goes with the next turn, which does not come if the ledger cannot be written.
-                self.replies.admin(conn, reply);
-                self.stirred = true;
-            }
-        }
+        self.answer_operators(feed, now);
         // An operator's request may have changed who is let in.
         if self.ready.is_held() {
             return;
@@ -102,6 +93,30 @@ impl Saver {
             let (followed, offered) = (feed.subscriptions(), self.intake.take_offered());
             self.barriers.forget(|space| !followed.contains_key(space) && !self.backups.awaits_barrier(space));
             self.log.sweep(|space| followed.contains_key(space) || offered.contains(space));
+        }
+        if !self.serving.requests.is_empty() {
+            feed.hear(Notice::Visit, now);
+        }
+    }
+
+    fn answer_operators(&mut self, feed: &mut Feed, now: Now) {
+        let is_stuck = self.is_stuck();
+        let mut bytes = 0;
+        while bytes < ANSWER_BYTES
+            && let Some((conn, id, request)) = self.serving.requests.pop_front()
+        {
+            let Some(reply) = self.answer_operator(feed, Remote { conn, id }, &request) else {
+                self.stirred = true;
+                continue;
+            };
+            bytes += reply.len();
+            if is_stuck {
+                feed.hear(Notice::Send(conn, ToDevice::Admin(reply).into()), now);
+            } else {
+                // It goes with the next turn, which does not come if the ledger cannot be written.
+                self.replies.admin(conn, reply);
+                self.stirred = true;
+            }
         }
     }
 

@@ -21,7 +21,7 @@ pub struct Client {
     pub maps: Vec<ClusterMap>,
     /// The connections whose messages somebody else reads.
     pub inboxes: BTreeMap<ConnId, VecDeque<ToDevice>>,
-    replies: BTreeMap<ConnId, AdminReply>,
+    pub replies: BTreeMap<ConnId, AdminReply>,
     payloads: BTreeMap<PayloadHash, Bytes>,
     /// The last change to each space's members, and how many there have been.
     members: BTreeMap<SpaceId, (Record, u64)>,

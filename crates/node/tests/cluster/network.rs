@@ -477,7 +477,7 @@ impl Cluster {
     }
 }
 
-fn far(conn: ConnId) -> ConnId {
+pub fn far(conn: ConnId) -> ConnId {
     ConnId(conn.0 ^ 1)
 }
 
