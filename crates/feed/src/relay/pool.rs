@@ -150,6 +150,11 @@ impl Pool {
         self.members.get(&self.me).map(|member| member.load).unwrap_or_default()
     }
 
+    /// Whether this node goes without one for much of the time.
+    pub fn lacks_a_processor(&self) -> bool {
+        u64::from(self.own().starved_percent) >= STARVED_PERCENT
+    }
+
     pub fn wanted(&self) -> &[NodeIndex] {
         &self.wanted
     }

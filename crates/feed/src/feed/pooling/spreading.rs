@@ -196,8 +196,9 @@ impl Feed {
             let must = is_swamped || pool.own().duty == Duty::Owner && pool.spare() > pool.own().devices / 2;
             let spare = pool.spare() as usize;
             let mut movable = Vec::from_iter(self.device_sessions(id).filter(|it| it.may_move(must, now)));
-            // A catch-up would be the newest on the next relay too, and so be passed round a pool that is past its limit.
-            if pool.own().duty != Duty::Owner && pool.own().busy_percent < SWAMPED_PERCENT {
+            // A catch-up would be the newest on the next relay too, and so be passed round a busy pool. Only a relay that lacks a
+            // processor is slow enough for the move to pay.
+            if pool.own().duty != Duty::Owner && !pool.lacks_a_processor() {
                 movable.sort_by_key(|it| it.session.behind);
             }
             let movable = movable.into_iter().filter_map(|it| {
