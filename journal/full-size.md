@@ -17,6 +17,9 @@ Each first run found a fault, and each fix left one question that needs the same
 
 The second run of Larkspur gets 120 machines for devices. With 78, a fifth of the returns were on machines that were over 80% busy, and those set the tail.
 
+5. Can 10,000 tablets each widen by 400,000 trees while the space takes 5,000 changes a second? One machine has played that at 200 only. At the full rate the tablets in step alone take 20 Gbit/s,
+   pages go stale between two edges, and 27 relays fetch them from three owners. `machines/full-widening.toml` packs the hour into ten minutes, on 30 machines for nodes and 40 for devices.
+
 ## Larkspur
 
 [docs/reference/scale.md](../docs/reference/scale.md#larkspur) has the figures. The nodes took 24 cores between crowds, where 0.7.0 took 33, and no return took a minute any more. The p99 was still 6.5 to 10.7 s, against a roofline of 5.0.

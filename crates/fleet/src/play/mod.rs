@@ -9,6 +9,7 @@ mod joins;
 mod light;
 mod load;
 mod owner;
+mod priority;
 mod ratio;
 mod reads;
 mod real;
@@ -98,6 +99,10 @@ impl Stage {
     /// grows with the first `patient` parts, and then only so that a thousand do not swamp the nodes.
     pub(crate) fn poll_pause(&self, alone: Duration, patient: usize) -> Duration {
         alone * self.part.count.min(patient).max(self.part.count / 12) as u32
+    }
+
+    fn has_nodes(&self) -> bool {
+        self.cluster.processes().next().is_some()
     }
 
     fn plays(&self, device: usize) -> bool {
@@ -215,7 +220,7 @@ impl Fleet {
             real.extend(Real::spawn(stations(device), returning.clone())?);
         }
         let links = own_light.iter().map(|device| stage.plan.shape_of(device.index));
-        let light_runtimes = Runtimes::start(links, stage.cluster.processes().next().is_none())?;
+        let light_runtimes = Runtimes::start(links, !stage.has_nodes())?;
         let mut light = HashMap::default();
         for (device, runtime) in own_light.into_iter().zip(light_runtimes.handles().cycle()) {
             light.extend(Light::spawn(stations(device), runtime)?.into_iter().map(|light| (light.index, light)));
@@ -331,7 +336,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     eprintln!("reading every replica: {:.1} s", (stage.recorder.now() - ended).as_secs_f64());
     stage.recorder.note(&Entry::End { at: ended });
     stage.recorder.flush()?;
-    if !stage.alone && stage.cluster.processes().next().is_some() {
+    if !stage.alone && stage.has_nodes() {
         linger(&stage);
     }
     Ok(())

@@ -10,10 +10,9 @@ use foldhash::HashSet;
 use instep_device::{Error, Space};
 use instep_model::{ChangeId, Heads, TreeId};
 use rand::seq::IndexedRandom;
-use rustix::process::setpriority_process;
-use rustix::thread::gettid;
 
 use super::Stage;
+use super::priority::Priority;
 use super::station::starts_in_step;
 use super::writes::Job;
 use crate::plan::workload::TypeSet;
@@ -32,7 +31,6 @@ const MARGIN: Duration = Duration::from_secs(5);
 const LEAD: Duration = Duration::from_secs(1);
 const TREES_PER_ENTRY: usize = 512;
 const TREES_PER_SCAN: usize = 4_096;
-const SNAPSHOT_NICENESS: i32 = 19;
 const TOUCHES_PER_LOCK: usize = 512;
 /// How long an app waits in one `fetch`, and how long between two that did not give what it wants.
 const FETCH_PATIENCE: Duration = Duration::from_secs(1);
@@ -210,7 +208,7 @@ impl Reader {
         // That thread must hold no lock of theirs, and so records nothing itself.
         let (send, read) = mpsc::channel();
         let read_snapshots = move || {
-            setpriority_process(Some(gettid()), SNAPSHOT_NICENESS).ok();
+            Priority::Last.take();
             for (snapshot, trees) in snapshots.into_iter().zip(dense) {
                 trees.chunks(TREES_PER_SCAN).try_for_each(|some| {
                     let heads = snapshot.heads(&Vec::from_iter(some.iter().map(|(_, tree)| *tree)));

@@ -12,6 +12,7 @@ use instep_model::{ChangeId, Kind, TreeId};
 use tokio::sync::watch;
 
 use super::Stage;
+use super::priority::Priority;
 use super::reads::{self, Claim};
 use super::station::{Cue, Duties, Station};
 use super::writes::Job;
@@ -145,6 +146,11 @@ struct Member {
 
 impl Actor {
     fn run(mut self, inbox: &mpsc::Receiver<(usize, Command)>) {
+        // On a full machine all threads get equal shares, and one of a hundred is far too little for a large space.
+        let plan = &self.stage.plan;
+        if plan.spaces[plan.devices[self.index].space].is_large() && !self.stage.has_nodes() {
+            Priority::First.take();
+        }
         if let Err(error) = self.serve(inbox) {
             self.stage.fail(format!("{} failed: {error:#}", self.stage.plan.device_name(self.index)));
         }

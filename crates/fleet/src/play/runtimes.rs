@@ -7,11 +7,10 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use rustix::process::setpriority_process;
-use rustix::thread::gettid;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
+use super::priority::Priority;
 use crate::link::Shape;
 
 /// The links that one thread serves. They take under a third of a core when all are full.
@@ -19,7 +18,6 @@ const BYTES_PER_S_PER_THREAD: f64 = 250e6;
 /// A thread that has run out of work sleeps this long before it looks at its sockets again. If it waited on them, nodes
 /// would pay for waking it with nearly every write, as they never do for a device on another machine.
 const NAP: Duration = Duration::from_millis(1);
-const FIRST_NICENESS: i32 = -10;
 
 /// Single-threaded runtimes. Dropping this ends them, with all their tasks.
 pub struct Runtimes(Vec<(Handle, oneshot::Sender<()>)>);
@@ -36,7 +34,7 @@ impl Runtimes {
             let (handle, (alive, ended)) = (runtime.handle().clone(), oneshot::channel());
             std::thread::Builder::new().name("fleet-light".into()).spawn(move || {
                 if go_first {
-                    setpriority_process(Some(gettid()), FIRST_NICENESS).ok();
+                    Priority::First.take();
                 }
                 runtime.block_on(ended)
             })?;
