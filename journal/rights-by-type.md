@@ -20,7 +20,7 @@ Batches are not part of a history, so only intake can check that. Validity, whic
 A tree can have several first changes, and each is merged into the value. So a first change of a known tree counts as an edit. That covers a second put under a name, and an author who signs its own root again.
 The round before intake brings every saved change into the node's log, so no saved object passes for new.
 
-Two owners can each log a first put of one name before either is saved, and both then count. Ruling that out takes a consensus for each name. Refusing names in create-only types would too, but a sign-off under its work order's number is the obvious use.
+Two owners could each log a first put of one name before either was saved. [Claims](claims-to-names.md) rule that out.
 
 ## What else had to follow
 

@@ -400,6 +400,11 @@ impl Members {
         self.limits_of(author).map(|rights| rights.right(ty)).fold(by_role, Right::min)
     }
 
+    /// Whether any grant, in force or not, has let a device only create objects of `ty`.
+    pub fn is_create_only_for_any(&self, ty: &TypeName) -> bool {
+        self.type_rights.values().any(|rights| rights.create_only.contains(ty.plain_str()))
+    }
+
     /// Whether `author` may now write any change to a tree of `ty`.
     pub fn may_write(&self, author: &DeviceId, ty: &TypeName) -> bool {
         self.right(author, ty) == Right::Write

@@ -7,8 +7,10 @@
 //! [`Agreement`] chooses the next map, and [`Change`] moves spaces to other owners.
 //! [`OpenOffers`] is a device's rule: when it may call a refusal final.
 //! [`Deletions`] says what is dead, and when its records may go. [`PeriodWatch`] says when a period may expire.
+//! [`Contest`] lets at most one first put of a name be logged.
 
 mod agreement;
+mod claims;
 mod deletions;
 mod expiry;
 mod holding;
@@ -23,6 +25,7 @@ mod sides;
 mod voting;
 
 pub use agreement::{Agreement, Step, Tally, Told, Witness};
+pub use claims::{Claimer, Contest};
 pub use deletions::{Cause, Deletions, Departure, Listing, Reliance, Subject};
 pub use expiry::{Expiry, PeriodWatch};
 pub use holding::{Finding, Holders, Holding, Search};

@@ -98,6 +98,7 @@ impl World {
                     | Verdict::Unavailable
                     | Verdict::Crowded
                     | Verdict::NoRoom
+                    | Verdict::Contested
                     | Verdict::Outdated(_) => {}
                 }
             }

@@ -340,12 +340,14 @@ pub enum Verdict {
     NoRoom,
     /// Its sender's role has been edited since the offer's standing. If it is still wanted, offer it again with this one.
     Outdated(crate::Standing),
+    /// Another first put has a claim to one of its names, and is not yet saved or given up. Offer it again after a pause.
+    Contested,
 }
 
 impl Verdict {
     /// Whether a node gives it only to an offer that it has not logged. `Unavailable` can follow logging.
     pub fn rules_out_logging(self) -> bool {
-        matches!(self, Self::Refused(_) | Self::Outdated(_) | Self::ParentMissing | Self::Gone)
+        matches!(self, Self::Refused(_) | Self::Outdated(_) | Self::ParentMissing | Self::Gone | Self::Contested)
     }
 }
 

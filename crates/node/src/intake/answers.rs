@@ -57,6 +57,7 @@ impl Answers {
             | Verdict::Unavailable
             | Verdict::Crowded
             | Verdict::NoRoom
+            | Verdict::Contested
             | Verdict::Outdated(_) => &mut self.deferred,
         };
         *counter += u64::from(changes);

@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use instep_model::{
     Deletion, DeviceId, Extension, Kind, NeededRights, OWNERS, Payload, Right, Role, SpaceId, limits::TYPES_PER_SPACE,
 };
+use instep_rules::Contest;
 use instep_store::Result;
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
 use super::{
-    Intake, Load, retention,
+    Intake, Load, last_id, retention,
     run::Run,
     verdicts::{Decided, Ruling},
 };
@@ -103,7 +104,13 @@ impl Intake {
                 true => self.verdict_on_dead(log, conn, space).map(Outcome::Then),
                 false => plan.and_then(|plan| self.decide(log, ledger, ready, terms, plan, now)),
             };
-            match outcome.unwrap_or(Outcome::Now(Verdict::Unavailable)) {
+            let outcome = outcome.unwrap_or(Outcome::Now(Verdict::Unavailable));
+            let contest = match &outcome {
+                Outcome::Log(new) if !is_restore => self.naming.contest(log, ledger, (conn, cleared), batch, new),
+                _ => Contest::Won,
+            };
+            match outcome {
+                _ if contest != Contest::Won => at_once.push(Ruling::on(batch, Verdict::Contested)),
                 Outcome::Then(verdict) => later.push(Ruling::on(batch, verdict)),
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
                 Outcome::Log(new) => {
@@ -121,6 +128,13 @@ impl Intake {
                     };
                     at_once.extend(taken.err().map(|why| Ruling::on(batch, why.into())));
                 }
+            }
+            match contest {
+                Contest::Waits => {}
+                Contest::Won if self.uploads.is_parked(&(conn, last_id(batch))) => {
+                    self.naming.keep_for_upload(conn, batch, now)
+                }
+                Contest::Won | Contest::Yields => self.naming.close(conn, batch),
             }
         }
         run.end(log, false);

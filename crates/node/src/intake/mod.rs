@@ -10,13 +10,14 @@
 //!
 //! A batch is decided and logged as one, and has one verdict. A change that stands alone is a batch of one.
 //!
-//! This file has the wait for the round. The later steps are `deciding`, `room` and `second_copies` for a batch with large payloads,
+//! This file has the wait for the round. `naming` claims names before it. The later steps are `deciding`, `room` and `second_copies` for a batch with large payloads,
 //! `run` and `verdicts`.
 
 mod answers;
 mod deciding;
 mod gathering;
 mod isolation;
+mod naming;
 mod restorers;
 mod retention;
 mod room;
@@ -36,9 +37,10 @@ use std::{
 use answers::Answers;
 use deciding::Admitted;
 use gathering::{Gathered, Gathering};
-use instep_model::{ChangeId, DeviceId, Payload, SpaceId};
+use instep_model::{ChangeId, DeviceId, Payload, Role, SpaceId};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
+use naming::Naming;
 use restorers::Restorers;
 use room::Doubts;
 pub(crate) use room::RoomAnswer;
@@ -114,6 +116,7 @@ pub(crate) struct Intake {
     waiting: BTreeMap<SpaceId, VecDeque<Waiting>>,
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
     uploads: Uploads,
+    naming: Naming,
     doubts: Doubts,
     isolation: Isolation,
     vouched: Vouched,
@@ -139,7 +142,7 @@ impl Intake {
     pub fn offer(
         &mut self,
         log: &mut Log,
-        ledger: &Ledger,
+        ledger: &mut Ledger,
         replication: &mut Replication,
         from: Remote,
         offer: Offer,
@@ -162,7 +165,7 @@ impl Intake {
     pub fn offer_part(
         &mut self,
         log: &mut Log,
-        ledger: &Ledger,
+        ledger: &mut Ledger,
         replication: &mut Replication,
         from: Remote,
         part: Part,
@@ -205,7 +208,14 @@ impl Intake {
     }
 
     /// Has an offer wait for its round, if there is room for it.
-    fn enqueue(&mut self, log: &Log, ledger: &Ledger, replication: &mut Replication, arrival: Arrival, now: Now) {
+    fn enqueue(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        replication: &mut Replication,
+        arrival: Arrival,
+        now: Now,
+    ) {
         let Arrival { from: Remote { conn, id: sender }, space, standing, offered, cost } = arrival;
         let load = self.loads.entry(conn).or_insert(Load { sender, ..Load::default() });
         let has_room =
@@ -223,6 +233,13 @@ impl Intake {
         }
         load.turnaround.note_offer(now);
         let round = replication.begin_saving_round(space, load.turnaround.is_waiting(), now);
+        if offered.records.iter().any(|record| record.change.has_name())
+            && !self.restorers.has(conn)
+            && let Ok(members) = log.members(space)
+            && members.logged.role(&sender) >= Some(Role::Writer)
+        {
+            self.naming.claim(&members.logged, ledger, replication, (conn, space, &offered), now);
+        }
         let foresight = Foresight::default();
         let waiting = Waiting { conn, standing, offered, foresight, cost, round, since: now };
         self.waiting.entry(space).or_default().push_back(waiting);
@@ -286,6 +303,9 @@ impl Intake {
                         self.log(log, ledger, ready, payloads, admitted, now);
                     }
                     None => {
+                        for batch in offered.batches() {
+                            self.naming.close(conn, batch);
+                        }
                         self.isolation.note_rebuffed(ledger, replication, space, &offered, now);
                         self.answers.rebuff_all(conn, space, &offered, Rebuff::Unavailable)
                     }

@@ -141,6 +141,10 @@ impl Uploads {
         Ok(())
     }
 
+    pub fn is_parked(&self, name: &Name) -> bool {
+        self.parked.contains_key(name)
+    }
+
     pub fn ask_for_more(&mut self, store: &mut Payloads, name: Name) {
         while let Some(batch) = self.parked.get_mut(&name).filter(|batch| batch.awaited.len() < batch.load.payloads)
             && let Some(key) = batch.unasked.pop()

@@ -3,6 +3,7 @@
 //! It only ever describes the fsynced part of the log, so it can be written at any time, and mostly lazily. There are
 //! two copies, overwritten in place, so that neither a torn write nor a full disk can leave the node without one.
 
+mod claims;
 mod closing;
 mod earlier;
 mod floors;
@@ -17,6 +18,7 @@ use std::{
     sync::{Arc, Mutex, PoisonError},
 };
 
+pub(crate) use claims::{Claim, ClaimId};
 pub(crate) use floors::Floors;
 use instep_disk::{Disk, File, Job, Ticket};
 use instep_model::{DeviceId, NodeIndex, SpaceId, codec::Reader};
@@ -104,6 +106,8 @@ pub(crate) struct Ledger {
     pub floors: BTreeMap<(NodeIndex, Lane), Floors>,
     /// The spaces of which all lacking payloads were found lost, each with a name for the set of those.
     pub lost_payloads: BTreeMap<SpaceId, u64>,
+    /// The claims to names whose puts may be in another log, and not in the fsynced part of this one.
+    pub claims: BTreeMap<ClaimId, Arc<Claim>>,
 }
 
 impl Ledger {
@@ -141,6 +145,7 @@ impl Ledger {
             stranded: BTreeMap::new(),
             floors: BTreeMap::new(),
             lost_payloads: BTreeMap::new(),
+            claims: BTreeMap::new(),
         }
     }
 

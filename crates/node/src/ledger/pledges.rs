@@ -6,7 +6,7 @@ use instep_model::NodeIndex;
 use instep_rules::{Kept, Sides};
 use serde::{Deserialize, Serialize};
 
-use crate::map::Pair;
+use crate::map::{Owners, Pair};
 
 /// What the ledger keeps. No peer hears of a change to it before that is durable.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,11 @@ impl Pledges {
     /// Whether any pledge leaves out this third owner.
     pub fn leaves_out(&self, third: NodeIndex) -> bool {
         self.given.iter().any(|(pair, partner)| pair.other(*partner) == third)
+    }
+
+    /// Whether the node `me` has given a pledge among these owners.
+    pub fn binds(&self, me: NodeIndex, owners: Owners) -> bool {
+        Pair::among(owners, me).is_some_and(|pair| self.given.contains_key(&pair))
     }
 
     pub fn kept(&self, pair: Pair) -> Kept {

@@ -78,6 +78,7 @@ sections! {
         50 => floors,
         52 => lost_payloads,
         60 => ending,
+        62 => claims,
     }
     unstored {
         old_keepers,

@@ -105,7 +105,7 @@ pub(crate) struct Link {
 
 enum Arrival {
     Ship(Ship),
-    Pong(Pong),
+    Pong(Box<Pong>),
 }
 
 struct Ship {
@@ -295,7 +295,6 @@ impl Follower {
                 }
             }
             Message::Pong(pong) => {
-                let pong = *pong;
                 link.inbox.pop_back_if(|last| matches!(last, Arrival::Pong(_)));
                 link.inbox.push_back(Arrival::Pong(pong));
             }
@@ -365,11 +364,11 @@ impl Follower {
                 Arrival::Ship(ship) => ship,
                 Arrival::Pong(pong) => {
                     link.due.pop_back_if(|(end, due)| *end == log.end() && matches!(due, Due::Read(_)));
-                    link.due.push_back((log.end(), Due::Read(Box::new(pong.clone()))));
+                    link.due.push_back((log.end(), Due::Read(pong.clone())));
                     link.is_whole = pong.is_whole_for(ledger.me()) && self.withheld.is_empty();
                     self.whole = self.marks.latest().filter(|_| link.is_whole).or(self.whole);
                     self.pongs.answered(pong.number, now);
-                    self.pong = Some(pong);
+                    self.pong = Some(*pong);
                     link.answered = true;
                     continue;
                 }

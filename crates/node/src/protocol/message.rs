@@ -3,7 +3,7 @@
 //! The node that dials is the follower, and the one that answers ships its log. A frame is [`MARK`] and one message.
 //! [`instep_wire::added`] says how a released message gains a field.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use instep_model::{ChangeId, ClusterMap, Digest, Heads, NodeIndex, SpaceId, TreeId, TypeName};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Stamp, Words, audit, copy};
 use crate::{
-    ledger::{Floors, Ledger, Losses},
+    ledger::{Claim, ClaimId, Floors, Ledger, Losses},
     map::{Gossip, Lane, Layout, Outline, Placement, Standing},
 };
 
@@ -102,6 +102,8 @@ pub(crate) enum Message {
     Superseded(Box<ClusterMap>),
     /// Shipper, before it says anything at a later stage of the map: it has entered this one.
     Entered(Box<View>),
+    /// Both, with the sender's boot: claims to names. Its own come before any later `Ping`, and all before any later `Pong`.
+    Claims { boot: BootId, claims: Vec<(ClaimId, Arc<Claim>)> },
 }
 
 impl Message {
@@ -181,6 +183,18 @@ pub(crate) struct Pong {
     pub covers: Box<[Position]>,
     /// The shipper's disk is full, or refuses writes. It still answers rounds, so nothing else would tell an idle co-owner.
     pub cannot_write: bool,
+    pub claims: OwnClaims,
+}
+
+/// What has become of the claims that a node has made.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct OwnClaims {
+    /// The boot with which its process began. It cannot speak for claims of another.
+    pub boot: BootId,
+    /// The numbers of those under which it may yet log a put.
+    pub open: BTreeSet<u64>,
+    /// Whether a put may yet come out of a log that it has set apart.
+    pub is_salvaging: bool,
 }
 
 impl Pong {

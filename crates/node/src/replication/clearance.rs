@@ -6,12 +6,13 @@
 
 use bytes::Bytes;
 use instep_model::{ChangeId, ClusterMap, SpaceId};
+use instep_rules::Contest;
 use instep_store::{Result, Store};
 use instep_wire::{BatchName, ConnId, Now, PayloadKey, PayloadMessage, Refusal, RequestId, ToDevice, Verdict};
 
 use super::Replication;
 use crate::{
-    ledger::Ledger,
+    ledger::{ClaimId, Ledger},
     log::{Log, Membership},
 };
 
@@ -47,6 +48,11 @@ impl<'a> Clearance<'a> {
     /// [`Replication::lacks_room`].
     pub fn lacks_room(self, log: &Log, ledger: &Ledger, now: Now) -> bool {
         self.replication.lacks_room(log, ledger, self.space, now)
+    }
+
+    /// [`Replication::contest`].
+    pub fn contest(self, ledger: &Ledger, claim: ClaimId) -> Contest {
+        self.replication.contest(ledger, claim)
     }
 
     pub fn store(self, log: &Log) -> &Store {

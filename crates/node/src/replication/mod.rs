@@ -3,6 +3,7 @@
 //! It alone changes either, so the groups hear of every link that ends before they hear anything more. The parts above
 //! read both, and ask for a `Clearance` before they answer from the store.
 
+mod claims;
 mod clearance;
 mod greeting;
 mod pace;
@@ -14,6 +15,7 @@ mod standby;
 
 use std::{collections::BTreeSet, time::Duration};
 
+use claims::Claims;
 pub(crate) use clearance::{Clearance, Rebuff, Replies};
 pub(crate) use greeting::{Welcome, gossip};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
@@ -38,6 +40,7 @@ pub(crate) struct Replication {
     links: Links,
     groups: Groups,
     rounds: Rounds,
+    claims: Claims,
     losses: LossWatch,
     /// Whether a loss has been suspected since the start. Recovering from it makes up for every earlier boot.
     suspects_loss: bool,
@@ -52,6 +55,7 @@ impl Replication {
             links: Links::new(config, ledger),
             groups: Groups::new(config.pledge_after, now),
             rounds: Rounds::new(config.stream_after, now),
+            claims: Claims::new(ledger),
             losses: LossWatch::default(),
             suspects_loss: false,
             doubts_payloads: false,
@@ -131,6 +135,7 @@ impl Replication {
 
     /// Ships what has been logged, and sends the turn's `Ping`. It is in a `hurry` if a reader waits for all of the log.
     pub fn send_out(&mut self, log: &mut Log, ledger: &Ledger, ready: &mut Ready, hurry: bool, now: Now) {
+        self.tell_claims(ledger, ready);
         self.hold_back_copies(log, ledger);
         let spared = self.watch_rounds(log, ledger, ready, now);
         let is_steady = self.rounds.pace.is_streaming(now);

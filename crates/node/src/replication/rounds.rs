@@ -121,7 +121,7 @@ impl Replication {
         };
         let (standing, stamp) = self.groups.standing_for(lane.0);
         let cannot_write = self.disk_failing_since().is_some() || log.fullness >= Fullness::Full;
-        let pong = Pong { number, standing, after: stamp, covers, cannot_write };
+        let pong = Pong { number, standing, after: stamp, covers, cannot_write, claims: self.claims.own(salvaged) };
         self.links.shippers.entry(lane).and_modify(|shipper| shipper.pinged(after, pong, absorbed));
     }
 

@@ -72,7 +72,7 @@ impl Saver {
             }
             Frame::Offer(offer) => self.intake.offer(
                 &mut self.log,
-                &self.ledger,
+                &mut self.ledger,
                 &mut self.replication,
                 Remote { conn, id },
                 offer,
@@ -80,7 +80,7 @@ impl Saver {
             ),
             Frame::Part(part) => self.intake.offer_part(
                 &mut self.log,
-                &self.ledger,
+                &mut self.ledger,
                 &mut self.replication,
                 Remote { conn, id },
                 part,
@@ -216,6 +216,7 @@ impl Saver {
                 replication.hear_losses(log, ledger, ready, lane.0, &losses, now);
                 self.enforce_closure();
             }
+            Message::Claims { boot, claims } => replication.hear_claims(ledger, boot, claims, now),
             Message::Barred(boots) => replication.hear_of_barred(ready, &boots, now),
             Message::Words(words) if lane.1 == Lane::Kept => {
                 if words.asks_for_note(|third| {
@@ -286,6 +287,7 @@ impl Saver {
                 RoomAnswer { link: conn, batch, is_enough: has_room },
                 now,
             ),
+            Message::Claims { boot, claims } => replication.hear_claims(ledger, boot, claims, now),
             Message::NoRoomFor(key) => self.intake.not_held(ledger, replication, conn, &key, now),
             Message::WhetherUsed { question, mut keys } => {
                 ready.send(conn, &Message::Used { question, keys: self.intake.take_used(&mut keys) });

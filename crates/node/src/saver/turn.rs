@@ -143,6 +143,10 @@ impl Saver {
         }
         self.sync_log();
         self.replication.send_out(&mut self.log, &self.ledger, &mut self.ready, self.barriers.are_awaited(), self.now);
+        self.intake.close_claims(&mut self.replication, beat, now);
+        if beat {
+            self.replication.forget_claims(&self.log, &mut self.ledger, self.salvage.salvaged(), now);
+        }
         self.reveal(allowance);
         self.intake.conclude(&self.log, &self.ledger, &self.replication);
 

@@ -111,7 +111,7 @@ impl Uploader {
                 self.told_standing = Some((io.standing(), standing));
                 self.send_again(last);
             }
-            Verdict::ParentMissing => self.put_to_rest(last),
+            Verdict::ParentMissing | Verdict::Contested => self.put_to_rest(last),
             Verdict::Gone => {
                 self.put_to_rest(last);
                 return Ok(Outcome::Gone(last));
@@ -164,7 +164,7 @@ impl Uploader {
                 self.awaits_members = true;
                 self.probing.note_failed(sent);
             }
-            (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_) | Verdict::Gone, _) => {
+            (Verdict::Saved | Verdict::Refused(_) | Verdict::Outdated(_) | Verdict::Gone | Verdict::Contested, _) => {
                 self.awaits_members = false;
                 self.probing.note_decided();
             }

@@ -7,10 +7,11 @@
 //! The pacts are the node's own code. Logs, links and the stages of a change of owners are stand-ins: `world` is their
 //! state, and `steps` what they do. `properties` says what must hold, and `flaws` takes one part of the rule out.
 //! `payloads` is a world of its own, for when a node may go on without a payload. So is `refusals`, for when a refusal is final.
-//! And so is `deletions`, for when a dead record may go.
+//! And so is `deletions`, for when a dead record may go, and `claims`, for rival puts of one name.
 //! `agreement` is for choosing a map, and `moving` for changes of map that leave other groups alone.
 
 mod agreement;
+mod claims;
 mod deletions;
 mod explore;
 mod flaws;

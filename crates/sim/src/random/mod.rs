@@ -8,6 +8,7 @@ mod behind;
 mod deletions;
 mod erasure;
 mod maps;
+mod names;
 mod payloads;
 mod pledged;
 mod refusals;
@@ -204,6 +205,8 @@ fn play(mut run: Run, seed: u64) -> Outcome {
         run.lose_the_cluster_and_restore(dest);
     } else if seed / 3 % 3 == 1 {
         run.delete_among_faults();
+    } else if seed / 5 % 3 == 1 {
+        run.race_for_names();
     }
     run.outcome(converged_in)
 }

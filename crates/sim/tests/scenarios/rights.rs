@@ -1,7 +1,8 @@
 //! Writers of some types, and those that may only create objects.
 
+use instep_model::Heads;
 use instep_replica::{Error, SaveState, Target, Written};
-use instep_sim::{Link, Options, Tablet, World, ms};
+use instep_sim::{Crash, Link, Options, Tablet, World, ms, secs};
 
 use crate::cluster;
 
@@ -50,31 +51,132 @@ fn a_second_first_change_does_not_rewrite_a_saved_signoff() {
     world.sync(ada);
     world.settle();
     assert!(matches!(world.replica(ben).save_state(ben.space, second.change), Ok(SaveState::Refused(_))));
-    assert_eq!(world.heads(ben, first.object), instep_model::Heads::one(first.change));
+    assert_eq!(world.heads(ben, first.object), Heads::one(first.change));
 }
 
-/// Open: journal/bugs/second-signoff-is-merged-into-a-saved-one.md.
-#[test]
-#[should_panic(expected = "a saved sign-off has changed")]
-fn a_first_put_that_only_an_absent_owner_has_logged_does_not_rewrite_a_saved_signoff() {
-    let (mut world, [ada, ben]) = crew();
-    let [absent, others @ ..] = world.owners(ada.space);
-    world.reach_only(ada, absent);
-    world.sync(ada);
+fn sign(world: &mut World, tablet: Tablet, name: &str) -> Written {
+    world.put_named(tablet, "signoff", name, r#"{"ok":1}"#).unwrap().unwrap()
+}
+
+/// Checks, once all has settled, that the first of two puts of one name alone is saved, and that the second is refused.
+#[track_caller]
+fn assert_prevails(world: &mut World, winner: &Written, (tablet, loser): (Tablet, &Written)) {
+    world.settle();
+    assert_eq!(world.heads(tablet, winner.object), Heads::one(winner.change), "a saved sign-off has changed");
+    assert!(matches!(world.replica(tablet).save_state(tablet.space, loser.change), Ok(SaveState::Refused(_))));
+}
+
+/// Has the first owner log a put of WO-1, and cuts it and the tablet off before any other owner has that.
+fn strand_a_put(world: &mut World, tablet: Tablet) -> Written {
+    let [absent, others @ ..] = world.owners(tablet.space);
+    world.reach_only(tablet, absent);
+    world.sync(tablet);
     // What it ships is still on this link when the link is cut.
     world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
-    world.put_named(ada, "signoff", "WO-1", r#"{"by":"ada"}"#).unwrap();
+    let put = sign(world, tablet, "WO-1");
     assert!(world.run_until_logged(absent));
     world.isolate(absent);
+    world.isolate(tablet);
     for other in others {
         world.drop_connections(absent, Some(other));
     }
-    let saved = world.put_named(ben, "signoff", "WO-1", r#"{"by":"ben"}"#).unwrap().unwrap();
-    world.sync(ben);
-    let heads = instep_model::Heads::one(saved.change);
-    assert!(world.is_saved(saved.change) && world.heads(ben, saved.object) == heads);
+    put
+}
+
+/// Checks that a put waits, while its tablet saves under another name.
+#[track_caller]
+fn assert_waits(world: &mut World, tablet: Tablet, put: &Written) {
+    world.run_for(secs(30));
+    let name = format!("{:?}", world.now());
+    let other = sign(world, tablet, &name);
+    assert!(world.wait_saved(other.change) < secs(1));
+    assert!(!world.is_saved(put.change) && world.status(tablet).refused == 0, "a contested put is decided");
+}
+
+#[test]
+fn of_two_puts_at_once_through_two_owners_one_is_saved_and_one_refused() {
+    let (mut world, [ada, ben]) = crew();
+    for (tablet, owner) in [ada, ben].into_iter().zip(world.owners(ada.space)) {
+        world.set_link(owner, Link { delay: ms(2), ..Link::LAN });
+        world.reach_only(tablet, owner);
+        world.sync(tablet);
+    }
+    for lead_ms in 0..20 {
+        for (one, other) in [(ada, ben), (ben, ada)] {
+            let name = format!("{:?}", world.now());
+            let first = sign(&mut world, one, &name).change;
+            world.run_for(ms(lead_ms));
+            let puts = [first, sign(&mut world, other, &name).change];
+            world.wait_until("one is saved and one refused", secs(3), |world| {
+                puts.iter().any(|put| world.is_saved(*put)) && puts.iter().any(|put| world.is_refused_for_certain(*put))
+            });
+        }
+    }
     world.settle();
-    assert_eq!(world.heads(ben, saved.object), heads, "a saved sign-off has changed");
+}
+
+#[test]
+fn a_first_put_that_only_an_absent_owner_has_logged_holds_its_name_through_restarts() {
+    let (mut world, [ada, ben]) = crew();
+    let stranded = strand_a_put(&mut world, ada);
+    let rival = sign(&mut world, ben, "WO-1");
+    assert_waits(&mut world, ben, &rival);
+
+    // The two are in two-owner mode by then, so they start without the third.
+    world.run_for(secs(60));
+    let [_, one, other] = world.owners(ada.space);
+    for partner in [one, other] {
+        world.crash_for(partner, Crash::PowerLoss, secs(1));
+    }
+    assert_waits(&mut world, ben, &rival);
+    assert_prevails(&mut world, &stranded, (ben, &rival));
+}
+
+#[test]
+fn a_claim_reaches_an_owner_that_its_maker_has_no_link_to() {
+    let (mut world, [ada, ben]) = crew();
+    let [absent, _, far] = world.owners(ada.space);
+    world.separate(absent, &[far]);
+    world.reach_only(ben, far);
+    world.run_for(secs(5));
+    let stranded = strand_a_put(&mut world, ada);
+    let rival = sign(&mut world, ben, "WO-1");
+    assert_waits(&mut world, ben, &rival);
+    assert_prevails(&mut world, &stranded, (ben, &rival));
+}
+
+#[test]
+fn a_name_is_free_again_once_its_claimer_is_back_on_an_empty_disk_or_replaced() {
+    for is_replaced in [false, true] {
+        let (mut world, [ada, ben]) = crew();
+        let [absent, ..] = world.owners(ada.space);
+        let stranded = strand_a_put(&mut world, ada);
+        world.set_paused(ada, true);
+        let rival = sign(&mut world, ben, "WO-1");
+        assert_waits(&mut world, ben, &rival);
+        if is_replaced {
+            world.destroy(absent);
+            world.change_map(true, Some(absent));
+        } else {
+            world.wipe(absent);
+            world.reconnect(absent);
+            world.start(absent);
+        }
+        world.wait_saved(rival.change);
+        assert_prevails(&mut world, &rival, (ada, &stranded));
+    }
+}
+
+#[test]
+fn a_writer_of_all_types_waits_for_a_contested_name_too() {
+    let (mut world, [ada, _]) = crew();
+    let office = world.join(ada.space, &["signoff"]);
+    world.sync(office);
+    let stranded = strand_a_put(&mut world, ada);
+    let put = sign(&mut world, office, "WO-1");
+    assert_waits(&mut world, office, &put);
+    world.settle();
+    assert!(world.is_saved(stranded.change) && world.is_saved(put.change));
 }
 
 #[test]

@@ -1,0 +1,23 @@
+# Claims to names
+
+**Problem.** Two owners could each log a first put of one name, so [a saved sign-off changed](bugs/second-signoff-is-merged-into-a-saved-one.md): in 5 of 100 races on three healthy nodes.
+[The manual](../docs/internals/claims.md) has the design that was chosen. The others were not built.
+
+| option | verdict |
+|---|---|
+| let only one first change count | the history does not show which was saved first |
+| one owner decides each name, or all three must agree | a dead owner stops names that nobody contests |
+| consensus on the put itself | nobody waits for a dead owner. But the accepted value is a whole batch, with users' text and payloads, outside the log and so outside erasure |
+| claims and withdrawals as records in the log | a further save before each put, and a record that is no signed change, which the index, packs, copies and backups would all have to know |
+| **claims beside the log, carried by the quorum check** | chosen. It adds no round trip and no fsync, since each start reads the co-owners anyway |
+
+## What the first sketches got wrong
+
+- **A restart does not close a claim.** A node ships before its own fsync, so the put can survive on the third owner alone. The same goes for an owner that is replaced. Both are flaws in the model.
+- **Memory is not enough in two-owner mode**, where both partners may restart without the third. There each turn with a new claim writes the ledger, and the node's other outputs wait for that.
+- **Parking contested batches on the node** needed a queue, limits and a time-out, whose `Unavailable` would have left the refusal in doubt. The verdict `Contested` uses the device's pause for a missing parent instead.
+- **Claims by create-only devices alone** would let a stranded put be merged into an object that the office has saved since. So all writers of such a type claim.
+
+## Left
+
+An old copy of a folder can bring back a put whose claim was given up. Never giving up a claim would close that, and block the name for ever if the tablet is lost too.
