@@ -294,17 +294,18 @@ impl World {
     fn check_never_backwards(&mut self, tablet: Tablet, entry: &Entry, mut known: BTreeSet<ChangeId>) {
         let Some(app) = self.apps.get_mut(&tablet) else { return };
         let machine = &self.machines[tablet.host.0];
-        let lost = app.seen.get(&entry.id).and_then(|seen| seen.difference(&known).next());
+        // A device that is revoked, or whose space is deleted, can list a change as refused that was saved from an earlier offer.
+        let is_deleted = self.record.deletions.contains_key(&tablet.space);
+        let must_stay = |id: &ChangeId| {
+            let change = &self.record.changes[id];
+            change.saved.is_some() && (change.author != tablet || self.record.was_always_allowed(change) && !is_deleted)
+        };
+        let lost = app.seen.get(&entry.id).and_then(|seen| seen.difference(&known).find(|id| must_stay(id)));
         let excused = machine.corrupted || self.record.cluster_restored;
         assert!(lost.is_none() || excused, "{} moved backwards, from {lost:?} to {entry:?}", machine.name);
         let ahead = entry.held_heads.iter().find(|head| !known.contains(head));
         assert!(ahead.is_none() || excused, "{} holds {ahead:?}, which is beyond the heads of {entry:?}", machine.name);
-        // A device that is revoked, or whose space is deleted, can list a change as refused that was saved from an earlier offer.
-        let is_deleted = self.record.deletions.contains_key(&tablet.space);
-        known.retain(|id| {
-            let change = &self.record.changes[id];
-            change.saved.is_some() && (change.author != tablet || self.record.was_always_allowed(change) && !is_deleted)
-        });
+        known.retain(must_stay);
         app.seen.insert(entry.id, known);
     }
 
