@@ -1,6 +1,6 @@
 //! The bytes of one simulated file: what a reader sees, what is durable, and the writes in between.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use rand::{Rng, rngs::SmallRng};
 
@@ -15,11 +15,11 @@ enum Write {
     Length(usize),
 }
 
-/// One file's bytes.
+/// One file's bytes. Copies of a file share them until one is written, since the checks copy whole disks often.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Content {
-    pub(super) visible: Vec<u8>,
-    pub(super) durable: Vec<u8>,
+    pub(super) visible: Arc<Vec<u8>>,
+    pub(super) durable: Arc<Vec<u8>>,
     unsynced: Vec<Write>,
     /// Each byte that has ever been flipped, with what it was before.
     pub(super) flipped: Vec<(usize, u8)>,
@@ -30,7 +30,8 @@ pub(super) struct Content {
     pub(super) needs_whole_writes: bool,
 }
 
-fn put(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+fn put(file: &mut Arc<Vec<u8>>, offset: usize, bytes: &[u8]) {
+    let file = Arc::make_mut(file);
     if file.len() < offset {
         file.resize(offset, 0);
     }
@@ -39,7 +40,19 @@ fn put(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
     file.extend_from_slice(beyond);
 }
 
+fn resize(file: &mut Arc<Vec<u8>>, len: usize) {
+    if file.len() != len {
+        Arc::make_mut(file).resize(len, 0);
+    }
+}
+
 impl Content {
+    /// A durable copy of what a reader sees, on a medium without faults.
+    pub(super) fn snapshot(&self) -> Content {
+        let (visible, durable) = (self.visible.clone(), self.visible.clone());
+        Content { visible, durable, flipped: self.flipped.clone(), ..Content::default() }
+    }
+
     pub(super) fn write(&mut self, offset: usize, bytes: &[u8]) {
         if !bytes.is_empty() {
             put(&mut self.visible, offset, bytes);
@@ -49,7 +62,7 @@ impl Content {
     }
 
     pub(super) fn truncate(&mut self, len: usize) {
-        self.visible.resize(len, 0);
+        resize(&mut self.visible, len);
         self.unreadable.retain(|bad| bad.start < len);
         for spot in &mut self.weak_spots {
             spot.truncate(len as u64);
@@ -65,10 +78,10 @@ impl Content {
         for write in self.unsynced.drain(..) {
             match write {
                 Write::Bytes(offset, bytes) => put(&mut self.durable, offset, &bytes),
-                Write::Length(len) => self.durable.resize(len, 0),
+                Write::Length(len) => resize(&mut self.durable, len),
             }
         }
-        self.durable.resize(self.visible.len(), 0);
+        resize(&mut self.durable, self.visible.len());
     }
 
     /// Lets a random part of the unsynced writes reach the medium, and forgets the rest.
@@ -82,7 +95,7 @@ impl Content {
         let in_order = random.random();
         for (index, write) in writes.into_iter().enumerate() {
             match write {
-                Write::Length(len) if index < whole || random.random() => self.durable.resize(len, 0),
+                Write::Length(len) if index < whole || random.random() => resize(&mut self.durable, len),
                 Write::Length(_) => {}
                 Write::Bytes(offset, bytes) if index < whole => put(&mut self.durable, offset, &bytes),
                 Write::Bytes(offset, bytes) if in_order => {
@@ -111,7 +124,7 @@ impl Content {
     pub(super) fn flip(&mut self, offset: usize, mask: u8) {
         self.flipped.extend(self.visible.get(offset).map(|byte| (offset, *byte)));
         for copy in [&mut self.visible, &mut self.durable] {
-            if let Some(byte) = copy.get_mut(offset) {
+            if let Some(byte) = Arc::make_mut(copy).get_mut(offset) {
                 *byte ^= mask;
             }
         }

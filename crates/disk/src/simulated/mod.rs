@@ -259,13 +259,7 @@ impl SimDisk {
 
     /// Restarts with the content of `snapshot`. Rewinding to a new disk wipes this one.
     pub fn rewind(&self, snapshot: &SimDisk) {
-        let copy = |(path, inode): (&String, &Inode)| {
-            let mut content = Content::default();
-            content.write(0, &locked(inode).visible);
-            content.sync();
-            content.flipped.clone_from(&locked(inode).flipped);
-            (path.clone(), Arc::new(Mutex::new(content)))
-        };
+        let copy = |(path, inode): (&String, &Inode)| (path.clone(), Arc::new(Mutex::new(locked(inode).snapshot())));
         let names: Names = locked(&snapshot.0).names.iter().map(copy).collect();
         self.kill();
         let mut state = locked(&self.0);
