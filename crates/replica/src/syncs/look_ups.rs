@@ -312,8 +312,8 @@ impl UnderWay {
             Finding::Tree { heads, records, is_cut, rest } if records.len() <= room_bytes => {
                 (heads, records, is_cut, rest)
             }
-            // A restored cluster may lack what the index has.
-            Finding::Absent if !matches!(local.locate(core, tree), Ok((_, Some(_)))) => return Step::Passed,
+            // A restored cluster may lack what the index has. What only the outbox has may have been saved, and have expired.
+            Finding::Absent if local.locate(core, tree).is_err() => return Step::Passed,
             _ => return Step::Dropped,
         };
         self.bytes += records.len();

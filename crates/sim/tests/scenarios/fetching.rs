@@ -337,3 +337,24 @@ fn unpinning_and_narrowing_take_back_no_head_that_was_fetched_ahead() {
     }
     story.watch_to_the_end();
 }
+
+#[test]
+fn a_fetch_gives_no_old_version_of_an_object_that_was_saved_without_its_authors_knowledge_and_has_expired() {
+    let (mut world, space, _) = cluster(Options::small(1));
+    let (office, tablet) = (world.join(space, &["log"]), world.join(space, &["log"]));
+    crate::retention::retain(&mut world, space, "log", true);
+    world.set_link(tablet, link(0.1, 400));
+    world.sync(tablet);
+    let created = world.create(tablet, "log");
+    world.wait_until("it is saved", secs(5), |world| world.is_saved(created.change));
+    world.crash(tablet, Crash::Kill);
+    world.sync(office);
+    let edit = world.edit(office, created.object);
+    world.wait_saved(edit);
+    crate::retention::expire_all(&mut world, space);
+
+    world.start(tablet);
+    world.start_fetch(tablet, created.object);
+    world.wait_until("the barrier is passed", secs(10), |world| world.has_fetched(tablet));
+    assert!(world.heads(tablet, created.object).is_empty());
+}
