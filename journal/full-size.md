@@ -19,6 +19,11 @@ The second run of Larkspur gets 120 machines for devices. With 78, a fifth of th
 
 5. Can 10,000 tablets each widen by 400,000 trees while the space takes 5,000 changes a second? One machine has played that at 200 only. At the full rate the tablets in step alone take 20 Gbit/s,
    pages go stale between two edges, and 27 relays fetch them from three owners. `machines/full-widening.toml` packs the hour into ten minutes, on 30 machines for nodes and 40 for devices.
+6. Question 4 is still open, since its run checked no promise. Does Larkspur keep every promise on today's code, and are its crowds within 6 s, once status queries no longer hold up saving and the devices' machines have room?
+   The long tail of its widenings, and the silence in its last crowd, have not shown on one machine.
+7. Relays that are past their limit now hand on devices in step first. Does that bring the shift's last 100 s within 30 s? A tenth of the shift never fills a relay's limit.
+
+About 119 core-hours went on a run between questions 5 and 6 whose results were lost before they had been fetched. Nothing is known of it.
 
 ## Larkspur
 
