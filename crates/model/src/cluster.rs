@@ -14,7 +14,7 @@ use std::{cmp::Reverse, collections::BTreeSet};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    form::Section,
+    form::{DraftedUnder, Section},
     table::{Group, GroupIndex, SpacePin, SpaceRange, TableError},
     usage::{DiskUse, SpaceUse, Usage},
 };
@@ -84,6 +84,9 @@ pub struct ClusterMap {
     pub version: u64,
     /// The [`ClusterMap::hash`] of the version before; zero for the first.
     pub previous: Digest,
+    /// In a cluster file, a still earlier map that may be in force.
+    #[serde(default, skip_serializing_if = "DraftedUnder::is_none")]
+    pub drafted_under: DraftedUnder,
     /// The admin's signature of the hash, in hex.
     pub signature: String,
     /// The nodes.
@@ -117,10 +120,23 @@ impl ClusterMap {
 
     /// A first map without a table, as clusters up to 0.8.0 began with.
     pub fn new(admin: &SecretKey, nodes: Vec<NodeInfo>) -> Result<Self, MapError> {
-        let (previous, signature, groups, ranges, pins, superseded, fork, sections) = Default::default();
+        let (previous, drafted_under, signature, groups, ranges, pins, superseded, fork, sections) = Default::default();
         let id = admin.id();
-        Self { admin: id, version: 1, previous, signature, nodes, groups, ranges, pins, superseded, fork, sections }
-            .signed(admin)
+        Self {
+            admin: id,
+            version: 1,
+            previous,
+            drafted_under,
+            signature,
+            nodes,
+            groups,
+            ranges,
+            pins,
+            superseded,
+            fork,
+            sections,
+        }
+        .signed(admin)
     }
 
     /// The map that follows this one. If that has groups, they are fitted to the new `nodes`, so that little moves.
@@ -187,6 +203,17 @@ impl ClusterMap {
         self.version > earlier.version && self.fork == earlier.fork && self.is_signed_by(&earlier.admin)
     }
 
+    /// The same map, for a cluster file that is written while another may be `in_force`.
+    pub fn for_file(&self, in_force: Option<&Self>) -> Self {
+        let earlier = in_force.filter(|map| map.version < self.version).map(Self::hash);
+        Self { drafted_under: DraftedUnder(earlier.filter(|hash| *hash != self.previous)), ..self.clone() }
+    }
+
+    /// Whether a cluster file with this map may be ahead of the `earlier` one. Any other old map may have a key that has leaked.
+    pub fn may_wait_behind(&self, earlier: &Self) -> bool {
+        [Some(self.previous), self.drafted_under.0].contains(&Some(earlier.hash()))
+    }
+
     /// Whether the admin has put this map's nodes in the place of the `earlier` one's.
     pub fn supersedes(&self, earlier: &Self) -> bool {
         self.superseded.iter().any(|node| earlier.node_with_id(&node.id).is_some()) && self.updates(earlier)
@@ -200,6 +227,7 @@ impl ClusterMap {
     /// The same map, checked and signed by `admin`.
     pub fn signed(mut self, admin: &SecretKey) -> Result<Self, MapError> {
         self.admin = admin.id();
+        self.drafted_under = DraftedUnder(None);
         self.check()?;
         self.check_known()?;
         self.signature = hex::encode(admin.sign_hash(&self.hash().0).0);

@@ -162,19 +162,26 @@ fn a_cluster_file_that_is_ahead_of_a_move_serves_backups_and_the_writes_of_new_d
 }
 
 #[test]
-#[should_panic(expected = "the draft hides the owners")]
-fn a_draft_behind_another_change_serves_commands_too() {
-    let cluster = TestCluster::start(4);
-    let (space, map) = (cluster.create_space("north"), cluster.client().map());
-    let replace = |old: &NodeInfo| match map.owners(&space).contains(&old.index) {
-        true => NodeInfo { index: old.index + 4, id: instep_net::generate_key().id(), ..old.clone() },
-        false => old.clone(),
-    };
-    let first = map.successor(cluster.admin(), map.nodes.clone()).unwrap();
-    let draft = first.successor(cluster.admin(), map.nodes.iter().map(replace).collect()).unwrap();
-    let mut client = instep_net::Client::new(cluster.admin().clone(), draft);
-    client.patience = std::time::Duration::from_secs(3);
-    assert!(block_on(client.members_among(space, &[])).is_ok(), "the draft hides the owners");
+fn a_draft_behind_another_change_serves_commands_and_new_devices_too() {
+    let shell = Shell::new();
+    let _ports = init(&shell, &[""; 4]);
+    let _nodes = start_all(&shell, 4, "");
+    create_spaces(&shell, 1);
+    shell.run("cluster status c --wait 30");
+    let (in_force, [added, ports @ ..]) = (map_of(&shell), [(); 4].map(|()| reserve_port()));
+    // This change cannot end, since its node never starts.
+    shell.run(&format!("cluster add-node c {} --no-wait", added.1));
+    let places =
+        owners_of(&in_force, 0).into_iter().zip(&ports).map(|(node, (_, address))| format!("{node}={address}"));
+    let _command = spawn(&shell, &format!("cluster replace-node c {}", Vec::from_iter(places).join(" ")));
+    wait_for("the draft", || map_of(&shell).node(7).map(drop));
+    let draft = map_of(&shell);
+    assert!(draft.version == 3 && !draft.for_file(None).may_wait_behind(&in_force));
+
+    enrol(&shell, "ada", "s0");
+    fs::write(shell.path("order.json"), r#"{"crew": 4}"#).unwrap();
+    shell.run("put order.json --type order --device ada");
+    sync(&shell, "ada");
 }
 
 #[test]

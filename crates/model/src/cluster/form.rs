@@ -30,6 +30,25 @@ pub struct Section {
     pub bytes: Vec<u8>,
 }
 
+/// The hash of the map that was in force when a cluster file was written, if the file's own had to wait behind another change.
+///
+/// Only the text has it. It is not signed or sent, and maps are equal whatever it says.
+#[derive(Debug, Clone, Copy, Default, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct DraftedUnder(pub(super) Option<Digest>);
+
+impl DraftedUnder {
+    pub(super) fn is_none(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
+impl PartialEq for DraftedUnder {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
 fn write_bytes<S: Serializer>(bytes: &[u8], out: S) -> Result<S::Ok, S::Error> {
     if out.is_human_readable() { hex::encode(bytes).serialize(out) } else { bytes.serialize(out) }
 }
@@ -116,6 +135,19 @@ impl<'de> Visitor<'de> for Binary {
         let (groups, ranges, pins) = take_section(&mut sections, TABLE).map_err(de::Error::custom)?;
         let superseded = take_section(&mut sections, SUPERSEDED).map_err(de::Error::custom)?;
         let fork = take_section(&mut sections, FORK).map_err(de::Error::custom)?;
-        Ok(ClusterMap { admin, version, previous, signature, nodes, groups, ranges, pins, superseded, fork, sections })
+        Ok(ClusterMap {
+            admin,
+            version,
+            previous,
+            drafted_under: DraftedUnder(None),
+            signature,
+            nodes,
+            groups,
+            ranges,
+            pins,
+            superseded,
+            fork,
+            sections,
+        })
     }
 }

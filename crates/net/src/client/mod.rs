@@ -157,7 +157,7 @@ impl Client {
     /// Takes in the map that a node goes by. A cluster file has the next one as soon as a change is drafted.
     fn note_in_force(&self, map: &ClusterMap) {
         self.learn(map);
-        if self.map().previous == map.hash() {
+        if self.map().may_wait_behind(map) {
             *self.earlier.lock().unwrap_or_else(PoisonError::into_inner) = Some(map.clone());
         }
     }

@@ -108,7 +108,7 @@ impl Replica {
                     self.queue(conn, beat, std::mem::take(&mut bytes));
                 }
             }
-            ToDevice::Map(map) if self.is_map_from_file && self.core.config.map.previous == map.hash() => {
+            ToDevice::Map(map) if self.is_map_from_file && self.core.config.map.may_wait_behind(&map) => {
                 // The nodes on these links take it to have the file's map, and would not send that once it is in force.
                 self.core.net().close_all("the cluster file's map is not in force yet");
                 self.go_by(map);

@@ -300,7 +300,7 @@ impl Command<'_> {
         // The new node of a command that comes after this one needs the file as it is.
         let is_ahead = |file: ClusterMap| file.succeeds(target) && survey.proposals().contains(&&file);
         if !file.is_ok_and(is_ahead) {
-            write_cluster(&self.folder.cluster_file(), target)?;
+            write_cluster(&self.folder.cluster_file(), &target.for_file(survey.in_force()))?;
         }
         self.client.learn(target);
         let is_new = |node: &&NodeInfo| survey.in_force().is_some_and(|map| map.node(node.index).is_none());
