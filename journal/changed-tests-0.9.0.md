@@ -8,6 +8,7 @@ A fault test may only be replaced by one as strict. Somebody who wrote none of t
 |---|---|---|
 | the simulator's progress check | It skipped thrifty devices, which are promised progress too. Paused ones counted as having waited quietly. | A thrifty one is excused only by a large payload. Paused ones do not count. |
 | `sync` and `fetch` as barriers | An object could be missing once a cutoff was merely signed. | The cutoff must be saved, or known to the device. |
+| heads never go backwards | Any own change of a revoked device could leave its object. In seed 60 one that had expired was offered again, and refused. | Only if the object is expired, erased or deleted, and the refusal is not final. |
 | whole batches | A tree was passed over once its erasure had begun. | The purge must be saved, or shown there. |
 | pledges in `sent_facts` | Any later stage on disk switched the check off. | It goes on for the groups that the node still has under its old map. |
 | `Stranded` | Most stories had left the default, a cluster with groups. | Only the three in which a space moves back do without. |

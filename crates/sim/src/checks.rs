@@ -292,7 +292,7 @@ impl World {
     }
 
     fn check_never_backwards(&mut self, tablet: Tablet, entry: &Entry, mut known: BTreeSet<ChangeId>) {
-        let Some(app) = self.apps.get_mut(&tablet) else { return };
+        let Some(app) = self.apps.get(&tablet) else { return };
         let machine = &self.machines[tablet.host.0];
         // A device that is revoked, or whose space is deleted, can list a change as refused that was saved from an earlier offer.
         let is_deleted = self.record.deletions.contains_key(&tablet.space);
@@ -300,13 +300,16 @@ impl World {
             let change = &self.record.changes[id];
             change.saved.is_some() && (change.author != tablet || self.record.was_always_allowed(change) && !is_deleted)
         };
-        let lost = app.seen.get(&entry.id).and_then(|seen| seen.difference(&known).find(|id| must_stay(id)));
+        // One that it showed before then can only go once the nodes have dropped it, and no longer know that it was saved.
+        let is_dead = is_deleted || self.has_expired(entry.id) || self.record.is_erased(entry.id);
+        let is_lost = |id: &&ChangeId| must_stay(id) || !is_dead || self.is_refused_for_certain(**id);
+        let lost = app.seen.get(&entry.id).and_then(|seen| seen.difference(&known).find(is_lost));
         let excused = machine.corrupted || self.record.cluster_restored;
         assert!(lost.is_none() || excused, "{} moved backwards, from {lost:?} to {entry:?}", machine.name);
         let ahead = entry.held_heads.iter().find(|head| !known.contains(head));
         assert!(ahead.is_none() || excused, "{} holds {ahead:?}, which is beyond the heads of {entry:?}", machine.name);
         known.retain(must_stay);
-        app.seen.insert(entry.id, known);
+        self.apps.get_mut(&tablet).expect("it was there above").seen.insert(entry.id, known);
     }
 
     /// The held history is complete, parents first, with the bytes that were written and the value that others show.
