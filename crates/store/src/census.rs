@@ -2,18 +2,18 @@
 //! deletions have made worth writing again.
 //!
 //! A pack's footer has its counts, and is read again after each deletion of whole types. A segment is read once, as it grows.
-//! No count shows a purge, so the history that it has erased is walked, and each file on the way is due.
+//! No count shows a purge, so each file is due that the [leads](crate::erased) of erased trees point to.
 //!
 //! Nothing here is stored: the scrub finds the dead records that a restart has made it forget. And nothing here decides what
 //! is dead: a job that packs asks again about all that it omits.
 
-use std::{collections::BTreeMap, ops::Range, sync::Mutex};
+use std::{collections::BTreeMap, ops::Range};
 
 use instep_disk::{Job, Ticket};
-use instep_model::{SpaceId, TreeId, TypeName};
+use instep_model::{SpaceId, TypeName};
 
 use crate::{
-    BoundsReader, DurableLog, Error, Offset, Result, Store, locked,
+    DurableLog, Error, Offset, Result, Store, locked,
     log::{Contents, Holder, Pack},
     packing::is_aged,
     scan::Scanned,
@@ -24,11 +24,6 @@ const DEAD_PERCENT: u64 = 20;
 /// How many footers one job reads, and how much of the segments.
 const JOB_FOOTERS: usize = 512;
 const JOB_BYTES: u64 = 64 << 20;
-/// How many records of erased histories it reads.
-const JOB_RECORDS: usize = 1 << 16;
-
-/// The trees whose erased histories have yet to be walked, by the record at which each walk goes on.
-pub(crate) type ErasedHistories = BTreeMap<Offset, (SpaceId, TypeName, TreeId)>;
 
 /// About how much of a node's disk the live records and large payloads of each type take.
 pub type Usage = BTreeMap<SpaceId, BTreeMap<TypeName, u64>>;
@@ -42,6 +37,10 @@ pub struct Counted {
     pub has_new_due_files: bool,
     /// Whether some are in the last segment, which has to be [closed](Store::close_segment) first.
     pub is_last_segment_due: bool,
+    /// Whether any file has dead records to remove.
+    pub has_due_files: bool,
+    /// Whether the search for erased records takes a further census. Packs can be made in between.
+    pub is_searching: bool,
 }
 
 /// Only jobs lock it, and only one of those is out at a time.
@@ -152,24 +151,6 @@ impl Census {
         }
     }
 
-    /// Walks more of the histories whose purges are durably indexed. Returns whether it has come to the end of all those.
-    fn walk_erased(&mut self, log: &DurableLog, erased: &Mutex<ErasedHistories>) -> bool {
-        let is_durable = |_: &Offset, (space, ty, tree): &mut (_, _, _)| log.is_tree_dead(*space, ty, *tree);
-        let mut walks = ErasedHistories::from_iter(locked(erased).extract_if(.., is_durable));
-        let mut reader = BoundsReader::default();
-        for _ in 0..JOB_RECORDS {
-            let Some((start, tree)) = walks.pop_last() else { return true };
-            // The scrub finds what lies beyond a record that is damaged, or gone already.
-            let Ok(bounds) = reader.read(log, start) else { continue };
-            if let Some(file) = log.log.segments().holder_at(start).0.start() {
-                self.note_dead_record(file);
-            }
-            walks.extend(bounds.previous.map(|previous| (previous, tree)));
-        }
-        locked(erased).append(&mut walks);
-        false
-    }
-
     /// Reads more footers, if there is a new occasion. Returns whether all have been read.
     fn count_packs(&mut self, log: &DurableLog, occasion: Occasion) -> Result<bool> {
         let mut footers = 0;
@@ -224,7 +205,7 @@ impl Census {
         Ok(true)
     }
 
-    fn sum_up(&mut self, log: &DurableLog) -> Counted {
+    fn sum_up(&mut self, log: &DurableLog, is_searching: bool) -> Counted {
         let mut usage = self.packs.as_ref().map(|packs| packs.usage.clone()).unwrap_or_default();
         for (start, Segment { counted, contents }) in &self.segments {
             if let percent @ DEAD_PERCENT.. = tally(log, &mut usage, contents, sum(contents), counted.end) {
@@ -232,7 +213,14 @@ impl Census {
             }
         }
         let is_last_segment_due = self.due.files.contains_key(&log.log.segments().last_start());
-        Counted { usage, has_new_due_files: std::mem::take(&mut self.due.has_grown), is_last_segment_due }
+        let has_new_due_files = std::mem::take(&mut self.due.has_grown);
+        Counted {
+            usage,
+            has_new_due_files,
+            is_last_segment_due,
+            has_due_files: !self.due.files.is_empty(),
+            is_searching,
+        }
     }
 }
 
@@ -241,15 +229,17 @@ impl Store {
     /// [packs](Store::pack_job) with the same `recent_bytes`, may be out at a time.
     pub fn census_job(&self, recent_bytes: u64) -> (Job, Ticket<Result<Option<Counted>>>) {
         let (log, folder, census) = (self.durable_log(), self.index.folder.clone(), self.side.census.clone());
+        self.begin_search_for_erased();
         let erased = self.side.erased.clone();
         let occasion =
             Occasion { deletions_mark: self.type_deletions_mark(), extents_end: log.log.segments().extents_end() };
         Job::new("count the log", move || {
             let mut census = locked(&census);
-            let is_done = census.walk_erased(&log, &erased)
+            erased.search(&log, |file| census.note_dead_record(file));
+            let is_done = erased.walk(&log, |file| census.note_dead_record(file))
                 && census.count_packs(&log, occasion)?
                 && census.count_segments(&log, is_aged(&log, &folder, recent_bytes))?;
-            Ok(is_done.then(|| census.sum_up(&log)))
+            Ok(is_done.then(|| census.sum_up(&log, erased.has_search())))
         })
     }
 }

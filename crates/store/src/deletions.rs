@@ -16,9 +16,8 @@ use instep_model::{
 use instep_rules::{Cause, Deletions, Departure, Listing, Reliance, Subject};
 
 use crate::{
-    DurableLog, Entry, Error, Logged, Offset, Result, Store, Stub, Tip,
+    DurableLog, Entry, Error, Logged, Offset, Result, Store, Stub, Tip, erased,
     index::{Index, Section, TableId, last_number},
-    locked,
     log::{HEADER_BYTES, LOOKS},
     record::{put_type, read_type},
 };
@@ -149,6 +148,9 @@ impl DeletionList {
     /// Adds a deletion to the next commit.
     pub fn put(&mut self, index: &mut Index, listed: Listed) {
         index.put(TableId::Meta, &Section::Deletion.key(listed.record.end), Some(&listed.encode()));
+        if listed.is_purge() {
+            erased::mark(index, listed.space);
+        }
         listed.add_to(&mut self.uncommitted_by_space, u64::MAX);
         self.uncommitted.push(listed);
     }
@@ -303,6 +305,10 @@ impl Store {
         self.side.deletions.marks.iter().copied().rfind(|mark| *mark <= self.synced())
     }
 
+    pub(crate) fn are_deletions_durable(&self) -> bool {
+        self.side.deletions.uncommitted.is_empty() && self.deletions_mark() == self.side.deletions.marks.last().copied()
+    }
+
     /// [`Store::deletions_mark`], for the deletions that cover whole types.
     pub(crate) fn type_deletions_mark(&self) -> Option<u64> {
         self.side.deletions.marks_of_types.iter().copied().rfind(|mark| *mark <= self.synced())
@@ -323,6 +329,14 @@ impl Store {
     /// Adds a departure to the next commit. The index must lead to none of the records that it frees.
     pub fn list_departure(&mut self, listed: Listed) {
         assert!(listed.record.end <= self.log_synced(), "a pack may come to rely on its record");
+        self.side.deletions.put(&mut self.index, listed);
+    }
+
+    /// Adds a deletion to the next commit, although the index does not lead to what it covers. That lies before `end`.
+    pub(crate) fn list_deletion_before(&mut self, listed: Listed, end: Offset) {
+        if listed.is_purge() {
+            self.side.erased.add_search(listed.space, end);
+        }
         self.side.deletions.put(&mut self.index, listed);
     }
 
@@ -362,7 +376,7 @@ impl Store {
         }
         for start in starts {
             match patiently(|| read_deletion(&log, start))? {
-                Some(Some(listed)) => self.side.deletions.put(&mut self.index, listed),
+                Some(Some(listed)) => self.list_deletion_before(listed, self.log_end()),
                 Some(None) => {}
                 None => self.side.has_lost_a_deletion = true,
             }
@@ -377,7 +391,11 @@ impl Store {
         let held = Tip { last: logged.tip.last, heads: logged.tip.heads.clone(), length: 1, ..Tip::default() };
         let created = old.as_ref().map_or(logged.end, |old| old.created);
         if let Some(last) = old.as_ref().and_then(|old| old.held.last) {
-            locked(&self.side.erased).insert(last, (logged.space, logged.ty.clone(), id));
+            self.side.erased.add_history(last, logged.space, logged.ty.clone(), id);
+        }
+        // No history leads to what the node had of the space before that moved away.
+        if let Some(departure) = self.departure(logged.space) {
+            self.side.erased.add_search(logged.space, departure.offset);
         }
         let new = Stub { id, known: held.heads.clone(), held, created, changed: logged.end };
         self.put_root(number, id, root, old.is_some())?;

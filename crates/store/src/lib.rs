@@ -15,6 +15,7 @@ mod copy;
 mod deletions;
 pub mod device;
 mod entries;
+mod erased;
 mod error;
 mod folder;
 mod harm;

@@ -13,9 +13,10 @@ use smallvec::SmallVec;
 
 use crate::{
     Entry, Error, Layout, Logged, Offset, Record, Result, StoreOf, StoredChange, Stub, Ties, Tip,
-    census::{Census, ErasedHistories},
+    census::Census,
     copy::DRAFTS,
     deletions::{DeletionList, Omissions},
+    erased::{self, Leads},
     folder::Folder,
     history::Walk,
     index::{Index, Reach, Section, SyncJob, TableId, sync_job_then},
@@ -43,7 +44,7 @@ pub struct NodeLog {
     pub(crate) log: Log<NodeFiles>,
     pub(crate) deletions: DeletionList,
     pub(crate) census: Arc<Mutex<Census>>,
-    pub(crate) erased: Arc<Mutex<ErasedHistories>>,
+    pub(crate) erased: Arc<Leads>,
     /// Whether a pack omits records under a deletion that the log has lost.
     pub(crate) has_lost_a_deletion: bool,
     /// Whether an earlier version has repaired a history in it.
@@ -112,11 +113,12 @@ fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog
     let files = NodeFiles::open(folder.disk.clone(), "store", folder.salt)?;
     folder.disk.remove_dir(DRAFTS)?;
     let stored_end = files.stored_end()?;
-    let mut has_lost_its_end = false;
+    let (mut has_lost_its_end, mut erased) = (false, Leads::default());
     let trusted = index.and_then(|(index, lost)| {
         let marked = index.number(Section::LogMark, 0)?.unwrap_or(0);
         let has_repairs = index.table(TableId::Meta).scan(&[Section::Repair as u8], &[]).advance()?;
         has_lost_its_end = marked > stored_end;
+        erased = erased::leads_at_opening(&index, stored_end)?;
         match () {
             () if lost || index.holes() > 0 => Err(Error::Damaged("part of the index is lost")),
             () if has_lost_its_end => Err(Error::Damaged("the log is shorter than the index says")),
@@ -145,7 +147,7 @@ fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog
             log,
             deletions,
             census: Arc::default(),
-            erased: Arc::default(),
+            erased: erased.into(),
             has_lost_a_deletion: false,
             has_repairs,
             marked,

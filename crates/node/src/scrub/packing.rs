@@ -118,8 +118,13 @@ impl Packing {
         self.is_counting = matches!(outcome, Ok(None));
         match outcome {
             Ok(None) => self.count_by(now + PAUSE),
-            Ok(Some(Counted { usage, has_new_due_files, is_last_segment_due })) => {
+            Ok(Some(Counted { usage, has_new_due_files, is_last_segment_due, has_due_files, is_searching })) => {
                 self.usage = usage;
+                if is_searching {
+                    self.count_by(now + PAUSE);
+                } else if !has_due_files {
+                    log.store.note_no_file_due().unwrap_or_else(|_| log.store.rollback());
+                }
                 if is_last_segment_due {
                     log.store.close_segment();
                 }

@@ -280,10 +280,36 @@ fn a_new_owner_copies_a_space_while_objects_are_erased() {
 }
 
 #[test]
+fn a_purge_that_comes_in_a_copy_takes_what_the_node_had_of_the_space_before() {
+    let options = Options { segment_bytes: Some(1 << 20), scrub_trees_per_s: Some(0), ..packing(16) };
+    let (mut world, large, _) = cluster(options);
+    // Beside this one, what moves away is too little of a file to have it written again.
+    let writer = world.join(large, &["order"]);
+    fill(&mut world, writer, "order", 100, Some(3000));
+    let objects = [(); 10].map(|()| {
+        let space = world.create_space();
+        let tablet = world.join(space, &["order"]);
+        fill(&mut world, tablet, "order", 1, None)[0]
+    });
+    let new = world.change_map(true, None);
+    world.wait_until("the spaces have moved", secs(60), World::is_map_in_force);
+    world.run_for(secs(10));
+    for object in objects {
+        erase(&mut world, object);
+    }
+    world.run_for(secs(10));
+    assert!(world.nodes().iter().any(|node| !world.files_with(world.disk(*node), &objects).is_empty()));
+    world.change_map(false, new);
+    world.wait_until("the spaces have come back", secs(60), World::is_map_in_force);
+    world.wait_until_erased();
+}
+
+#[test]
 fn a_crash_at_any_write_of_wiping_loses_nothing_and_wipes_all_the_same() {
     for is_node in [false, true] {
         for writes in 0.. {
-            let (mut world, space, owners) = cluster(Options { segment_bytes: Some(12_000), ..packing(10) });
+            let (mut world, space, owners) =
+                cluster(Options { segment_bytes: Some(12_000), scrub_trees_per_s: Some(0), ..packing(10) });
             let tablet = world.join(space, &["order"]);
             let [object, _] = [(); 2].map(|()| personal(&mut world, tablet));
             let victim = if is_node { owners[0] } else { tablet.host };

@@ -231,9 +231,11 @@ impl Store {
             self.index.add_ingested_type(number, state);
             self.backlog.trees.extend(written.unindexed.into_iter().map(|tree| (number, tree)));
         }
+        let trees = import.staged().filter_map(|(space, ty, _)| import.tally.sum(space, ty)).map(|sum| sum.trees);
+        let dead_end = if import.histories.count() > trees.sum() { extent.end } else { extent.start };
         for listed in &import.deletions {
             let record = extent.start + listed.record.start..extent.start + listed.record.end;
-            self.side.deletions.put(&mut self.index, Listed { record, ..listed.clone() });
+            self.list_deletion_before(Listed { record, ..listed.clone() }, dead_end);
         }
         self.commit()?;
         let payloads = import.payloads.iter().map(|offset| extent.start + offset).collect();

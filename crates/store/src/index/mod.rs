@@ -105,6 +105,7 @@ pub enum Section {
     Padding = 9,
     Bearings = 10,
     Deletion = 11,
+    Erasing = 12,
     OutboxEnd = 16,
     Dictionary = 17,
     Wiping = 18,
