@@ -96,6 +96,11 @@ impl Deletions {
         self.last_purge_commit
     }
 
+    /// Whether one is the purge of this tree.
+    pub fn has_purge(&self, tree: TreeId) -> bool {
+        self.purges.range((tree, 0)..=(tree, u64::MAX)).next().is_some()
+    }
+
     /// The last time that the space has moved away.
     pub fn departure(&self) -> Option<Departure> {
         self.departures.keys().next_back().copied()

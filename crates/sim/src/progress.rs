@@ -62,12 +62,6 @@ impl World {
         self.record.owed().all(|(_, change)| change.author != tablet || self.has_expired(change.tree))
     }
 
-    /// That takes its disk, and the rest of the write's batch waits for it.
-    fn cannot_withdraw_an_expired_write(&self, tablet: Tablet) -> bool {
-        !self.is_sound(tablet.host)
-            && self.record.owed().any(|(_, change)| change.author == tablet && self.has_expired(change.tree))
-    }
-
     fn is_in_step(&self, tablet: Tablet) -> bool {
         self.replica(tablet).status(tablet.space, self.clock(tablet)).is_ok_and(|status| status.in_step)
     }
@@ -108,7 +102,6 @@ impl World {
             return gone_on + self.check_progress();
         }
         bound.retain(|tablet| !(self.has_its_writes_saved(*tablet) && self.lacks_only_stranded_payloads(*tablet)));
-        bound.retain(|tablet| !self.cannot_withdraw_an_expired_write(*tablet));
         let stuck = Vec::from_iter(bound.iter().map(|tablet| (self.name(*tablet), tablet.space)));
         assert!(stuck.is_empty(), "could go on, and did not: {stuck:?}\n{}", self.describe());
         gone_on

@@ -184,6 +184,23 @@ impl DeletionList {
     }
 }
 
+/// The trees of one space that the listed purges had erased at one moment. Any thread may read them.
+#[derive(Debug)]
+pub struct PurgedTrees {
+    space: SpaceId,
+    listed: Arc<Vec<Listed>>,
+}
+
+impl PurgedTrees {
+    /// In the order of [`Store::deletions`].
+    pub fn iter(&self) -> impl Iterator<Item = &TreeId> {
+        self.listed.iter().filter_map(|listed| match &listed.cause {
+            Cause::Signed(Deletion::Purge(tree)) if listed.space == self.space => Some(tree),
+            _ => None,
+        })
+    }
+}
+
 /// The deletions that were durably indexed at one moment, under which a reader omits records. Any thread may use it.
 #[derive(Debug, Clone, Default)]
 pub struct Omissions {
@@ -276,6 +293,16 @@ impl Store {
     /// Whether one covers all the content of a tree, and so its large payloads.
     pub fn is_tree_dead(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> bool {
         self.side.deletions.is_dead(space, content_of(ty, tree))
+    }
+
+    /// Whether one is the purge of this tree. It stays listed after its period has expired.
+    pub fn has_purge(&self, space: SpaceId, tree: TreeId) -> bool {
+        self.omissions().ask(space, |deletions| deletions.has_purge(tree)).unwrap_or(false)
+    }
+
+    /// All such trees.
+    pub fn purged_trees(&self, space: SpaceId) -> PurgedTrees {
+        PurgedTrees { space, listed: self.side.deletions.in_order.clone() }
     }
 
     /// Whether one has deleted the space.

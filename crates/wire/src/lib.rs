@@ -41,7 +41,7 @@ pub use frame::Frame;
 pub use groups::{Differing, Groups};
 pub use hello::{Capabilities, Hello, Protocol};
 pub use instep_model::codec::Malformed;
-pub use look_up::{Finding, LookUp};
+pub use look_up::{Finding, LookUp, PurgeCursor};
 pub use offer::{BatchName, Offered, ShortName};
 pub use payload::{PayloadKey, PayloadMessage, PayloadPart};
 pub use record::Record;

@@ -1,18 +1,49 @@
-//! Asking for one object as it is now, while the stream is still behind.
+//! Asking for one object as it is now, or for what has been erased, while the stream is behind.
 
 use bytes::Bytes;
 use instep_model::{Heads, Since, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::LOOKED_UP_HEADS;
+
 /// What a device asks in [`crate::ToNode::LookUp`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LookUp {
-    /// The object.
-    pub tree: TreeId,
-    /// Its type, if the device knows the object.
-    pub ty: Option<TypeName>,
-    /// What the device has of it, in at most [`crate::limits::LOOKED_UP_HEADS`] heads.
-    pub since: Since,
+pub enum LookUp {
+    /// One object.
+    Tree {
+        /// Its id.
+        tree: TreeId,
+        /// Its type, if the device knows the object.
+        ty: Option<TypeName>,
+        /// What the device has of it, in at most [`LOOKED_UP_HEADS`] heads.
+        since: Since,
+    },
+    /// The objects that have been erased since this place.
+    Purges(PurgeCursor),
+}
+
+impl LookUp {
+    /// Whether a node takes it.
+    pub fn is_within_limits(&self) -> bool {
+        !matches!(self, Self::Tree { since, .. } if since.named() > LOOKED_UP_HEADS)
+    }
+}
+
+/// How far a device has read a space's purges. Each owner has them in its own order, and starts again unless the sum matches.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeCursor {
+    /// How many it has read.
+    pub count: u64,
+    /// The wrapping sum of the first 8 bytes of their trees' ids, big-endian.
+    pub sum: u64,
+}
+
+impl PurgeCursor {
+    /// The place after one more.
+    pub fn after(self, tree: &TreeId) -> Self {
+        let first_bytes = tree.0.first_chunk().copied().unwrap_or_default();
+        Self { count: self.count + 1, sum: self.sum.wrapping_add(u64::from_be_bytes(first_bytes)) }
+    }
 }
 
 /// What a node has found.
@@ -32,5 +63,14 @@ pub enum Finding {
         is_cut: bool,
         /// If the history is long: what to ask with for those, in place of heads.
         rest: Option<Since>,
+    },
+    /// The object was erased, and its purge has expired since.
+    Erased,
+    /// The next objects that have been erased.
+    Purges {
+        /// There are none at the end.
+        trees: Vec<TreeId>,
+        /// What to ask with for more.
+        next: PurgeCursor,
     },
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use instep_model::{OWNERS, TypeName, limits::TYPES_PER_SPACE};
 use instep_wire::{
     Channel, ConnId, Cursor, End, Fetch, PayloadMessage, Sample, ToDevice, ToNode,
-    limits::{ASKED_MEMBERS, CHANNELS, LOCATED_CHANGES, LOOKED_UP_HEADS, OPEN_REQUESTS, PULL_TREES},
+    limits::{ASKED_MEMBERS, CHANNELS, LOCATED_CHANGES, OPEN_REQUESTS, PULL_TREES},
 };
 
 use super::{pooling::Welcome, state::Feed, waiting::Waiter};
@@ -169,7 +169,7 @@ impl Feed {
                 connection.push(&ToDevice::Located { channel, places });
                 return Ok(());
             }
-            ToNode::LookUp { what, .. } if what.since.named() > LOOKED_UP_HEADS => {
+            ToNode::LookUp { what, .. } if !what.is_within_limits() => {
                 return Err("too many heads in a look-up");
             }
             ToNode::LookUp { channel, request, what } => {

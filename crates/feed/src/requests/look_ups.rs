@@ -1,38 +1,49 @@
-//! Look-ups: one tree as it is now, for a device whose stream is behind.
+//! Look-ups: one tree as it is now, or the list of erased ones, for a device whose stream is behind.
 
-use instep_model::{Heads, Root, SpaceId};
-use instep_store::{Lacking, Result, Search, Store};
-use instep_wire::{Finding, LookUp, Record, limits::LOOKED_UP_HEADS};
+use instep_model::{Heads, Root, Since, SpaceId, TreeId, TypeName};
+use instep_store::{Lacking, PurgedTrees, Result, Search, Store};
+use instep_wire::{Finding, LookUp, PurgeCursor, Record, limits::LOOKED_UP_HEADS};
 
 /// A tree of unknown type is sought in at most this many types. That costs a quarter of the longest pull.
 const SEARCHED_TYPES: usize = 256;
+/// The most erased trees in one answer, which the device looks up in one turn.
+const LISTED_PURGES: usize = 128;
 
 /// What the index says of the tree.
 #[derive(Debug)]
 pub(super) enum Sought {
     Settled(Finding),
     Tree { root: Root, heads: Heads, search: Box<Search> },
+    Purges(PurgedTrees, PurgeCursor),
 }
 
 impl Sought {
     /// Reads only the index, which notes any damage.
     pub fn new(store: &Store, space: SpaceId, what: &LookUp) -> Self {
-        Self::find(store, space, what).unwrap_or(Self::Settled(Finding::Unknown))
+        match what {
+            LookUp::Tree { tree, ty, since } => {
+                Self::find(store, space, *tree, ty.as_ref(), since).unwrap_or(Self::Settled(Finding::Unknown))
+            }
+            LookUp::Purges(cursor) => Self::Purges(store.purged_trees(space), *cursor),
+        }
     }
 
-    fn find(store: &Store, space: SpaceId, what: &LookUp) -> Result<Self> {
-        let types = match &what.ty {
+    fn find(store: &Store, space: SpaceId, tree: TreeId, ty: Option<&TypeName>, since: &Since) -> Result<Self> {
+        let types = match ty {
             Some(ty) => vec![ty],
             None => store.types(space).map(|(ty, _)| ty).take(SEARCHED_TYPES).collect(),
         };
         for &ty in &types {
-            let Some(stub) = store.stub(space, ty, what.tree)? else { continue };
-            let Some(root) = store.root(space, ty, what.tree)? else { continue };
+            let Some(stub) = store.stub(space, ty, tree)? else { continue };
+            let Some(root) = store.root(space, ty, tree)? else { continue };
             if stub.held.heads.len() > LOOKED_UP_HEADS || !stub.is_present() {
                 return Ok(Self::Settled(Finding::Unknown));
             }
-            let search = Box::new(store.search((space, ty, what.tree), stub.held, &what.since)?);
+            let search = Box::new(store.search((space, ty, tree), stub.held, since)?);
             return Ok(Self::Tree { root, heads: stub.known, search });
+        }
+        if store.has_purge(space, tree) {
+            return Ok(Self::Settled(Finding::Erased));
         }
         Ok(Self::Settled(if types.len() < SEARCHED_TYPES { Finding::Absent } else { Finding::Unknown }))
     }
@@ -41,6 +52,7 @@ impl Sought {
     pub fn finding(self, read: impl FnOnce(&Search) -> Option<Lacking>) -> Finding {
         let (root, heads, search) = match self {
             Self::Settled(finding) => return finding,
+            Self::Purges(purged, cursor) => return purges_after(&purged, cursor),
             Self::Tree { root, heads, search } => (root, heads, search),
         };
         let Some(lacking) = read(&search).filter(|lacking| lacking.unknown.is_empty()) else { return Finding::Unknown };
@@ -51,4 +63,12 @@ impl Sought {
         }
         Finding::Tree { heads, records: records.into(), is_cut: lacking.is_cut, rest: lacking.rest }
     }
+}
+
+fn purges_after(purged: &PurgedTrees, cursor: PurgeCursor) -> Finding {
+    let count = usize::try_from(cursor.count).unwrap_or(usize::MAX);
+    let is_of_this_list = purged.iter().take(count).fold(PurgeCursor::default(), PurgeCursor::after) == cursor;
+    let start = if is_of_this_list { cursor } else { PurgeCursor::default() };
+    let trees = Vec::from_iter(purged.iter().skip(start.count as usize).take(LISTED_PURGES).copied());
+    Finding::Purges { next: trees.iter().fold(start, PurgeCursor::after), trees }
 }

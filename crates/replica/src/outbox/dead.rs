@@ -35,22 +35,26 @@ impl Local {
     pub(super) fn drop_erased(&mut self, core: &mut Core) -> Result<()> {
         let mut erased = Vec::new();
         for tree in std::mem::take(&mut self.maybe_erased) {
-            let Some((ty, stub)) = undamaged(core.store.find(self.id, tree))?.flatten() else { continue };
-            if stub.held.heads.has_purge_of(tree) {
+            let stub = undamaged(core.store.find(self.id, tree))?.flatten().map(|(_, stub)| stub).unwrap_or_default();
+            if stub.held.heads.has_purge_of(tree) || self.outbox.find(&tree.erased_head()).is_some() {
                 erased.push(tree);
             } else if stub.known.has_purge_of(tree) {
-                self.trees.await_purge(core, &ty, &stub)?;
-                self.has_moved = true;
+                self.purges.add(tree);
+                core.clock.again();
             }
         }
+        self.drop_erased_writes(core, &erased)
+    }
+
+    pub(super) fn drop_erased_writes(&mut self, core: &mut Core, erased: &[TreeId]) -> Result<()> {
         if erased.is_empty() {
             return Ok(());
         }
-        // A purge that is queued is on its way back to a restored cluster.
+        // A purge that is queued has come ahead of the feed, or is on its way back to a restored cluster.
         let queued = erased.iter().flat_map(|tree| self.outbox.of_tree(*tree));
         let dead = queued.filter(|(_, queued)| queued.id != queued.tree.erased_head()).map(|(seq, _)| seq).collect();
         self.drop_dead(core, dead, Death::Erased)?;
-        self.drop_refused(core, &erased)?;
+        self.drop_refused(core, erased)?;
         core.store.wipe_outbox();
         Ok(())
     }
@@ -74,6 +78,7 @@ impl Local {
         });
         core.clock.again();
         core.store.wipe_outbox();
+        self.purges.review_again();
         self.drop_dead(core, slice.collect(), Death::Expired)
     }
 
@@ -146,6 +151,9 @@ impl Local {
         for id in ids {
             let Some(rejection) = self.refused.forget(&id) else { continue };
             Table::Refused.remove(&mut core.store, self.id, &id.0)?;
+            if let Some(key) = &rejection.large {
+                self.trees.erase_payloads(core, &key.ty, key.tree)?;
+            }
             Table::Discarded.put(
                 &mut core.store,
                 self.id,

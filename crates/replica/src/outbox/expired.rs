@@ -27,6 +27,7 @@ impl Local {
     /// [`Trees::drop_expired`](crate::trees::Trees::drop_expired), with all that goes with those periods.
     pub fn drop_expired(&mut self, core: &mut Core) -> Result<Option<Vec<TypeName>>> {
         let Some(periods) = self.trees.drop_expired(core)? else { return Ok(None) };
+        self.purges.review_again();
         for period in &periods {
             self.reclaim.note(period, true);
             self.outbox.disturb_type(period);

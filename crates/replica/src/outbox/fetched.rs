@@ -118,7 +118,7 @@ impl Local {
         Ok(core.store.missing(self.id, ty, *tree, &stub.held, &needed)?.is_empty().then_some(new))
     }
 
-    fn queue_fetched(&mut self, core: &mut Core, record: &Record) -> Result<()> {
+    pub(super) fn queue_fetched(&mut self, core: &mut Core, record: &Record) -> Result<()> {
         let (seq, tree) = (self.outbox.take_seq(Lane::Local), record.change.tree());
         let encoded = encode_tagged(record, FETCHED);
         put_record(&mut core.store, self.id, seq, &encoded)?;

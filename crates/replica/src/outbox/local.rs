@@ -8,7 +8,9 @@ use instep_model::{ChangeId, Members, Prefix, Selection, SpaceId, TreeId, TypeNa
 use instep_store::{Damage, Stub};
 use instep_wire::{OwnChange, PayloadKey, Record};
 
-use super::{Marks, Outbox, Reason, RefusedList, Seq, Unconfirmed, read_record, reclaim::Reclaim};
+use super::{
+    Marks, Outbox, Reason, RefusedList, Seq, Unconfirmed, purges::AwaitedPurges, read_record, reclaim::Reclaim,
+};
 use crate::{
     Commit, Error, Event, Result,
     core::Core,
@@ -32,6 +34,7 @@ pub(crate) struct Local {
     pub(super) next_expired_key: Option<Vec<u8>>,
     /// The trees with queued or refused changes of which the open commit has heard that they are erased.
     pub(super) maybe_erased: BTreeSet<TreeId>,
+    pub(super) purges: AwaitedPurges,
     /// Memory does not match the store, and reading it again has failed.
     pub(super) must_reload: bool,
     /// The cluster has said for good that the device is no member.
@@ -56,6 +59,7 @@ impl Local {
             reclaim: Reclaim::default(),
             next_expired_key: None,
             maybe_erased: BTreeSet::new(),
+            purges: AwaitedPurges::default(),
             must_reload: false,
             is_denied: false,
             newly_saved: Vec::new(),
@@ -98,6 +102,7 @@ impl Local {
         }
         self.trees.finish_commit(core)?;
         core.seal()?;
+        self.purges.commit();
         self.retired = Vec::new();
         Ok(())
     }
@@ -105,6 +110,7 @@ impl Local {
     /// Forgets what went with a commit that has failed. [`Local::load`] restores the rest.
     pub fn roll_back(&mut self, core: &mut Core) {
         self.trees.roll_back(core);
+        self.purges.roll_back();
     }
 
     /// Fails unless the space can be left without losing a write.

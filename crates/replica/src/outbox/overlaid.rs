@@ -87,7 +87,7 @@ impl Local {
 
     pub fn entry(&self, ty: TypeName, id: TreeId, stub: Option<Stub>) -> Entry {
         let (heads, held_heads) = match self.outbox.trees.get(&id) {
-            // The purge is on its way back to a restored cluster, and follows all that is there.
+            // A queued purge follows all that is there.
             Some(edited) if edited.overlay.held.has_purge_of(id) => {
                 (Heads::one(id.erased_head()), Heads::one(id.erased_head()))
             }

@@ -74,7 +74,7 @@ pub(super) fn refusal(cause: &str, is_final: bool) -> Refusal {
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Ruling {
     pub reason: Reason,
-    is_final: bool,
+    pub(super) is_final: bool,
     /// Until this commit is durable, a power cut would put the change back in the outbox.
     commit: u64,
     /// What a retry goes on counting from. It is not stored.
@@ -260,6 +260,11 @@ impl RefusedList {
 
     pub fn has_tree(&self, tree: TreeId) -> bool {
         self.next_tree(tree) == Some(tree)
+    }
+
+    pub(super) fn tree_after(&self, last: Option<TreeId>) -> Option<TreeId> {
+        let after = last.map_or(Bound::Unbounded, |last| Bound::Excluded((last, ChangeId([u8::MAX; 32]))));
+        self.by_tree.range((after, Bound::Unbounded)).next().map(|(tree, _)| *tree)
     }
 
     /// The first tree from `first` on that has listed changes.

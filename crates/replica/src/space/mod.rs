@@ -24,7 +24,7 @@ use crate::{
     read::{Bookmarks, LongHistories, Reader},
     status::{Monitor, Parts},
     stream::{Inbox, Notice, Stream},
-    syncs::Syncs,
+    syncs::{Deletions, Syncs},
     upload::Uploader,
 };
 
@@ -45,6 +45,7 @@ pub(crate) struct Space {
     uploader: Uploader,
     stream: Stream,
     syncs: Syncs,
+    deletions: Deletions,
     monitor: Monitor,
     untold: Untold,
     bookmarks: Bookmarks,
@@ -61,6 +62,7 @@ impl Space {
             uploader: Uploader::default(),
             stream: Stream::new(core, id),
             syncs: Syncs::default(),
+            deletions: Deletions::default(),
             monitor: Monitor::default(),
             untold: Untold::default(),
             bookmarks: Bookmarks::default(),
@@ -163,6 +165,7 @@ impl Space {
         self.offer(core)?;
         self.local.clear_unfinished(core)?;
         self.local.drop_receipts(core)?;
+        self.deletions.ask(core, &mut self.local, &mut self.stream);
         self.advance_syncs(core)
     }
 
@@ -361,6 +364,12 @@ impl Space {
             }
             ToDevice::Located { places, .. } => {
                 self.guarded(core, |space, core| space.stream.take_places(core, &mut space.local, places));
+                receipt.needs_turn = true;
+            }
+            ToDevice::LookedUp { request, finding } if self.deletions.has_asked(request) => {
+                self.guarded(core, |Self { deletions, local, stream, .. }, core| {
+                    deletions.take_answer(core, local, stream, request, finding)
+                });
                 receipt.needs_turn = true;
             }
             ToDevice::LookedUp { request, finding } => {

@@ -108,12 +108,12 @@ impl Space {
         }
     }
 
-    /// Whether only the membership is lacking for a refusal to count.
+    /// Whether only the membership is lacking for a refusal or a deletion to count.
     pub(super) fn needs_members(&self, core: &Core) -> bool {
-        self.uploader.awaits_members()
+        let awaits_refusal = self.uploader.awaits_members()
             && !self.local.outbox().unsaved.is_empty()
-            && core.links.is_up()
-            && !self.upload_facts(core).membership_agreed
+            && !self.upload_facts(core).membership_agreed;
+        (awaits_refusal || self.deletions.needs_members()) && core.links.is_up()
     }
 
     /// Offers a frame of what is durable and not yet on its way, unless earlier verdicts have yet to be acted on.

@@ -227,7 +227,10 @@ impl LookUps {
         }
         self.last_request = self.last_request.wrapping_sub(1);
         let request = u64::from(channel) << 32 | u64::from(self.last_request);
-        stream.send(core, &ToNode::LookUp { channel, request, what: LookUp { tree, ty: asking.ty.clone(), since } });
+        stream.send(
+            core,
+            &ToNode::LookUp { channel, request, what: LookUp::Tree { tree, ty: asking.ty.clone(), since } },
+        );
         asking.sent = Some((request, core.clock.now));
         core.clock.wake(core.clock.now + patience);
         Step::GoesOn
@@ -313,7 +316,7 @@ impl UnderWay {
                 (heads, records, is_cut, rest)
             }
             // A restored cluster may lack what the index has. What only the outbox has may have been saved, and have expired.
-            Finding::Absent if local.locate(core, tree).is_err() => return Step::Passed,
+            Finding::Absent | Finding::Erased if local.locate(core, tree).is_err() => return Step::Passed,
             _ => return Step::Dropped,
         };
         self.bytes += records.len();

@@ -1,7 +1,9 @@
-//! Whatever waits for a read barrier: calls of `sync`, the `barriers` and `look_ups` of `fetch` and `pin`, and the `echoes` of saved changes.
+//! Whatever waits for a read barrier: calls of `sync`, the `barriers` and `look_ups` of `fetch` and `pin`, the `echoes` of saved changes,
+//! and questions about `deletions`.
 
 mod aftermath;
 mod barriers;
+mod deletions;
 mod echoes;
 mod last_step;
 mod look_ups;
@@ -13,6 +15,7 @@ use instep_model::{TreeId, TypeName};
 use instep_wire::{Finding, Now, PayloadKey, RequestId, Withheld};
 
 pub use self::barriers::{Barrier, Passage};
+pub(crate) use self::deletions::Deletions;
 use self::{
     aftermath::Aftermath,
     barriers::Barriers,

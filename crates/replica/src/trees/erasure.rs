@@ -14,7 +14,7 @@ use instep_model::{SpaceId, TreeId, TypeName};
 use instep_store::{Stub, device::Store};
 use instep_wire::Now;
 
-use super::{Trees, pins::Holder};
+use super::{Move, Trees};
 use crate::{
     Event, Result,
     core::Core,
@@ -103,9 +103,14 @@ impl Trees {
     pub(super) fn erase(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub) -> Result<()> {
         core.store.erase(self.space, ty, stub.id, &mut stub.held)?;
         self.downloads.note_gone(core, ty, stub.id);
-        self.erased_payloads.add(stub.id, ty.clone());
-        Table::Erased.put(&mut core.store, self.space, &stub.id.0, ty)?;
+        self.erase_payloads(core, ty, stub.id)?;
         self.note_erasure(core)
+    }
+
+    /// Has all large payloads of an erased tree removed, once the open commit is durable.
+    pub fn erase_payloads(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId) -> Result<()> {
+        self.erased_payloads.add(tree, ty.clone());
+        Table::Erased.put(&mut core.store, self.space, &tree.0, ty)
     }
 
     /// Has the content of a type wiped that is no longer held, since some of it may be an erased tree's.
@@ -138,15 +143,17 @@ impl Trees {
         Ok(undamaged(stored.and_then(|mark| meta::decode(&mark)))?.unwrap_or(0))
     }
 
-    /// Pins a tree in the open commit, so that its purge comes whatever is selected.
-    pub fn await_purge(&mut self, core: &mut Core, ty: &TypeName, stub: &Stub) -> Result<()> {
-        if !self.pins.has(stub.id) {
-            Table::Pins.put(&mut core.store, self.space, &stub.id.0, ty)?;
-            self.pins.add(stub.id, ty.clone(), Some(stub), Holder::App);
-            self.note_changed(ty, stub.id);
-        }
-        self.downloads.want(core, ty, stub.id);
-        Ok(())
+    /// Gives up all of a tree whose checked purge waits in the outbox. It has no `stub` if the index lacks it.
+    pub fn erase_ahead_of_feed(
+        &mut self,
+        core: &mut Core,
+        ty: &TypeName,
+        tree: TreeId,
+        stub: Option<Stub>,
+    ) -> Result<()> {
+        let Some(mut stub) = stub else { return self.erase(core, ty, &mut Stub { id: tree, ..Stub::default() }) };
+        self.erase(core, ty, &mut stub)?;
+        self.move_heads(core, ty, Move::Update(&stub)).map(drop)
     }
 
     /// Takes the next step in removing the large payloads of erased trees. Nothing may be uncommitted.

@@ -3,13 +3,14 @@
 use instep_disk::Disk;
 use instep_model::{ChangeId, Heads, Role, TreeId};
 use instep_replica::{Error, SaveState, Target};
-use instep_sim::{Crash, Options, Tablet, World, ms, secs};
+use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
 use instep_wire::{ToDevice, Verdict};
 
 use crate::{
     cluster,
     deletions::{fill_up, filled, packing},
     fill, link,
+    retention::{expire_all, retain},
 };
 
 pub fn erase(world: &mut World, object: TreeId) {
@@ -102,6 +103,7 @@ fn a_late_write_is_dropped_and_the_rest_of_its_batch_is_saved() {
         assert_eq!(Vec::from_iter(batch.iter().map(|it| world.is_saved(it.change))), [true, false, true, false]);
         assert!(!matches!(world.replica(tablet).save_state(space, batch[3].change), Ok(SaveState::Saved)));
         assert_eq!(world.status(tablet).refused, 0);
+        assert!(world.list(tablet).unwrap().iter().all(|entry| !entry.pinned));
     }
 }
 
@@ -289,16 +291,17 @@ fn a_purge_that_comes_in_a_copy_takes_what_the_node_had_of_the_space_before() {
     let objects = [(); 10].map(|()| {
         let space = world.create_space();
         let tablet = world.join(space, &["order"]);
-        fill(&mut world, tablet, "order", 1, None)[0]
+        (space, fill(&mut world, tablet, "order", 1, None)[0])
     });
     let new = world.change_map(true, None);
     world.wait_until("the spaces have moved", secs(60), World::is_map_in_force);
     world.run_for(secs(10));
-    for object in objects {
-        erase(&mut world, object);
-    }
+    let has_left = |space, node: &Host| Some(*node) != new && !world.owners(space).contains(node);
+    let former_owner = |space| world.owners(large).into_iter().find(|node| has_left(space, node));
+    let (former, object) = objects.iter().find_map(|(space, object)| Some((former_owner(*space)?, *object))).unwrap();
+    erase(&mut world, object);
     world.run_for(secs(10));
-    assert!(world.nodes().iter().any(|node| !world.files_with(world.disk(*node), &objects).is_empty()));
+    assert_ne!(world.files_with(world.disk(former), &[object]), [""; 0]);
     world.change_map(false, new);
     world.wait_until("the spaces have come back", secs(60), World::is_map_in_force);
     world.wait_until_erased();
@@ -400,4 +403,65 @@ fn a_tablet_without_room_for_a_copy_drops_the_type_and_fetches_it_again() {
     world.wait_until_erased();
     world.settle();
     assert!(world.traffic(tablet).bytes_down > before + 1_000_000);
+}
+
+#[test]
+fn a_tablet_whose_disk_is_full_erases_all_the_same_and_saves_the_rest_of_a_batch() {
+    for (has_quota, restarts) in [(false, false), (false, true), (true, false)] {
+        let (mut world, space, _) = cluster(Options { reserve_bytes: None, ..Options::small(17) });
+        let [writer, tablet] = [(); 2].map(|()| world.join(space, &["order"]));
+        let [held, written] = [(); 2].map(|()| personal(&mut world, writer));
+        world.sync(tablet);
+        world.isolate(tablet);
+        let batch = world.write_batch(tablet, vec![(new_order(), None), (append(written), None)]).unwrap();
+        world.run_for(secs(3));
+        if has_quota {
+            world.set_quota(tablet, 0);
+        } else {
+            world.set_free_bytes(tablet, Some(0));
+        }
+        fill(&mut world, writer, "order", 200, Some(3000));
+        erase(&mut world, written);
+        if restarts {
+            world.crash(tablet, Crash::Kill);
+            world.start(tablet);
+        }
+        world.reconnect(tablet);
+        world.wait_until("the rest is saved", secs(60), |world| world.is_saved(batch[0].change));
+        erase(&mut world, held);
+        world.wait_until_erased();
+        assert!(is_erased_on(&world, tablet, held) && is_erased_on(&world, tablet, written));
+        assert!(world.status(tablet).counts.present < 100, "the disk has stayed full");
+        world.settle();
+    }
+}
+
+#[test]
+fn the_refused_list_gives_up_what_was_erased_before_it_expired_and_keeps_what_has_only_expired() {
+    for kills_after_ms in [None, Some(20), Some(40), Some(60), Some(100)] {
+        let (mut world, space, _) = cluster(packing(18));
+        let tablet = world.join(space, &["order"]);
+        retain(&mut world, space, "order", true);
+        world.sync(tablet);
+        let [erased, expired] = [(); 2].map(|()| personal(&mut world, tablet));
+        world.isolate(tablet);
+        let late = world.write_batch(tablet, vec![(append(erased), Some(20_000)), (append(expired), None)]).unwrap();
+        erase(&mut world, erased);
+        expire_all(&mut world, space);
+        world.run_for(secs(10));
+        world.crash(tablet, Crash::Kill);
+        world.reconnect(tablet);
+        world.start(tablet);
+        if let Some(after_ms) = kills_after_ms {
+            world.run_for(ms(after_ms));
+            world.crash(tablet, Crash::Kill);
+            world.start(tablet);
+        }
+        world.sync(tablet);
+        world.wait_until("it is in no file", secs(60), |world| world.status(tablet).refused == 1);
+        world.run_for(secs(30));
+        assert_eq!(world.files_with(world.disk(tablet), &[erased]), [""; 0]);
+        assert!(matches!(world.replica(tablet).save_state(space, late[1].change), Ok(SaveState::Refused(_))));
+        world.settle();
+    }
 }

@@ -254,6 +254,32 @@ fn a_tablet_from_a_drawer_offers_nothing_back_and_only_its_edits_of_expired_obje
     }
 }
 
+#[test]
+fn a_tablet_whose_disk_is_full_or_hangs_takes_a_cutoff_and_saves_the_rest_of_a_batch() {
+    let faults: [fn(&mut World, Tablet); 3] = [
+        |world, tablet| world.set_free_bytes(tablet, Some(0)),
+        |world, tablet| world.set_quota(tablet, 0),
+        |world, tablet| world.set_disk_stalled(tablet, true),
+    ];
+    for fault in faults {
+        let (mut world, writer, _) = depot(Options { reserve_bytes: None, ..Options::small(21) });
+        let (space, tablet) = (writer.space, world.join(writer.space, &["photo", "order"]));
+        let old = fill(&mut world, writer, "photo", 3, None);
+        world.sync(tablet);
+        world.isolate(tablet);
+        let writes = [Target::Create("order".parse().unwrap()), Target::Append { object: old[0], parents: None }];
+        let written = world.write_batch(tablet, writes.map(|target| (target, None)).into()).unwrap();
+        world.run_for(secs(3));
+        fault(&mut world, tablet);
+        fill(&mut world, writer, "order", 200, Some(3000));
+        expire_all(&mut world, space);
+        world.reconnect(tablet);
+        world.wait_until("the rest is saved", secs(45), |world| world.is_saved(written[0].change));
+        assert!(!listed(&world, tablet).contains(&old[1]));
+        world.settle();
+    }
+}
+
 /// The content for the round's goal is gone before it has been sent.
 #[test]
 fn a_sync_ends_although_what_it_waits_for_expires() {

@@ -1,0 +1,171 @@
+//! Asking the node for the deletions that the feed does not bring.
+//!
+//! The feed has only the head of a skipped tree's purge, and nothing of one whose period has expired. And a full disk takes
+//! no frame at all, so such a device asks again and again what has been erased, and whether a period has expired.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use instep_model::{Deletion, Heads, Since, SpaceId, TreeId, TypeName, codec::Reader, verify_changes};
+use instep_wire::{Channel, Finding, LookUp, Now, PurgeCursor, Record, RequestId, ToNode};
+
+use crate::{
+    Result,
+    core::{Core, Level},
+    outbox::Local,
+    stream::{Stream, channel_of},
+};
+
+/// How often a device with a full disk asks.
+const POLL_EVERY: Duration = Duration::from_secs(15);
+/// A relay that changes its owner loses its answers, so a question is repeated after this long.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The most questions that wait for the node.
+const ASKED: usize = 4;
+/// The session numbers its requests from the bottom, and look-ups from the top.
+const FIRST_REQUEST: u64 = 1 << 31;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Question {
+    Purges,
+    Cutoffs,
+    PurgeOf(TreeId),
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Deletions {
+    /// With when each was sent.
+    asked: BTreeMap<Question, (RequestId, Now)>,
+    last_request: u16,
+    poll_at: Now,
+    purges: PurgeCursor,
+    needs_members: bool,
+}
+
+fn records_in(bytes: &[u8], space: SpaceId) -> impl Iterator<Item = Record> {
+    let mut input = Reader::new(bytes);
+    std::iter::from_fn(move || Record::decode(&mut input, space).ok())
+}
+
+impl Deletions {
+    /// Whether a deletion waits for the membership, which even a full disk then has to take.
+    pub fn needs_members(&self) -> bool {
+        self.needs_members
+    }
+
+    /// Sends the questions that are due.
+    pub fn ask(&mut self, core: &mut Core, local: &mut Local, stream: &mut Stream) {
+        let has_matched = stream.following().is_some_and(|following| following.has_matched(&TypeName::members()));
+        if self.needs_members && (stream.is_denied() || has_matched && local.trees().has_members(core)) {
+            self.needs_members = false;
+        }
+        let Some(channel) = stream.channel() else { return };
+        self.asked.retain(|_, (request, at)| channel_of(*request) == channel && !core.clock.due(*at + PATIENCE));
+        if core.room.level() == Level::Nothing && core.clock.due(self.poll_at) {
+            self.send(core, local, stream, channel, Question::Purges);
+            self.send(core, local, stream, channel, Question::Cutoffs);
+        }
+        local.review_refused(core);
+        for tree in local.awaited_purges().take(ASKED).filter(|_| !self.needs_members).collect::<Vec<_>>() {
+            if self.asked.len() < ASKED {
+                self.send(core, local, stream, channel, Question::PurgeOf(tree));
+            }
+        }
+    }
+
+    fn send(&mut self, core: &mut Core, local: &Local, stream: &mut Stream, channel: Channel, question: Question) {
+        if self.asked.contains_key(&question) {
+            return;
+        }
+        let what = match question {
+            Question::Purges => LookUp::Purges(self.purges),
+            Question::Cutoffs => {
+                let tree = local.trees().members().tree();
+                let held = local.received_heads(tree, local.locate(core, tree).ok().and_then(|(_, stub)| stub));
+                LookUp::Tree { tree, ty: Some(TypeName::members()), since: Since::Heads(held) }
+            }
+            Question::PurgeOf(tree) => {
+                let ty = local.locate(core, tree).ok().map(|(ty, _)| ty);
+                LookUp::Tree { tree, ty, since: Since::Heads(Heads::default()) }
+            }
+        };
+        self.last_request = self.last_request.wrapping_add(1);
+        let request = u64::from(channel) << 32 | FIRST_REQUEST | u64::from(self.last_request);
+        if what.is_within_limits() {
+            stream.send(core, &ToNode::LookUp { channel, request, what });
+        }
+        self.asked.insert(question, (request, core.clock.now));
+        core.clock.wake(core.clock.now + PATIENCE);
+    }
+
+    pub fn has_asked(&self, request: RequestId) -> bool {
+        self.asked.values().any(|(asked, _)| *asked == request)
+    }
+
+    /// Acts on an answer, in the open commit.
+    pub fn take_answer(
+        &mut self,
+        core: &mut Core,
+        local: &mut Local,
+        stream: &mut Stream,
+        request: RequestId,
+        finding: Finding,
+    ) -> Result<()> {
+        let Some((question, _)) = self.asked.extract_if(.., |_, (asked, _)| *asked == request).next() else {
+            return Ok(());
+        };
+        let space = local.id();
+        match (question, finding) {
+            (Question::Purges, Finding::Purges { trees, next }) => {
+                self.purges = next;
+                if trees.is_empty() {
+                    self.poll_at = core.clock.now + POLL_EVERY;
+                }
+                for tree in trees {
+                    local.note_listed_purge(core, tree);
+                }
+            }
+            (Question::Purges, _) => self.poll_at = core.clock.now + POLL_EVERY,
+            (Question::Cutoffs, Finding::Tree { records, is_cut, .. }) => {
+                let deletes = |it: Record| Deletion::of(space, &it.ty, it.change.tree(), &it.change).is_some();
+                if is_cut || records_in(&records, space).any(deletes) {
+                    self.fetch_members(core, stream);
+                }
+            }
+            (Question::Cutoffs, _) => {}
+            (Question::PurgeOf(tree), Finding::Tree { records, .. }) => {
+                let is_its_purge = |Record { ty, change, .. }: &Record| {
+                    change.purged_root().is_some_and(|root| root.id() == tree && (root.space, &root.ty) == (space, ty))
+                        && verify_changes([change])
+                };
+                match records_in(&records, space).next().filter(is_its_purge) {
+                    Some(purge) if local.trees().members().is_valid(&purge.change, &purge.ty) => {
+                        local.take_purge(core, &purge)?;
+                    }
+                    // Its author's grant is on its way.
+                    Some(_) => {
+                        self.fetch_members(core, stream);
+                        self.asked.insert(question, (request, core.clock.now));
+                        return Ok(());
+                    }
+                    None => {}
+                }
+                local.end_wait_for_purge(tree);
+            }
+            (Question::PurgeOf(tree), finding) => {
+                if finding == Finding::Erased {
+                    local.drop_if_expired(core, tree)?;
+                }
+                local.end_wait_for_purge(tree);
+            }
+        }
+        Ok(())
+    }
+
+    /// On a full disk, the frames of the membership wait behind all others. In a new session they come first.
+    fn fetch_members(&mut self, core: &mut Core, stream: &mut Stream) {
+        if core.room.level() == Level::Nothing && !self.needs_members {
+            self.needs_members = true;
+            stream.end_session(core);
+        }
+    }
+}
