@@ -283,7 +283,7 @@ fn a_new_owner_copies_a_space_while_objects_are_erased() {
 
 #[test]
 fn a_purge_that_comes_in_a_copy_takes_what_the_node_had_of_the_space_before() {
-    let options = Options { segment_bytes: Some(1 << 20), scrub_trees_per_s: Some(0), ..packing(16) };
+    let options = Options { segment_bytes: Some(1 << 20), scrub_trees_per_s: Some(0), has_parity: false, ..packing(16) };
     let (mut world, large, _) = cluster(options);
     // Beside this one, what moves away is too little of a file to have it written again.
     let writer = world.join(large, &["order"]);
