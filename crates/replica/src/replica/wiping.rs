@@ -8,7 +8,7 @@ use instep_wire::Now;
 
 use super::Replica;
 use crate::{
-    Error, Result,
+    Error, Output, Result,
     core::{Level, Purpose},
 };
 
@@ -57,11 +57,17 @@ impl Replica {
             !matches!(wiping.failure.take(), Some(Error::StorageFull)) && core.room.level() == Level::Content;
         let wiped = core.commit(|core| {
             core.txn.set_purpose(Purpose::Clearing);
-            Ok(core.store.wipe(has_room)?)
+            match core.store.wipe(has_room)? {
+                Wiped::Zeroing(job) => {
+                    core.outputs.push_back(Output::Job(job));
+                    Ok(Wiped::Some)
+                }
+                wiped => Ok(wiped),
+            }
         });
         match wiped {
             Ok(Wiped::Nothing) => return,
-            Ok(Wiped::Some) => {}
+            Ok(Wiped::Some | Wiped::Zeroing(_)) => {}
             Ok(Wiped::Moved(space, trees)) => {
                 self.spaces.entry(space).and_modify(|space| space.note_stored_anew(core, &trees));
             }

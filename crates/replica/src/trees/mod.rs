@@ -114,7 +114,7 @@ impl Trees {
         }
         self.remains = Remains::load(store, space)?;
         self.pins.load(store, space)?;
-        self.erased_payloads.load(store, space)?;
+        self.load_erasures(core)?;
         let members = TypeName::members();
         if let Some(stub) = undamaged(store.stub(space, &members, self.members.tree()))?.flatten() {
             for record in self.held_records(core, &members, &stub)? {

@@ -283,7 +283,8 @@ fn a_new_owner_copies_a_space_while_objects_are_erased() {
 
 #[test]
 fn a_purge_that_comes_in_a_copy_takes_what_the_node_had_of_the_space_before() {
-    let options = Options { segment_bytes: Some(1 << 20), scrub_trees_per_s: Some(0), has_parity: false, ..packing(16) };
+    let options =
+        Options { segment_bytes: Some(1 << 20), scrub_trees_per_s: Some(0), has_parity: false, ..packing(16) };
     let (mut world, large, _) = cluster(options);
     // Beside this one, what moves away is too little of a file to have it written again.
     let writer = world.join(large, &["order"]);
@@ -436,10 +437,9 @@ fn a_tablet_whose_disk_is_full_erases_all_the_same_and_saves_the_rest_of_a_batch
     }
 }
 
-#[test]
-fn the_refused_list_gives_up_what_was_erased_before_it_expired_and_keeps_what_has_only_expired() {
+fn return_after_an_erasure_and_an_expiry(are_nodes_refilled: bool) {
     for kills_after_ms in [None, Some(20), Some(40), Some(60), Some(100)] {
-        let (mut world, space, _) = cluster(packing(18));
+        let (mut world, space, owners) = cluster(packing(18));
         let tablet = world.join(space, &["order"]);
         retain(&mut world, space, "order", true);
         world.sync(tablet);
@@ -450,6 +450,12 @@ fn the_refused_list_gives_up_what_was_erased_before_it_expired_and_keeps_what_ha
         expire_all(&mut world, space);
         world.run_for(secs(10));
         world.crash(tablet, Crash::Kill);
+        for node in owners.into_iter().filter(|_| are_nodes_refilled) {
+            world.wipe(node);
+            world.start(node);
+            world.run_for(secs(10));
+            world.note_recovery();
+        }
         world.reconnect(tablet);
         world.start(tablet);
         if let Some(after_ms) = kills_after_ms {
@@ -458,10 +464,21 @@ fn the_refused_list_gives_up_what_was_erased_before_it_expired_and_keeps_what_ha
             world.start(tablet);
         }
         world.sync(tablet);
-        world.wait_until("it is in no file", secs(60), |world| world.status(tablet).refused == 1);
+        world.wait_until("the erased write leaves the list", secs(60), |world| world.status(tablet).refused == 1);
         world.run_for(secs(30));
         assert_eq!(world.files_with(world.disk(tablet), &[erased]), [""; 0]);
         assert!(matches!(world.replica(tablet).save_state(space, late[1].change), Ok(SaveState::Refused(_))));
         world.settle();
     }
+}
+
+#[test]
+fn the_refused_list_gives_up_what_was_erased_before_it_expired_and_keeps_what_has_only_expired() {
+    return_after_an_erasure_and_an_expiry(false);
+}
+
+#[test]
+#[should_panic(expected = "the erased write leaves the list")]
+fn so_it_does_after_the_nodes_have_been_refilled() {
+    return_after_an_erasure_and_an_expiry(true);
 }

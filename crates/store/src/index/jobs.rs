@@ -1,11 +1,6 @@
 //! The index's background work: flushing overlays to runs, merging runs, syncing commits, and deleting files.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    ops::Range,
-    sync::{Arc, Mutex},
-};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
 
 use instep_disk::{Job, Ticket};
 
@@ -20,7 +15,6 @@ use super::{
 use crate::{
     Error, Offset, Result,
     folder::Folder,
-    locked,
     log::{Files, Log, Segments, View},
     table::{LiveTypes, Remains, Rewrite, Run, Table},
 };
@@ -193,8 +187,6 @@ pub struct Jobs {
     /// How much content has been written since any was last synced, and the job that does that between flushes.
     unsynced_content_bytes: usize,
     syncing_content: SyncJob,
-    /// A job that has taken that place, and has yet to be given out.
-    unstarted: Mutex<Option<Job>>,
     flush_wanted: bool,
     /// Whether the caller wants it.
     is_flush_owed: bool,
@@ -510,9 +502,6 @@ impl Index {
     /// It never runs beside a flush, whose fsync could then succeed although this one had met a lost write.
     fn content_job(&mut self) -> Option<Job> {
         let jobs = &mut self.jobs;
-        if let Some(job) = locked(&jobs.unstarted).take() {
-            return Some(job);
-        }
         let due = jobs.unsynced_content_bytes > self.folder.overlay_bytes / CONTENT_SYNCS_PER_OVERLAY;
         if !due || jobs.flush.is_some() || jobs.syncing_content.is_some() {
             return None;
@@ -533,10 +522,10 @@ impl Index {
         self.jobs.generation
     }
 
-    /// Has a job do `work`, which fsyncs content. [`Index::settled_flush`] must allow that.
-    pub fn start_wiping(&mut self, work: impl FnOnce() -> io::Result<()> + Send + 'static) {
+    /// A job that does `work`, which fsyncs content. [`Index::settled_flush`] must allow that.
+    pub fn wiping_job(&mut self, work: impl FnOnce() -> io::Result<()> + Send + 'static) -> Job {
         assert!(self.settled_flush().is_some(), "the system reports a lost write to one fsync only");
-        *locked(&self.jobs.unstarted) = Some(start("wipe", &self.folder, &mut self.jobs.syncing_content, work));
+        start("wipe", &self.folder, &mut self.jobs.syncing_content, work)
     }
 
     /// Has the runs of the metadata up to this `generation` become one, which drops old values. Says whether they have.

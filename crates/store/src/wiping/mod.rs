@@ -11,6 +11,7 @@ mod copying;
 mod round;
 mod task;
 
+use instep_disk::Job;
 use instep_model::{
     SpaceId, TreeId, TypeName,
     codec::{Reader, put_varint},
@@ -33,12 +34,14 @@ pub(crate) struct Wiping {
 }
 
 /// What a step has done.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub enum Wiped {
     /// Nothing: it is done, or waits for a job.
     Nothing,
     /// Something, and the next step can follow at once.
     Some,
+    /// This job writes the zeros. Run it even if the commit fails.
+    Zeroing(Job),
     /// It has stored these trees' histories anew.
     Moved(SpaceId, Vec<TreeId>),
     /// It has dropped all of this type's content, since the disk has no room for a copy.
@@ -69,6 +72,11 @@ impl Store {
             Some(TypeState { files: Some(files), content, .. }) => Ok(files.shorten(content.end)?),
             _ => Ok(()),
         }
+    }
+
+    /// Does that for all of a space. It makes no fsync, so each opening after an erasure has to repeat it.
+    pub fn cut_off_all_uncommitted(&self, space: SpaceId) -> Result<()> {
+        self.index.catalog.types(space).try_for_each(|(number, _)| self.cut_off_uncommitted(number))
     }
 
     /// Whether a file may have content of this type that no history leads to, as after unpinning or narrowing.
@@ -122,7 +130,7 @@ impl Store {
         self.index.collect();
         if let Some(mut round) = self.side.wiping.round.take() {
             let wiped = round.go_on(&mut self.index)?;
-            self.side.wiping.round = Some(round).filter(|_| wiped != Wiped::Round);
+            self.side.wiping.round = Some(round).filter(|_| !matches!(wiped, Wiped::Round));
             return Ok(wiped);
         }
         let Some((task, value)) = Task::all(&self.index).next().transpose()? else {

@@ -9,6 +9,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use instep_disk::Job;
 use instep_model::codec::Reader;
 
 use super::{Kind, STEP_RECORDS, Task, Wiped};
@@ -60,7 +61,7 @@ impl Round {
                 }
             }
             Stage::Flushing(end) => match index.settled_flush() {
-                Some(flushed) if flushed > *end => self.zero(index, flushed),
+                Some(flushed) if flushed > *end => return Ok(Wiped::Zeroing(self.zero(index, flushed))),
                 Some(_) if index.is_flush_due(true) => index.flush_next(),
                 _ => return Ok(Wiped::Nothing),
             },
@@ -73,7 +74,7 @@ impl Round {
         Ok(Wiped::Some)
     }
 
-    fn zero(&mut self, index: &mut Index, flushed: Offset) {
+    fn zero(&mut self, index: &mut Index, flushed: Offset) -> Job {
         let files_of = |number| index.catalog.get(number)?.files.clone();
         let records = std::mem::take(&mut self.records).into_iter();
         let content = Vec::from_iter(records.filter_map(|(number, records)| Some((files_of(number)?, records))));
@@ -92,11 +93,11 @@ impl Round {
         };
         let outcome = Arc::new(OnceLock::new());
         self.stage = Stage::Zeroing(outcome.clone());
-        index.start_wiping(move || {
+        index.wiping_job(move || {
             let result = work();
             outcome.get_or_init(|| result.is_ok());
             result
-        });
+        })
     }
 
     fn end(&self, index: &mut Index) -> Wiped {

@@ -19,7 +19,10 @@ fn one_round_serves_all_types_that_are_stored_again() {
     for _ in 0..1000 {
         let wiped = store.wipe(true).unwrap();
         copies += usize::from(matches!(wiped, Wiped::Moved(..)));
-        rounds += usize::from(wiped == Wiped::Round);
+        rounds += usize::from(matches!(wiped, Wiped::Round));
+        if let Wiped::Zeroing(job) = wiped {
+            job.run();
+        }
         store.commit_durably().unwrap();
         store.run_jobs();
     }
