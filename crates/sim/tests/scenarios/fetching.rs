@@ -351,6 +351,10 @@ fn a_fetch_gives_no_old_version_of_an_object_that_was_saved_without_its_authors_
     world.sync(office);
     let edit = world.edit(office, created.object);
     world.wait_saved(edit);
+    // The node's answer overtakes these edits, and so the cutoff behind them.
+    for days in 1..300 {
+        world.retain(space, "photo", Some(secs(days * 86_400)), true);
+    }
     crate::retention::expire_all(&mut world, space);
 
     world.start(tablet);
