@@ -26,6 +26,9 @@ use crate::{
 /// A process that asks to be woken at once this many times running, with no input, is going nowhere.
 const SPIN_LIMIT: u32 = 100_000;
 
+/// What a wall clock that is right shows when a world begins.
+pub(crate) const TRUE_CLOCK_MS: u64 = 1_800_000_000_000;
+
 /// One machine of a world.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Host(pub(crate) usize);
@@ -113,7 +116,7 @@ impl World {
             conns: BTreeMap::new(),
             dials: BTreeSet::new(),
             started_at: self.now,
-            wall_clock_ms: 1_800_000_000_000,
+            wall_clock_ms: TRUE_CLOCK_MS,
             wake_at: None,
             tick_due: false,
             spins: 0,

@@ -1,6 +1,6 @@
 //! Setting a device's pace, and what it may then do on its link.
 
-use instep_replica::{Pace, Problem, Result};
+use instep_replica::{Pace, Problem, Result, SaveState};
 
 use crate::{Host, Tablet, World};
 
@@ -19,9 +19,12 @@ impl World {
 
     /// Whether a tablet is paused, or thrifty with a large payload in its outbox, behind which other writes may wait.
     pub(crate) fn is_held_by_its_pace(&self, tablet: Tablet) -> bool {
+        // A verdict that was sent can be lost with its connection.
+        let is_unsaved = |id| matches!(self.replica(tablet).save_state(tablet.space, id), Ok(SaveState::Unsaved));
+        let mut large = self.record.changes.iter().filter(|(_, it)| it.author == tablet && it.is_large());
         match self.pace_of(tablet.host) {
             Pace::Live => false,
-            Pace::Thrifty => self.record.changes.values().any(|it| it.author == tablet && it.awaits_verdict()),
+            Pace::Thrifty => large.any(|(id, it)| it.awaits_verdict() || is_unsaved(*id)),
             Pace::Paused => true,
         }
     }

@@ -30,7 +30,11 @@ use rand::{Rng, seq::IndexedRandom};
 use self::strikes::FAULTS;
 pub use self::{maps::run_map_seed, zones::run_zone_seed};
 pub(crate) use self::{strikes::Fault, work::TYPES};
-use crate::{Holes, Host, Link, Options, Tablet, World, machine::Kind, ms};
+use crate::{
+    Holes, Host, Link, Options, Tablet, World,
+    machine::{Kind, TRUE_CLOCK_MS},
+    ms,
+};
 
 /// What a run that kept every promise did.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -64,6 +68,7 @@ pub(crate) struct Run {
     pub(crate) tablets: Vec<Tablet>,
     pub(crate) faults: Vec<(Fault, u32)>,
     large_payloads: bool,
+    has_retention: bool,
     /// How many more times a tablet may make enough objects at once for pages and range comparisons.
     bursts: u32,
     /// How many times longer the pauses are, so that a long link gets something done between faults.
@@ -141,10 +146,11 @@ fn play(mut run: Run, seed: u64) -> Outcome {
     let mut dwells = run.pick(&[0, 1]);
     let can_hold_streams = run.world.options.shipment_bytes.is_some() && run.world.options.far_behind_bytes.is_some();
     let backup = (seed % 16 == 6).then(|| SimDisk::new(seed));
-    // The operator would build on edits that such a restore has lost.
-    let has_retention = seed / 3 % 3 == 2 && run.faults.iter().all(|(fault, _)| *fault != Fault::RestoredCluster);
+    if seed / 3 % 3 == 2 {
+        run.begin_retention();
+    }
     for step in 0..steps {
-        if has_retention {
+        if run.has_retention {
             run.tend_retention(step);
         }
         if let Some(dest) = backup.as_ref().filter(|_| step % 10 == 9) {
@@ -250,6 +256,7 @@ impl Run {
             tablets,
             faults,
             large_payloads,
+            has_retention: false,
             bursts,
             stretch: 1,
             undos,
@@ -323,12 +330,13 @@ impl Run {
             bits_per_second: self.pick(if is_node { &[5, 100, 10_000] } else { &[2, 20, 1000] }) * 1_000_000,
         };
         let (job_time, new_beat) = (self.up_to(&[1, 5, 50]), ms(self.pick(&[50, 300, 1000])));
-        let wall_clock_ms = self.pick(&[0, 1_800_000_000_000, 1_800_086_400_000]);
+        let wall_clock_ms = self.pick(&[0, TRUE_CLOCK_MS, TRUE_CLOCK_MS + 86_400_000]);
         let machine = &mut self.world.machines[host.0];
         machine.link = link;
         machine.job_time = job_time;
+        machine.wall_clock_ms =
+            if is_node && self.has_retention { wall_clock_ms.max(TRUE_CLOCK_MS) } else { wall_clock_ms };
         if let Kind::Device { beat, .. } = &mut machine.kind {
-            machine.wall_clock_ms = wall_clock_ms;
             *beat = new_beat;
         }
     }

@@ -1,9 +1,18 @@
 //! The operator sets, changes and lifts rules of retention, and runs `cluster expire`, at any step of a run.
 
 use super::{Run, TYPES};
-use crate::ms;
+use crate::{machine::TRUE_CLOCK_MS, ms};
 
 impl Run {
+    /// A node whose clock is behind refuses rules and cutoffs, so from now on a node's wrong clock is ahead.
+    pub(super) fn begin_retention(&mut self) {
+        self.has_retention = true;
+        for node in &self.world.nodes {
+            let clock_ms = &mut self.world.machines[node.0].wall_clock_ms;
+            *clock_ms = TRUE_CLOCK_MS.max(*clock_ms);
+        }
+    }
+
     pub(super) fn tend_retention(&mut self, step: u32) {
         let space = self.pick(&self.tablets.clone()).space;
         if step % 20 == 5 || step == 6 {

@@ -266,7 +266,12 @@ impl Run {
             Fault::RestoredCluster if self.cluster_backup.is_empty() => {
                 return self.cluster_backup = self.world.back_up_cluster();
             }
-            Fault::RestoredCluster => self.world.restore_cluster(&self.cluster_backup),
+            Fault::RestoredCluster => {
+                self.world.restore_cluster(&self.cluster_backup);
+                if self.has_retention {
+                    self.world.repeat_member_edits();
+                }
+            }
             Fault::ReplacedDeadNode if !self.world.is_in_map(node) || !self.world.is_map_in_force() => return,
             Fault::ReplacedDeadNode => {
                 self.world.destroy(node);
