@@ -11,6 +11,7 @@ mod copying;
 mod dead_ends;
 mod deletions;
 mod erasure;
+mod expiry_in_the_feed;
 mod far_behind;
 mod fetching;
 mod field_cases;

@@ -269,7 +269,8 @@ fn a_relay_hears_of_a_revocation_before_an_answer_that_was_read_across_it() {
     hot.world.call(revoked, |replica, now| replica.pin(revoked.space, photo, true, now)).unwrap();
     hot.world.run_for(ms(200));
     let owner = owners.into_iter().find(|owner| hot.world.held_jobs(*owner) > 0).expect("a job is to read it");
-    hot.world.intercept(revoked, |message| assert!(!matches!(message, ToDevice::Pulled { .. })));
+    hot.world
+        .intercept(revoked, |message| assert!(!matches!(message, ToDevice::Pulled { .. } | ToDevice::LookedUp { .. })));
     let digest = |world: &World| world.node(owner).store().space_digest(revoked.space);
     // The owner has just flushed, so the revocation waits for the next flush.
     let edit = hot.world.edit(hot.writer, hot.objects[0]);

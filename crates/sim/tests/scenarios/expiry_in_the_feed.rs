@@ -1,0 +1,71 @@
+//! What a node sends its devices around the moment at which a period expires.
+
+use instep_sim::{Crash, Options, ms, secs};
+use instep_wire::ToDevice;
+
+use crate::{
+    cluster, fill,
+    retention::{expire_all, retain},
+    spread_cluster,
+};
+
+#[test]
+fn a_skipped_type_that_takes_the_place_of_an_expired_period_comes_without_its_content() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let (writer, tablet) = (world.join(space, &["photo", "log"]), world.join(space, &["photo"]));
+    retain(&mut world, space, "photo", true);
+    fill(&mut world, writer, "photo", 3, None);
+    world.sync(tablet);
+    expire_all(&mut world, space);
+    world.sync(tablet);
+
+    let before = world.traffic(tablet).bytes_down;
+    for _ in 0..10 {
+        fill(&mut world, writer, "log", 2, Some(10_000));
+        world.sync(tablet);
+    }
+    let sent = world.traffic(tablet).bytes_down - before;
+    assert!(sent < 10_000, "twenty heads took {sent} bytes");
+    world.settle();
+}
+
+#[test]
+fn an_edit_that_is_logged_beside_its_cutoff_is_sent_to_no_tablet_that_returns() {
+    for lead_ms in (0..120).step_by(10) {
+        let (mut world, space, owners) = spread_cluster(1);
+        let [writers, readers] = [(); 2].map(|()| {
+            owners.map(|owner| {
+                let tablet = world.join(space, &["photo"]);
+                world.reach_only(tablet, owner);
+                tablet
+            })
+        });
+        retain(&mut world, space, "photo", true);
+        world.sync(writers[0]);
+        let photo = fill(&mut world, writers[0], "photo", 1, None)[0];
+        world.run_for(secs(11));
+        for reader in readers {
+            world.sync(reader);
+            world.crash(reader, Crash::Kill);
+        }
+        world.expire(space);
+        world.run_for(ms(lead_ms));
+        for writer in writers {
+            if !world.heads(writer, photo).is_empty() {
+                world.edit(writer, photo);
+            }
+        }
+        world.run_for(secs(1));
+        assert!(world.has_expired(photo));
+
+        for reader in readers {
+            world.intercept(reader, |message| match message {
+                ToDevice::Feed { ty, .. } => assert!(ty.is_members(), "{ty:?} has expired"),
+                ToDevice::Started { types, .. } => assert!(types.len() == 1, "{types:?} has an expired period"),
+                _ => {}
+            });
+            world.start(reader);
+            world.sync(reader);
+        }
+    }
+}
