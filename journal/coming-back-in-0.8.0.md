@@ -27,7 +27,7 @@ Links have 20 Mbit/s and 60 ms. CPU is that of all nodes, in ms for each MB that
 | the same run | 1,000, that zone reaches only devices | 4.2 s | 6.5 s | 8.9 (19.4) | 8.8; 5.9 |
 
 In the run at full size the host took 207 s from the machine's processors, against under 5 s in the runs of `headline` at a tenth, and the runner's timers were 783 ms late.
-Its times are no baseline; [the manual's](../docs/reference/performance.md) were 5.5 to 6.2 s. At a tenth the link's own time is 3.6 s.
+Its times are no baseline; [the manual's](performance-0.8.0.md#the-main-job) were 5.5 to 6.2 s. At a tenth the link's own time is 3.6 s.
 
 The report's floor counts payloads as they are written, so compressed JSON comes to half of it. It compares runs, and is no roofline.
 

@@ -1,6 +1,6 @@
 # The main job at 0.7.0, and what is still in its way
 
-[The manual](../docs/reference/performance.md#the-main-job) has the method. cc278ba and 0.6.0 took turns on one machine, each with its own runner. A cell gives seeds 1, 2 and 3.
+[The page of that time](performance-0.8.0.md#the-main-job) has the method. cc278ba and 0.6.0 took turns on one machine, each with its own runner. A cell gives seeds 1, 2 and 3.
 
 | with JSON | target | 0.7.0 | 0.6.0 | |
 |---|---|---|---|---|

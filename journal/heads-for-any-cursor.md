@@ -79,7 +79,7 @@ So the cliff is gone, but no run has met the 3 ms. Nothing has been profiled.
 
 ## At full size
 
-[The manual](../docs/reference/performance.md#longer-absences-and-new-tablets) has the runs on a quiet machine, which came later.
+[The page of that time](performance-0.8.0.md#longer-absences-and-new-tablets) has the runs on a quiet machine, which came later.
 
 Before them, half of `tunnel`'s crowd returned on a machine with a load of 80. It took 54 s at p99 where the link needs 29, although the nodes used under 4 cores.
 Each node had made 4,000 to 7,000 runs in jobs, and a link seemed to run dry whenever one was late. Two things were changed, and their gains were not measured apart.

@@ -211,5 +211,5 @@ So the time to step is within the old range, and misses 5.7 s. The median is 5.1
 
 ## After retention, erasure and local changes of map
 
-Three more alternations, at 40a52ad2, are in [the manual](../docs/reference/performance.md#the-main-job). The crowd's p99 overlaps 0.8.0's, so no gain is claimed for a minute away.
+Three more alternations, at 40a52ad2, are in [the page of that time](performance-0.8.0.md#the-main-job). The crowd's p99 overlaps 0.8.0's, so no gain is claimed for a minute away.
 Saves are slower at p99 in every pair, which they were not at f047549d. That has not been profiled. Sign-offs are current later, 2.5 s against 1.8, as work orders now go first.

@@ -58,7 +58,7 @@ The price is two more hand-overs between threads, and an answer that the feed ca
 
 ## Measured
 
-[The manual](../docs/reference/performance.md#widening) has the runs. On nodes of one core a crowd's widening takes a quarter longer than in 0.8.0, and 6 core-seconds more on each node.
+[The page of that time](performance-0.8.0.md#widening) has the runs. On nodes of one core a crowd's widening takes a quarter longer than in 0.8.0, and 6 core-seconds more on each node.
 That is about what the first pass over packs should add: see [the profile](#what-limits-it).
 
 The gain of each change by itself was not measured on real processes, nor was a lone tablet's first pass.

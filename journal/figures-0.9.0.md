@@ -1,0 +1,49 @@
+# The figures of 0.9.0
+
+[The manual's page](performance-0.8.0.md) had come to mix three versions, and several targets had been measured only beside other work. So they were run again on virtual machines of 32 cores that ran nothing else.
+[The manual](../docs/reference/performance.md) has the results. This entry has what it leaves out: the other side of each comparison, and the doubts.
+
+## Against the first working version
+
+`workloads/targets/scaled.toml`, three alternations:
+
+| | 530ebac | a1c68c4b |
+|---|---|---|
+| time to step at p99 | 24.9, 26.6, 24.6 s | 6.35, 6.38, 6.54 s |
+| the nodes' core-seconds | | 183 to 191 |
+| saves at p99 | | 200, 109, 190 ms |
+
+At about that commit, three runs of the peers' workload gave 1.10 to 1.13 s for a return, 4.7 s for a join, and 1.76 to 1.80 s for a widening. The widening's bytes need 1.64 s, so its target of 1.85 leaves three round trips.
+
+## Capacity at 30 nodes
+
+The ratio to ten clusters of three was 66%, and is now 93, 93 and 87%. Both the code and the method have changed: the ten clusters are now measured over the same seconds.
+One cluster saved 94,443, 88,421 and 77,112 changes a second, and ten saved 101,982, 94,833 and 88,781. The machine's processors waited 8, 28 and 56 s for the host's during those rounds, so the rates fell as the host got busier.
+
+A change in a small space still costs 861 to 950 µs, against 550. Of 882, the threads for peers took 324, serving 268, quiet spaces 190 and saving 88.
+
+## An idle machine can have a busy host
+
+Three runs at de792b23 had a host that kept the machine's processors waiting. 0.8.0 did not run beside them.
+
+| | processors waited | crowd: median; p99 | saves: p99; longest | the nodes' core-seconds | the runner was late by |
+|---|---|---|---|---|---|
+| `headline 9401` | 569 s in 371 | 8.8; 11.4 s | 2.2; 2.7 s | 265 | 2.0 s |
+| `burst 83` | 423 s in 361 | 8.0; 9.8 s | 1.7; 1.9 s | 268 | 0.3 s |
+| `slow-relays 9402` | 414 s in 114 | 3.9; 4.6 s | 2.5; 2.8 s | 388 | 0.3 s |
+
+No promise broke. In the first run the median tablet's link stood idle for about 4 s, and the ten slowest had each used two nodes.
+
+## The tablet, side by side
+
+A run on a busy machine had [suggested](tablet-store.md#cpu) that a catch-up had become a fifth dearer. It has not. Both versions ran at once, with 3M objects, on a quiet host:
+
+| | 0.8.0 (ccdbf577) | 7fda2ee4 |
+|---|---|---|
+| time to step on a quarter of a core | 7.18, 7.71, 7.28 s | 7.40, 7.29, 8.20 s |
+| its CPU | 1.70, 1.81, 1.72 s | 1.72, 1.67, 1.93 s |
+| CPU on a whole core | 1.94, 2.07, 1.91 s | 1.91, 2.07, 2.11 s |
+| flash for a catch-up | 61 MB | 46 to 48 MB |
+| in step for 42 s: CPU; flash | 6.5%; 1.20 MB/s | 6.4%; 0.95 MB/s |
+| reads; writes in step, at p99 | 0.74; 9.6 ms | 1.17; 4.4 ms |
+| a bare fsync meanwhile, at p99 | 5.7 ms | 1.8 ms |
