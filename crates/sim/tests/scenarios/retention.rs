@@ -280,6 +280,21 @@ fn a_tablet_whose_disk_is_full_or_hangs_takes_a_cutoff_and_saves_the_rest_of_a_b
     }
 }
 
+#[test]
+fn an_expiry_frees_a_full_tablet_that_has_no_writes_of_its_own() {
+    let (mut world, writer, _) = depot(Options { reserve_bytes: None, ..Options::large(30) });
+    let tablet = world.join(writer.space, &["photo"]);
+    fill(&mut world, writer, "photo", 100, Some(15_000));
+    world.sync(tablet);
+    let before = disk_bytes(&world, tablet);
+    world.set_free_bytes(tablet, Some(0));
+    fill(&mut world, writer, "order", 200, None);
+    expire_all(&mut world, writer.space);
+    world.wait_until("the photos are gone", secs(120), |world| world.status(tablet).counts.present == 0);
+    world.wait_until("their space is free", secs(60), |world| disk_bytes(world, tablet) + 1_000_000 < before);
+    world.settle();
+}
+
 /// The content for the round's goal is gone before it has been sent.
 #[test]
 fn a_sync_ends_although_what_it_waits_for_expires() {
