@@ -278,13 +278,7 @@ impl Index {
             if let Some(stub) = &new {
                 stub.encode(&mut bytes);
             }
-            let has_twins = self.catalog.get(number).is_none_or(|state| state.has_twins);
-            if old.is_some() && new.is_some() && !has_twins && !self.folder.is_node() {
-                self.draft.push(Operation::Put(TableId::Stubs, &prefix_key(number, id.prefix()), Some(&bytes)));
-                self.tables[TableId::Stubs as usize].put(&tree_key(number, id), Some(&bytes));
-            } else {
-                self.put(TableId::Stubs, &tree_key(number, id), new.as_ref().map(|_| &bytes[..]));
-            }
+            self.put(TableId::Stubs, &tree_key(number, id), new.as_ref().map(|_| &bytes[..]));
             self.scratch = bytes;
         }
         let recent = self.recent.get_mut().unwrap_or_else(PoisonError::into_inner);

@@ -190,12 +190,6 @@ impl Index {
                         return self.tables[TableId::Stubs as usize].replay_slab(generation, slab);
                     }
                 };
-                let is_short = table == TableId::Stubs && key.len() == PREFIX_KEY_BYTES;
-                let whole = if is_short { self.table(table).sole(key, |key, _| key.to_vec())? } else { None };
-                if is_short && whole.is_none() {
-                    return Ok(());
-                }
-                let key = whole.as_deref().unwrap_or(key);
                 if counting && table == TableId::Stubs {
                     let number = number_of(key);
                     self.count_replayed(key, value.and_then(|bytes| Stub::decode(tree_of(key), bytes, 0).ok()))?;
