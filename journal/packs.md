@@ -73,6 +73,9 @@ Otherwise the last sweep passed: 2,030 seeds that pack, and 3,016 that also dama
 Three nodes of 0.8.0 took 83,000 changes of 14 kB, which crossed the first gibibyte, and one was wiped on the way, so that it had an extent of 342 MiB. The new program packed all three logs, from 1,136 MiB to 480,
 in 38 s and through 24 kills. `verify` found the two that it was run on sound, a wiped node refilled from the packs, and a new device got every object.
 
+`tools/packing-old-folders.py` was later run once for each of 0.5.0, 0.6.0, 0.7.0 and 0.8.0. Each node had 172 MB, and from 0.6.0 on one had an extent too. An erasure made those files due.
+All twelve logs were packed to 93 MB, through about a dozen kills each. `verify` found them sound, and the old writer and a new device had all 40,002 objects.
+
 ## A false alarm
 
 The simulator's check that packing changes no later file failed in one seed of 12,000 (209943, which has since shifted). The next segment had been damaged half a second before, and the first bytes that differed were

@@ -1,8 +1,10 @@
 """A large payload is called saved with too few copies, or does not come back."""
 
 import os
+import re
 import shutil
 import time
+from pathlib import Path
 from collections.abc import Sequence
 
 from catalogue import Seen, case
@@ -160,3 +162,33 @@ def refill_gives_up_a_video_that_is_still_arriving(rig: Rig) -> Seen:
     time.sleep(3)
     _reset_until_ready(node, [] if rig.is_control else [owners.to_first.dialled_by_sink])
     return owners.lose_the_second(made)
+
+
+@case(90)
+def erased_photos_are_logged_as_lost(rig: Rig) -> Seen:
+    """A node comes back on an old folder that lacks five photos. All but one have been erased, and that one is really lost.
+
+    In the control the folder has the erased ones.
+    """
+    node, *others = rig.start()
+    writer = rig.device("writer")
+    lost, *erased = (it["id"] for it in writer.fill("photo", 5, 50_000))
+    writer.flush()
+    writer.wipe()
+
+    def files(folder: Path, *objects: str) -> list[Path]:
+        return [file for it in objects for file in folder.glob(f"payloads/*/*/{it}-*")]
+
+    until(lambda: all(len(files(it.data, lost, *erased)) == 5 for it in rig.nodes), "all owners have the photos")
+    node.back_up()
+    node.restore()
+    rig.instep("space", "erase", rig.space, *erased, "--yes", *rig.admin)
+    until(lambda: not any(files(it.data, *erased) for it in others), "the others remove the erased photos")
+    gone = [] if rig.is_control else files(node.data, *erased)
+    for file in gone + [file for it in rig.nodes for file in files(it.data, lost)]:
+        file.unlink()
+    node.start("--recover")
+    until(lambda: node.has_logged("no node has these large payloads"), "the real loss is logged")
+    time.sleep(12)
+    count = sum(map(int, re.findall(r"no node has these large payloads.* count=(\d+)", node.log_file.read_text())))
+    return count != 1, f"the log calls {count} lost"

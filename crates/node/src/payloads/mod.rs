@@ -22,7 +22,6 @@ mod witness;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io::ErrorKind,
-    time::Duration,
 };
 
 use appeals::Appeals;
@@ -61,8 +60,6 @@ const CROWD: usize = MISSING / 4;
 const HOLDS: usize = 4096;
 /// How many that have waited are taken up in one turn, and how many that have made room on one beat.
 const TAKEN_UP: usize = 64;
-/// How often the log may say that payloads are lost.
-const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// A logged change's payload that is being fetched.
 struct Missing {
@@ -539,11 +536,7 @@ impl Payloads {
         self.failures.forget_old(now);
         let known = self.roll.unknown_from().into_iter().fold(ledger.saved, Offset::min);
         ledger.payloads_lacked = (known, self.lacks.count_before(known) as u64);
-        if self.newly_lost > 0 && now >= self.warn_at {
-            tracing::error!(count = self.newly_lost, "no node has these large payloads; asking the devices for them");
-            self.newly_lost = 0;
-            self.warn_at = now + WARN_EVERY;
-        }
+        self.report_losses(now);
     }
 
     /// See [`Appeals::calls`].

@@ -16,6 +16,9 @@ use crate::{ledger::Ledger, log::Log, map::Lane, protocol::Message, ready::Ready
 /// The pause between rounds while the node waits for the payload, and once it need not.
 const PAUSE: Duration = Duration::from_secs(1);
 const LONG_PAUSE: Duration = Duration::from_secs(5);
+/// How long a loss has to stand, once the co-owners have been read, before it is logged. They may have removed the payload
+/// under a deletion that this node has yet to apply.
+const WARN_AFTER: Duration = Duration::from_secs(10);
 
 /// A peer's word on whether it has a payload.
 pub(crate) struct Testimony<'a> {
@@ -124,6 +127,18 @@ impl Payloads {
         }
     }
 
+    /// Logs the new losses that have stood.
+    pub(super) fn report_losses(&mut self, now: Now) {
+        if self.newly_lost == 0 || now < self.warn_at {
+            return;
+        }
+        let still_lost = self.lacks.spaces().map(|space| self.lost_count(space)).sum();
+        let count = std::mem::take(&mut self.newly_lost).min(still_lost);
+        if count > 0 {
+            tracing::error!(count, "no node has these large payloads; asking the devices for them");
+        }
+    }
+
     /// Draws the conclusion, if all have answered.
     fn end_round(
         &mut self,
@@ -146,6 +161,9 @@ impl Payloads {
             return self.search(ledger, ready, replication, key, now);
         }
         if finding == Finding::Lost {
+            if self.newly_lost == 0 || replication.groups().is_reading(ledger.me(), &place) {
+                self.warn_at = now + WARN_AFTER;
+            }
             self.newly_lost += u64::from(!is_witness);
             self.witness.note_lost(key, layout);
         } else if missing.search.is_held_by_any(others) {
