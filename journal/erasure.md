@@ -42,6 +42,8 @@ Three nodes and a device on one machine, whose load was several times its cores;
 
 So a restart misses the target: the scrub reads 16 MB a second, and takes turns with the packing. The command took 0.03 to 0.13 s. A command that saves one write took a median of 0.13 s before and 0.20 s meanwhile, and at worst 0.95 s.
 
+Since then, the index marks a space until its files are rewritten, and a restart searches those files without waiting for the scrub. That has not been timed again.
+
 ## Wrong guesses
 
 A dictionary first served from the offset at which its sample began. After a failed commit, later records lay before that, and could not be read. The store's test of full disks showed it.
@@ -52,5 +54,4 @@ A `sync` that has paused the feed would wait for content that is erased meanwhil
 
 - A node keeps each purge in memory for good, also once a cutoff has overtaken it, and each new link goes through all of them. Millions have not been tried.
 - `changes` keeps the ids of an erased long history.
-- A device at the end of its disk takes no content, and so no purge.
 - A device that fetches on demand nearly always has strays, so each erasure in that type has it copy what it holds of the type. That is little, by the nature of such types.

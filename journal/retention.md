@@ -57,6 +57,18 @@ In another such run, at a load of up to 300, a `keep` had between 200,000 and 55
 
 At lower rates the tablet's disk grows with its log of changed objects, until that has its million ids.
 
+The defaults were run once more at 7fda2ee4. This time the writer kept up, with 360,000 objects in each `keep`, and each expiry also wiped the tablet's tables.
+
+| peak MB in `keep` | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 10th against 3rd |
+|---|---|---|---|---|---|---|---|---|---|---|
+| node's disk | 529 | 552 | 555 | 567 | 579 | 562 | 575 | 552 | 561 | +1.5% |
+| its memory | 517 | 491 | 506 | 463 | 491 | 500 | 498 | 528 | 557 | **+13.5%** |
+| tablet's disk | 537 | 582 | 575 | 583 | 594 | 556 | 559 | 568 | 545 | −6.3% |
+| its memory | 78 | 87 | 92 | 94 | 95 | 95 | 98 | 99 | 97 | **+11.8%** |
+| backup | 190 | 190 | 190 | 190 | 190 | 190 | 190 | 190 | 190 | 0 |
+
+So the uneven writer was a wrong guess. The tablet gains 3% from the fifth on. The node was still rising at the end, and nobody has profiled that.
+
 ### Why memory grows
 
 The guess was a leak for each period. There were two, but of a few hundred bytes each. Nearly all of the growth of a node's live heap is two buffers that fill by bytes written, whatever `keep` is.
@@ -95,7 +107,7 @@ So the aim is still missed as it is worded: it counts the filling of buffers. Th
 Not explained by measurement:
 
 - The node's resident memory rose by another 10% from the 15th `keep` to the 64th. Under heaptrack it also rose further than the live heap, from 155 to 184 MB. The cache of runs and the allocator are the likely causes.
-- The run at 3,000 objects a second was not profiled. Both buffers are full within its first `keep`, so its 10% has another cause, of which the writer's uneven rate may be half.
+- The run at 3,000 objects a second was not profiled. Both buffers are full within its first `keep`, so its 10% has another cause.
 - In both long runs under heaptrack the writer fell behind, and its disk grew from 7 MB to about 80 MB. In the plain run it stayed at 11 MB. With so short a `keep`, late writes may have filled the refused list.
 
 ## Tests
@@ -113,7 +125,5 @@ Eight planted bugs were seen caught. Two more were not, by 48 seeds, and have no
 ## Left
 
 - A device that has never synced puts new objects in the plain type. Once that has expired, they are refused.
-- A tablet with no room at all cannot store the cutoff that would free some.
-- While a tablet's disk is full or hung, a batch with a write to an expired object waits as a whole. The simulator's check of progress excuses that.
 - Tables have no column for `expires_ms`.
 - The timer has not been run under systemd.

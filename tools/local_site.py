@@ -41,10 +41,20 @@ class LocalSite:
         self.ends = ends
         self.folders = folders or [work / f"node-{number}" for number in range(3)]
         self.run("cluster", "init", "c", *(f"--node={free_address()}" for _ in self.folders))
-        self.nodes = []
-        for number, folder in enumerate(self.folders):
-            words = ["node", "run", "--cluster=c/cluster.toml", f"--key=c/node-{number}.key", f"--data={folder}"]
-            self.nodes.append(self.start(*words, f"--http={free_address()}", "--log=warn"))
+        self.nodes = [self.start_node(number) for number in range(len(self.folders))]
+
+    def start_node(self, number: int) -> subprocess.Popen[bytes]:
+        files = ["--cluster=c/cluster.toml", f"--key=c/node-{number}.key", f"--data={self.folders[number]}"]
+        return self.start("node", "run", *files, f"--http={free_address()}", "--log=warn")
+
+    def kill_and_restart(self, number: int) -> None:
+        self.nodes[number].kill()
+        self.nodes[number].wait()
+        self.nodes[number] = self.start_node(number)
+
+    def stop_node(self, number: int) -> None:
+        self.nodes[number].terminate()
+        self.nodes[number].wait()
 
     def start(self, *words: str) -> subprocess.Popen[bytes]:
         process = self.ends.enter_context(

@@ -5,3 +5,6 @@
 **Symptom.** With all three full, a revocation and `space delete` were saved, and the nodes on ext4 and tmpfs got their room back. The one on btrfs did not, in two runs of two. In the second it logged about ten errors a second.
 
 The cause has not been traced.
+
+**Tried since.** `file_systems/deleting_a_space_frees_nothing_on_a_full_btrfs` in checks/bugs fills only the node on btrfs, and the other two go on. That node recovers: in 3 s with changes of 10 kB, and in 28 s with 250 bytes, once each.
+Nothing was changed for it, and three full disks have not been tried again.

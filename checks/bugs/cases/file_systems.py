@@ -4,9 +4,9 @@ import contextlib
 import time
 
 from catalogue import Seen, case
-from disks import Btrfs, FaultyDisk
+from disks import Btrfs, Ext4, FaultyDisk
 from rig import Rig
-from waits import NEVER, after, need, shell, waited
+from waits import NEVER, after, need, shell, until, waited
 
 
 @case(60)
@@ -63,6 +63,33 @@ def full_btrfs_ends_a_node_when_another_restarts(rig: Rig) -> Seen:
         disk.unfill()
     took = writer.time_to_save("note", {"n": 1}, 30)
     return took == NEVER, f"a small write was saved {after(took)}"
+
+
+@case(120)
+def deleting_a_space_frees_nothing_on_a_full_btrfs(rig: Rig) -> Seen:
+    """The node's own log has filled the disk, and the other two have gone on. The control is on ext4."""
+    full = rig.init()[0]
+    disk = rig.disk(Ext4 if rig.is_control else Btrfs, 300, full)
+    if not rig.is_control:
+        shell("btrfs", "quota", "disable", disk.path)
+    rig.start()
+    doomed = rig.device("doomed", spaces=[rig.new_space("doomed")])
+    kept = rig.device("kept")
+    for _ in range(40):
+        doomed.fill("note", 12_000, 250)
+        kept.fill("note", 3000, 250)
+        doomed.flush()
+        kept.flush()
+    until(lambda: not full.is_ready(), "the node is full")
+    rig.revoke("doomed", doomed)
+    rig.instep("space", "delete", "doomed", "--yes", *rig.admin)
+
+    def has_recovered() -> bool:
+        is_in_step = full.digest(rig.space) == rig.nodes[1].digest(rig.space)
+        return is_in_step and full.is_ready() and disk.free() > 100 << 20
+
+    took = waited(has_recovered, 90)
+    return took == NEVER, f"the node recovered {after(took)}, and has {disk.free() >> 20} MiB free"
 
 
 @case(40)
