@@ -16,6 +16,9 @@ impl Feed {
         let erased = space.types.iter_mut().filter_map(|it| std::mem::take(&mut it.has_erased).then(|| it.ty.plain()));
         // A type's periods share a codebook, which any of their runs may carry.
         for ty in BTreeSet::from_iter(erased) {
+            if let Some(supply) = self.relays.any_supply(id) {
+                supply.drop_content();
+            }
             for (place, _) in space.types.iter().enumerate().filter(|(_, history)| history.ty.plain() == ty) {
                 self.runs.drop_content(id, place);
             }

@@ -20,12 +20,12 @@ const IS_TIED: u8 = 64;
 const IS_PURGE: u8 = 128;
 
 /// Appends an entry, and its change unless that could not be read.
-pub(crate) fn copy_out(entry: &Entry, change: Option<&Change>, out: &mut Vec<u8>) {
+pub(crate) fn copy_out(entry: &Entry, encoded_change: Option<&[u8]>, out: &mut Vec<u8>) {
     let heads = entry.tips.whole();
     let flags = [
         (AMBIGUOUS, entry.ambiguous),
         (HAS_ROOT, entry.root.is_some()),
-        (HAS_CHANGE, change.is_some()),
+        (HAS_CHANGE, encoded_change.is_some()),
         (HAS_HEADS, heads.is_some()),
         (HAS_STEP, matches!(entry.tips, Tips::Many(_))),
         (HAS_LARGE_PAYLOAD, entry.has_large_payload),
@@ -47,9 +47,7 @@ pub(crate) fn copy_out(entry: &Entry, change: Option<&Change>, out: &mut Vec<u8>
         step.parents.encode(out);
         put_varint(out, step.sum.0);
     }
-    if let Some(change) = &change {
-        change.encode(out);
-    }
+    out.extend_from_slice(encoded_change.unwrap_or_default());
 }
 
 /// Reads what [`copy_out`] wrote.

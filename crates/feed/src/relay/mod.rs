@@ -14,6 +14,7 @@ mod load;
 mod mirror;
 mod note;
 mod pool;
+mod read_cache;
 mod relays;
 mod stints;
 mod supply;

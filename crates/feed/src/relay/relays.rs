@@ -51,6 +51,11 @@ impl Relays {
         self.supplies.keys().map(|(space, _)| *space)
     }
 
+    /// Any one of the streams of `space`.
+    pub fn any_supply(&self, space: SpaceId) -> Option<&Supply> {
+        self.supplies.range((space, 0)..=(space, NodeIndex::MAX)).map(|(_, supply)| supply).next()
+    }
+
     pub fn next_wake(&self) -> Option<Now> {
         let wake = self.starvation.probe_at().map_or(self.report_at, |at| at.min(self.report_at));
         (self.pools.len() + self.supplies.len() + self.mirrors.len() > 0).then_some(wake)

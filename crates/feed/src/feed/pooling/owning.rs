@@ -25,9 +25,9 @@ impl Feed {
         match (up, supply) {
             (Up::Follow(..), Some(_)) => {}
             (Up::Follow(after, content), _) if !self.relays.mirrors.contains_key(&space) => {
-                self.relays
-                    .supplies
-                    .insert(key, Supply::new(stream, (after, content), source.barrier(space), self.now));
+                let sibling = self.relays.any_supply(space);
+                let supply = Supply::new(stream, (after, content), source.barrier(space), sibling, self.now);
+                self.relays.supplies.insert(key, supply);
             }
             (Up::Leave, supply) => _ = supply.is_some().then(|| self.relays.supplies.remove(&key)),
             (Up::Follow(..), _) | (_, None) => {
