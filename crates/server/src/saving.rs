@@ -5,7 +5,6 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::time::Duration;
 
 use foldhash::HashMap;
 use instep_model::DeviceId;
@@ -18,7 +17,7 @@ use crate::Error;
 use crate::inbox::{Deputable, Inputs, Lane, Room};
 use crate::links::{Links, SharedLink};
 use crate::serving;
-use crate::slices::{Steps, take_turn};
+use crate::slices::{LastTurn, Steps, take_turn};
 use crate::threads::Threads;
 
 pub(crate) enum Input {
@@ -90,8 +89,7 @@ pub(crate) struct Saving {
     links: Arc<Links>,
     open: HashMap<ConnId, SharedLink>,
     job_done: bool,
-    /// How long the saver took over the last turn's inputs.
-    last_work: Duration,
+    last_turn: LastTurn,
     /// Once it has been told to stop: when it does at the latest.
     stop_at: Option<Now>,
     /// Set while the thread sleeps: when it wakes by itself.
@@ -103,14 +101,14 @@ pub(crate) struct Saving {
 
 impl Saving {
     pub(crate) fn new(threads: Threads, inputs: Inputs<Input>, links: Arc<Links>) -> Self {
-        let (open, job_done, last_work, stop_at, asleep_until, failure) = Default::default();
+        let (open, job_done, last_turn, stop_at, asleep_until, failure) = Default::default();
         Self {
             threads,
             inputs,
             links,
             open,
             job_done,
-            last_work,
+            last_turn,
             stop_at,
             asleep_until,
             failure,
@@ -156,11 +154,11 @@ impl Saving {
     }
 
     fn turn(&mut self, saver: &mut Saver) -> Result<Turn, Error> {
-        let mut last_work = self.last_work;
+        let mut last_turn = self.last_turn;
         let mut turning = Turning { saving: self, saver, outputs: Vec::new(), worked_at: Now::ZERO };
-        let is_drained = take_turn(&mut turning, &mut last_work)?;
+        let is_drained = take_turn(&mut turning, &mut last_turn)?;
         let Turning { outputs, worked_at: now, .. } = turning;
-        self.last_work = last_work;
+        self.last_turn = last_turn;
         self.links.learn_nodes(saver.newest_map());
         let then = match saver.next_wake() {
             _ if self.stop_at.is_some_and(|at| now >= at || saver.may_stop()) => Then::Stop,

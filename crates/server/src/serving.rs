@@ -18,7 +18,7 @@ use crate::links::SharedLink;
 use crate::saving;
 use crate::sockets::Sockets;
 use crate::state::StateLog;
-use crate::threads::{SLICE, Threads};
+use crate::threads::{SLICE, Threads, slice_after};
 
 /// A visit may take one part in this many of the time that the saver has made it wait, so that long turns starve nobody.
 const VISIT_SHARE: u32 = 2;
@@ -67,6 +67,8 @@ pub(crate) struct Serving {
     busy_share: f64,
     /// Whether the last measurement was below [`LIGHT_SHARE`].
     is_light: bool,
+    /// How long it takes the devices' inputs, and how long it makes frames, before the next visit.
+    slice: Duration,
 }
 
 impl Serving {
@@ -85,6 +87,7 @@ impl Serving {
             in_turns,
             busy_share,
             is_light: true,
+            slice: SLICE,
         }
     }
 
@@ -105,6 +108,7 @@ impl Serving {
         if self.feed.wants_visit() || !self.looks.is_empty() {
             is_put_off = !self.visit(now)? && self.feed.wants_visit();
         }
+        self.slice = slice_after(self.threads.now() - now);
         let is_served = self.serve();
         let now = self.threads.now();
         self.threads.timings.serving_turn(now - began);
@@ -144,7 +148,7 @@ impl Serving {
 
     /// Takes the devices' inputs for a slice of time, and returns whether that was all of them.
     fn take_frames(&mut self) -> ControlFlow<(), bool> {
-        let until = self.threads.now() + SLICE;
+        let until = self.threads.now() + self.slice;
         while let Some(input) = self.inputs.take(Lane::Devices) {
             // Its connection may have been announced since the other lane was looked at.
             if matches!(&input, Input::Received(conn, ..) | Input::Called(conn) if !self.open.contains_key(conn)) {
@@ -216,7 +220,7 @@ impl Serving {
     /// Makes frames for a slice of time, and returns whether that was all of them.
     fn serve(&mut self) -> bool {
         let mut now = self.threads.now();
-        let until = now + SLICE;
+        let until = now + self.slice;
         while now < until {
             match self.feed.poll(now) {
                 None => return true,

@@ -6,7 +6,7 @@ use instep_wire::Now;
 
 use crate::Error;
 use crate::inbox::Lane;
-use crate::threads::SLICE;
+use crate::threads::{SLICE, slice_after};
 
 /// What a turn is made of.
 pub(crate) trait Steps {
@@ -16,16 +16,26 @@ pub(crate) trait Steps {
     fn work(&mut self, now: Now);
 }
 
+/// What one turn tells the next.
+#[derive(Default, Clone, Copy)]
+pub(crate) struct LastTurn {
+    work: Duration,
+    /// When it ended, if it left inputs.
+    left_inputs_at: Option<Now>,
+}
+
 /// Takes one turn, and returns whether that has left no input.
 ///
-/// The peers' inputs get as long as the `last_work` took. Otherwise they would pile up on a starved machine until their links
+/// The peers' inputs get as long as the last work took. Otherwise they would pile up on a starved machine until their links
 /// count as silent.
-pub(crate) fn take_turn(steps: &mut impl Steps, last_work: &mut Duration) -> Result<bool, Error> {
-    let is_drained =
-        take_inputs(steps, Lane::Peers, SLICE.max(*last_work))? & take_inputs(steps, Lane::Devices, SLICE)?;
+pub(crate) fn take_turn(steps: &mut impl Steps, last: &mut LastTurn) -> Result<bool, Error> {
+    let held_up = last.left_inputs_at.map_or(Duration::ZERO, |at| steps.now() - at);
+    let is_drained = take_inputs(steps, Lane::Peers, SLICE.max(last.work))?
+        & take_inputs(steps, Lane::Devices, slice_after(held_up))?;
     let now = steps.now();
     steps.work(now);
-    *last_work = steps.now() - now;
+    let ended = steps.now();
+    *last = LastTurn { work: ended - now, left_inputs_at: (!is_drained).then_some(ended) };
     Ok(is_drained)
 }
 
@@ -52,6 +62,7 @@ mod tests {
         now: Now,
         next_frame_came: Now,
         longest_wait: Duration,
+        with_devices: Duration,
     }
 
     const INPUT: Duration = Duration::from_micros(100);
@@ -66,6 +77,8 @@ mod tests {
                 let Some(waited) = now.checked_sub(self.next_frame_came) else { return Ok(false) };
                 self.longest_wait = self.longest_wait.max(waited);
                 self.next_frame_came += 3 * INPUT;
+            } else {
+                self.with_devices += INPUT;
             }
             self.now += INPUT;
             Ok(true)
@@ -77,10 +90,20 @@ mod tests {
     }
 
     #[test]
-    fn peers_frames_do_not_pile_up_however_long_a_turn_takes() {
-        let (mut machine, mut last_work) = (Starved::default(), Duration::ZERO);
+    fn devices_keep_a_share_of_the_time_between_long_visits() {
+        let (mut machine, mut last) = (Starved::default(), LastTurn::default());
         for _ in 0..1000 {
-            take_turn(&mut machine, &mut last_work).unwrap();
+            take_turn(&mut machine, &mut last).unwrap();
+            machine.now += Duration::from_millis(40);
+        }
+        assert!(machine.with_devices > machine.now / 10, "{:?} of {:?}", machine.with_devices, machine.now);
+    }
+
+    #[test]
+    fn peers_frames_do_not_pile_up_however_long_a_turn_takes() {
+        let (mut machine, mut last) = (Starved::default(), LastTurn::default());
+        for _ in 0..1000 {
+            take_turn(&mut machine, &mut last).unwrap();
         }
         assert!(machine.longest_wait < Duration::from_millis(50), "a frame waited {:?}", machine.longest_wait);
     }

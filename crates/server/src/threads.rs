@@ -18,6 +18,12 @@ use crate::{saving, serving};
 /// this bounds what visits can add to it.
 pub(crate) const SLICE: Duration = Duration::from_micros(500);
 
+/// How long a thread stays with devices once the other has `held_up` their inputs. On a starved machine that takes tens of
+/// milliseconds each time, and a plain [`SLICE`] would leave devices a hundredth of the thread.
+pub(crate) fn slice_after(held_up: Duration) -> Duration {
+    (held_up / 4).clamp(SLICE, 20 * SLICE)
+}
+
 /// The zero of a node's clock: the last [`LAZY_TICK`] by the time of day. Nodes whose clocks agree then tick together, which only
 /// saves them work.
 pub(crate) fn last_tick() -> Instant {
