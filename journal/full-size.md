@@ -22,6 +22,8 @@ The second run of Larkspur gets 120 machines for devices. With 78, a fifth of th
 6. Question 4 is still open, since its run checked no promise. Does Larkspur keep every promise on today's code, and are its crowds within 6 s, once status queries no longer hold up saving and the devices' machines have room?
    The long tail of its widenings, and the silence in its last crowd, have not shown on one machine.
 7. Relays that are past their limit now hand on devices in step first. Does that bring the shift's last 100 s within 30 s? A tenth of the shift never fills a relay's limit.
+8. The run for question 6 collapsed once an owner had been wiped. Do two owners keep 28 relays current beside a refill, if they read each change once for all of them?
+   That takes owners on 4 weak cores, and 10,000 tablets that fall back on them. It shares one cluster with questions 5 and 7, each on machines of its own.
 
 About 119 core-hours went on a run between questions 5 and 6 whose results were lost before they had been fetched. Nothing is known of it.
 
