@@ -319,7 +319,6 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         runtime.spawn(gauges::watch_timers(stage.recorder.clone()));
     }
     let faults = conduct(&stage, &fleet, moments, faults, &mut writes)?;
-    eprintln!("play is over");
     let outcome = settle::wait(&stage, &fleet, faults.into_aftermath())?;
     let ended = stage.recorder.now();
     eprintln!("settling: {:.1} s", ended.saturating_sub(stage.plan.duration()).as_secs_f64());
@@ -498,6 +497,7 @@ fn conduct(
     }
     fleet.cue_all(Cue::PlayEnded);
     drop(strike);
+    eprintln!("play is over; writers that were short of processor time now make the writes that they owe");
     // Once every device has been through its queue and given nothing back, all writes have been made.
     loop {
         for real in &fleet.real {
@@ -511,6 +511,7 @@ fn conduct(
             fleet.write(writes.retry(job));
         }
     }
+    eprintln!("making those writes: {:.1} s", recorder.now().saturating_sub(end).as_secs_f64());
     let Ok(faults) = striker.join() else { bail!("striking a node panicked") };
     faults.context("cannot strike a node")
 }
