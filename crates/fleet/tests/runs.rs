@@ -4,7 +4,9 @@
 //! cargo build && cargo test -p instep-fleet --test runs -- --ignored --test-threads=1
 //! ```
 
-use std::io::{BufRead, BufReader};
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
@@ -105,6 +107,46 @@ fn light_devices_take_what_real_ones_do_past_the_history() {
     let (night, new) = (&report.by_group["night"], &report.by_group["new"]);
     assert_eq!((night.fetch_ms.n, night.type_step_ms["work_order"].n, new.type_join_ms["work_order"].n), (2, 2, 1));
     assert!(night.type_step_ms["work_order"].max <= night.step_ms.max);
+}
+
+/// Flips a bit in a third of the nodes' cached runs, cuts a third short and removes the rest, unless they are `damaged` already.
+fn damage_caches(scratch: &Path, damaged: &mut BTreeSet<PathBuf>) {
+    for entry in walkdir::WalkDir::new(scratch).into_iter().flatten() {
+        let path = entry.path();
+        if !path.parent().is_some_and(|folder| folder.ends_with("cache")) || damaged.contains(path) {
+            continue;
+        }
+        let Some(mut bytes) = std::fs::read(path).ok().filter(|bytes| !bytes.is_empty()) else { continue };
+        let Ok(mut file) = File::options().write(true).open(path) else { continue };
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        let outcome = match damaged.len() % 3 {
+            0 => file.write_all(&bytes),
+            1 => file.set_len(middle as u64),
+            _ => std::fs::remove_file(path),
+        };
+        // Its node may have removed it first.
+        if outcome.is_ok() {
+            damaged.insert(path.into());
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs the instep program"]
+fn widenings_outlast_damaged_caches_a_dead_node_and_a_restart_of_all_nodes() {
+    let folder = tempdir().unwrap();
+    let mut damaged = BTreeSet::new();
+    let report = std::thread::scope(|scope| {
+        let run = scope.spawn(|| report_of(&mut fleet("run", "tests/workloads/pages.toml", &folder), &folder));
+        while !run.is_finished() {
+            damage_caches(&folder.path().join("scratch"), &mut damaged);
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        run.join().unwrap()
+    });
+    assert!(report.violations.is_empty() && damaged.len() >= 3);
+    assert_eq!((report.measures.widen_ms.n, report.measures.light_widen_ms.n), (6, 12));
 }
 
 #[test]
