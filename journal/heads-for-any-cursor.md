@@ -106,3 +106,7 @@ Both ran on a machine with a load of about 200, so the times are too long. The w
 | 1 hour | 4.9 to 5.4 | 2 s | 4.2; 3.5 s | 2.0; 2.2 |
 | 3 hours | 10.3 to 10.8 | 4.2 s | 8.4; 7.7 s | 2.3; 2.7 |
 | a week | 23.5 to 23.8 | 9.5 s | 14.3; 19.1 s | 2.3; 2.8 |
+
+## Damaged caches, on real processes
+
+`widenings_outlast_damaged_caches_a_dead_node_and_a_restart_of_all_nodes` in `crates/fleet` flips, cuts and removes the nodes' cached runs while 18 devices widen. Returns from before the history have no such test on real processes.

@@ -89,3 +89,17 @@ Nothing was changed. Trimming the code around zstd could gain under a tenth of a
 3. Compress pages at the quick level while the serving thread is late. That saves about 11 µs a change, or 4 s of the run, but costs about a tenth more bytes of payloads. A stored run would also no longer depend on its name alone.
 
 By these times the first pass is about 15 of a node's 35 core-seconds. So even a free one would only just reach the link's 19 s.
+
+## The run itself, profiled
+
+One node of `sync-beside-widening 72` at e7a5ff49 was sampled twice for 9 s, on a full machine. The widenings took 26.2 s at p99, but the three nodes got up to 3.8 cores, so that
+time compares with nothing. They used 110 core-seconds, as before.
+
+| threads | share of the node |
+|---|---|
+| the devices' sockets: encryption, copies and the kernel | 51 to 54% |
+| jobs and peers | 26 to 31% |
+| serving | 14% |
+| saving | 4% |
+
+**So packs were a wrong guess for this run.** Inflating in jobs was about 1% of the node, and compressing about 9%. The 19 core-seconds over 0.8.0 are still not explained. That takes the same profile of 0.8.0.

@@ -1,0 +1,40 @@
+# Where the slowest returns of the main job lose their time
+
+**Problem.** The main job's median is within 0.2 s of its roofline of 5.0 s, but its p99 is 6.0 to 6.3 s, against a target of 5.7.
+
+## A trace
+
+Light devices printed each message of their return, in one run of `tools/coming-back.sh headline 102` at e7a5ff49. It had a tenth of the objects and 200 light devices, on a
+machine that other work kept full. The runner's timers were at most 19 ms late. The link needs 3.5 s, the median was 3.77 s, and the p99 4.26.
+
+| part | who pays | time |
+|---|---|---|
+| TCP, TLS and the subscription: three round trips | all | 0.2 s |
+| chasing live changes | none of the ten whose traces were read. Each ended with its first round | 0 |
+| a change of node: the link idles, and 0.12 MB more come | 49 of 200 | 0.27 s at the median |
+| both surviving nodes paused together, shortly after the kill | seven of the eight slowest | about 0.2 s |
+| heads that were sent twice | the other one | 0.9 MB, or 0.35 s |
+
+The pause was not traced on the nodes. The code suggests this: a node that writes its ledger hosts no visits, and once eight catch-ups wait for a visit, no other catch-up
+gets a turn (`MOST_VISITORS`). Lifting that limit while the ledger is written has not been tried.
+
+## Heads that are sent twice
+
+The sizes of that device's frames show what happened. It had gone offline in the middle of a beat, so its cursor said that the first 18 of a type's 32 slices were one second ahead.
+
+1. Its first node sent slices 18 to 31, and then began on slices 0 to 17.
+2. A cursor holds only one break. From then on it no longer said that slices 18 to 31 were current.
+3. The node died after slice 6. The second one sent 7 to 31, so 14 slices came twice.
+
+At full size, two of the six slowest of 1,000 received 14.6 MB in place of 11.9, which is 1.1 s. Those were not traced. This may be [the one return in a hundred](slow-returns.md#one-return-in-a-hundred) that takes a second longer.
+
+The remedy is for the first node to ignore a lead of one second in sixty, and start at slice 0.
+
+## Full size, on machines that were short of processors
+
+| one run each | p50; p99 | the link idles: median; p99 |
+|---|---|---|
+| e7a5ff49, beside other work | 7.9; 9.5 s | 3.0; 4.6 s |
+| de792b23, whose host took 569 s from the processors | 8.8; 11.4 s | 3.8; 6.1 s |
+
+The idle times are of light devices that kept their node. Neither run had 0.8.0 beside it, so they cannot tell the machine from a regression.
