@@ -22,8 +22,11 @@ static FIXTURES: LazyLock<[SimDisk; 3]> = LazyLock::new(|| {
 
 fn load(from: &Path, path: &str, disk: &SimDisk) {
     match fs::read_dir(from) {
-        Ok(entries) => { for entry in entries
-            .flatten() { load(&entry.path(), &format!("{path}/{}", entry.file_name().display()), disk); } },
+        Ok(entries) => {
+            for entry in entries.flatten() {
+                load(&entry.path(), &format!("{path}/{}", entry.file_name().display()), disk);
+            }
+        }
         Err(_) => disk.shared().replace(path, &fs::read(from).unwrap()).unwrap(),
     }
 }
@@ -43,7 +46,9 @@ fn read_node(store: &Store) {
     read_all(store);
     store.read_log(0).for_each(drop);
     store.packs().for_each(drop);
-    for (job, _) in store.sweep_job(0..u64::MAX, true) { job.run(); }
+    for (job, _) in store.sweep_job(0..u64::MAX, true) {
+        job.run();
+    }
     store.pack_job(0).0.run();
     store.repack_job(store.closed_log_end().saturating_sub(1)).0.run();
 }
