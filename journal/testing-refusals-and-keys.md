@@ -40,6 +40,12 @@ Keyed deletes were not tried, since only the Rust library can write them.
 - The first find needed the repeat to race the first sync, which happened once. Narrowing the selection, syncing and widening offline brings that state about every time.
 - Killing or cutting off the relay did not bring the third find back in 22,000 calls. Reading what the device counts as an attempt did.
 
+## An older checker
+
+The record checker that was written for 0.7.0 was run on this release, with its allowances for the bugs of that time turned into breaches. In 1.7 million checks it objected to one object's value and conflicts.
+A device had dropped the type, selected it again, and repeated a keyed write of 90 s before. That made a twin, which the checker replayed over the later edits, and instep rightly did not.
+It now requires that a repeat changes nothing, and passes the same record. The manual had named only restored folders as a source of twins.
+
 ## The changed tests
 
 The tests that were rewritten with these parts were compared with those of 0.8.0.
