@@ -96,6 +96,7 @@ What is left is a head's 65 bytes of hashes, written three times. None of these 
 | CPU in step | 8.5% | 7.6% |
 
 Compression explains 4% of the first row. The rest is not explained, and the runs before differ by 29% among themselves. Nothing was timed on a quiet machine or at 3M objects, and no whole catch-up with Arm's code.
+[Later runs](tablet-limits.md) did those, and found no such difference from 0.8.0.
 
 After 25 minutes away, a return took 58 s for 143 MB, which is its link's time, and peaked at 54 MB. It used 35 core-seconds and wrote 643 MB, so a slow core would not keep up.
 
