@@ -28,7 +28,7 @@ The sizes of that device's frames show what happened. It had gone offline in the
 
 At full size, two of the six slowest of 1,000 received 14.6 MB in place of 11.9, which is 1.1 s. Those were not traced. This may be [the one return in a hundred](slow-returns.md#one-return-in-a-hundred) that takes a second longer.
 
-The remedy is for the first node to ignore a lead of one second in sixty, and start at slice 0.
+The first node could ignore a lead of one second in sixty, and start at slice 0. What that gains in a crowd has not been measured.
 
 ## Full size, on machines that were short of processors
 
@@ -38,3 +38,13 @@ The remedy is for the first node to ignore a lead of one second in sixty, and st
 | de792b23, whose host took 569 s from the processors | 8.8; 11.4 s | 3.8; 6.1 s |
 
 The idle times are of light devices that kept their node. Neither run had 0.8.0 beside it, so they cannot tell the machine from a regression.
+
+## Three other crowds
+
+One run of each at d74e0a99, on a fairly quiet host, without 0.8.0 beside it.
+
+| `tools/coming-back.sh` | p99 | |
+|---|---|---|
+| `burst` | 7.30 s, against a target of 5.7 | The runner took 23 of 32 cores and was up to 920 ms late. The eight slowest all paused for 0.4 to 1.6 s in their first 2 s |
+| `slow-relays` | 4.00 s, where the link needs 3.6 | |
+| `night-hundredth` | 27.2 s, where the link needs 13.8 | The runner took 26 cores. The crowd added 0.9 ms of the nodes' CPU for each MB. A named object took 0.38 s at the median, and one of 60 took 4.1 s |
