@@ -34,6 +34,17 @@ Three runs at de792b23 had a host that kept the machine's processors waiting. 0.
 
 No promise broke. In the first run the median tablet's link stood idle for about 4 s, and the ten slowest had each used two nodes.
 
+On a quieter host, at d74e0a99:
+
+| | processors waited | crowd: median; p99 | saves: p99; longest | the nodes' core-seconds | the runner was late by |
+|---|---|---|---|---|---|
+| `burst 9403` | 65 s in 298 | 6.3; 7.3 s | 0.93; 1.14 s | 198 | 0.9 s |
+| `slow-relays 9404` | 9 s in 103 | 3.7; 4.0 s | 0.09; 0.68 s | 280 | 0.04 s |
+| `night-hundredth 81` | 44 s in 294 | 24.7; 27.2 s | 0.11; 0.51 s | 726 | 1.3 s |
+
+So the burst misses its target on either host. At their peaks the runner took 23 cores and the nodes 7. Tablets that stayed on one node took 6.2 s at the median, and those that moved 6.8.
+In the night the runner took up to 26 cores, and the machine was 97% busy. One machine cannot say how much of either time is the nodes' own.
+
 ## The tablet, side by side
 
 A run on a busy machine had [suggested](tablet-store.md#cpu) that a catch-up had become a fifth dearer. It has not. Both versions ran at once, with 3M objects, on a quiet host:
