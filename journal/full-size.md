@@ -29,7 +29,7 @@ About 119 core-hours went on a run between questions 5 and 6 whose results were 
 
 ## Larkspur
 
-[docs/reference/scale.md](../docs/reference/scale.md#larkspur) has the figures. The nodes took 24 cores between crowds, where 0.7.0 took 33, and no return took a minute any more. The p99 was still 6.5 to 10.7 s, against a roofline of 5.0.
+[scale-before-0.9.0.md](scale-before-0.9.0.md#larkspur) has the figures. The nodes took 24 cores between crowds, where 0.7.0 took 33, and no return took a minute any more. The p99 was still 6.5 to 10.7 s, against a roofline of 5.0.
 
 **Full machines of the fleet explain a part.** Real tablets took 5.1 s at the median where their machine's host stole under a quarter of a core, and 10.7 to 13.2 s where it stole over one.
 The machine with the main writer lost 4.6 of its 8 cores for the last minute, and that writer's saves queued for 9 s in front of the library.
@@ -88,7 +88,7 @@ The name of each idle space was read from the log every time, which now inflates
 Meanwhile another owner, which was far behind, once refused a co-owner's heads because they did not add up to that one's sums. It asked again, and went on.
 That happens when it has a change that the giver [has yet to index](bugs/givers-lag-taken-for-damage.md).
 
-The stall left no time to read the replicas, so the run was stopped 48 s after it had settled, and [its figures](../docs/reference/scale.md#with-relays-chosen-by-their-spare-time) do not count.
+The stall left no time to read the replicas, so the run was stopped 48 s after it had settled, and [its figures](scale-before-0.9.0.md#with-relays-chosen-by-their-spare-time) do not count.
 On sound machines of the fleet, the first two crowds had a p99 of 6.1 and 5.4 s, against 8.2 and 7.8. The next two were as before, at 5.9 and 5.7.
 Each run had other machines, and this one had fewer weak relays and other changes too. So that agrees with a gain from the choice of relays, but does not prove one.
 
@@ -98,3 +98,39 @@ Left unexplained:
   At that moment 6,500 other tablets return at once, and every part begins to ask every node for its spaces.
 - Widenings had a far longer tail over their links' time than in the first run. Between the two, pages had become stored runs.
   But this run's report ends at 500 s with widenings under way, which may distort that ratio.
+
+## A collapse beside a refill
+
+The run for question 6, at e7a5ff49, had four crowds with a p99 of 5.5 to 6.9 s, and 22.0 cores between them. Then an owner was wiped, and [the busy space was hardly served](bugs/each-relay-has-every-change-read-again.md) for the last 200 s.
+The same seed then broke no promise with two fixes. [docs/reference/scale.md](../docs/reference/scale.md) has those figures. What still misses its target:
+
+- **The fourth crowd.** Its slowest tablets were on full machines of the fleet. Without the 54 on such machines its p99 is 5.6 s, against a roofline of 5.0.
+- **Saves.** Those of over 1.5 s came from 395 to 430 s, and from 530 to 541 s. The longest of both spells was one real tablet's. Its machine accounts for 3.4 of the 8.0 s, and the rest is not explained.
+- **CPU.** A relay took 0.19 of a core for serving, 0.17 on its peers' threads with their jobs, 0.11 for devices' sockets and 0.03 on the saving thread. The 27 relays alone are the target's 14 cores. Nothing new was tried against that.
+- **Widenings.** They slowed from 320 s on, and most while an owner was away.
+
+## The shift again
+
+The p99 went from 36.8 to 32.0 s, and the share within 30 s from 88 to 98.6%. Seed, machines and much code differ, so that is not the gain of one change. The link needs 27.3 s at p99.
+Two machines of the fleet played 130 of the 144 slow tablets. On machines under 80% busy the p99 was 28.0 s. The fleet had been cut from 48 machines to 44, which left it less room.
+
+## The full widening fails
+
+A tenth of the tablets, arriving at the same rate for one minute, passed on one machine: 1.34 times the link's time at p99, with no violation. That was too short. In full, the first 100 s went as well.
+
+| began at | widenings of one part | median | never ended |
+|---|---|---|---|
+| 0 to 100 s | 64 | 25 s | 0 |
+| 100 to 150 s | 29 | 29 s | 1 |
+| 150 to 200 s | 42 | 100 s | 5 |
+| later | 265 | | 251 |
+
+So it began before the owner died, at 309 s. A stuck tablet received about 18 MB a minute, little more than one in step. In the eight minutes after the last write, one more widening ended.
+The others got 1 or 2 MB a minute or nothing, and changed nodes some 30 times in all. That part's machine was about half busy in play, and nearly idle afterwards.
+All the stuck ones were light devices. Its two real ones widened early, so a fault of the runner is not ruled out. Its three real returns were in step in time, but never counted as live, which may come from the missing records.
+
+The cause is not known. A guess: a slower widening has more trees change under it, each is pulled, and relays pass all pulls on to the owners. In the collapsed run of Larkspur, pulls took 0.15 of a core on each of three owners,
+and 0.58 on each of two, at a sixth of this rate. That does not explain why nothing ended once writes had stopped.
+
+The machines were switched off at a time set beforehand, two minutes before the parts would have given up and handed in their records. That was a mistake: it lost all the nodes' traces and profiles. Fetch those first.
+Next, play the tenth for five minutes at this rate of arrivals, with slowed owners. The hour itself has not been played at 5,000 changes a second; Larkspur has five minutes of it.

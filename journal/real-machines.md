@@ -186,7 +186,7 @@ records nothing before its own part begins play, and loses its last block in a p
 
 ## Capacity
 
-Capacity had been inferred from a thread's busy share, as 73% at 30 nodes. Driven to saturation on one-core nodes it is 72% at 10 and 40% at 30. [docs/reference/scale.md](../docs/reference/scale.md#capacity) has the method.
+Capacity had been inferred from a thread's busy share, as 73% at 30 nodes. Driven to saturation on one-core nodes it is 72% at 10 and 40% at 30. [scale-before-0.9.0.md](scale-before-0.9.0.md#capacity) has the method.
 
 - The first try offered each node 15,000 changes a second beside 600 light tablets. It saved about 2,000, and had not settled 165 s after play. A part then took its swamped node's silence for the end of the run, which may be why.
 - A node sent 10,000 to 13,000 TCP segments a second at every size, while its changes fell. At 30 nodes the tunnel had 30% of the profile's samples, against 19% at 3, and the node had twice as many device connections. The rest of the profile is flat, and led by the devices' threads.

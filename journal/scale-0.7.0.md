@@ -51,4 +51,4 @@ These are the refills in the two runs above, under full load.
 | added at 260 s, for about 180 small spaces | 17.4 and 13.4 s | 22 and 20 s | 1.2 GB |
 | an owner of the busy space, wiped and started again at 420 s | 14.5 and 13.1 s | 64 and 161 s | 6.4 and 7.0 GB |
 
-The [fault run](../docs/reference/scale.md#faults) refilled a wiped node with 270 MB. Its digests were current after 1.5 s, and it was whole after 3.1 s.
+The [fault run](scale-before-0.9.0.md#faults) refilled a wiped node with 270 MB. Its digests were current after 1.5 s, and it was whole after 3.1 s.
