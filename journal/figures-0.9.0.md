@@ -3,6 +3,21 @@
 [The manual's page](performance-0.8.0.md) had come to mix three versions, and several targets had been measured only beside other work. So they were run again on virtual machines of 32 cores that ran nothing else.
 [The manual](../docs/reference/performance.md) has the results. This entry has what it leaves out: the other side of each comparison, and the doubts.
 
+## Against 0.8.0
+
+`tools/coming-back.sh headline`, with seeds 9530 to 9532, alternately. 05f3fbe2 is 0.8.0 with [the corrected runner](honest-light-devices.md).
+
+| | 05f3fbe2 | db4a6e3b |
+|---|---|---|
+| time to step at p99 | 5.92, 5.95, 5.77 s | 6.02, 5.96, 5.78 s |
+| the slower of two tablets without a cursor | 5.20, 5.23, 5.35 s | 5.57, 5.42, 5.71 s |
+| saves: median; p99 | 15, 17, 15; 153, 173, 99 ms | 20, 19, 19; 232, 228, 212 ms |
+| the nodes' core-seconds | 187, 200, 190 | 212, 211, 203 |
+| what the crowd added, in ms for each MB | 3.0, 2.8, 2.8 | 3.0, 2.8, 2.7 |
+| processors waited for the host's | 4, 21, 66 s | 15, 9, 34 s |
+
+There is no gain for a minute away. The crowd adds the same in both, so the further 8% of CPU is spent on the steady load. It was not profiled here.
+
 ## Against the first working version
 
 `workloads/targets/scaled.toml`, three alternations:
