@@ -77,7 +77,9 @@ def idle(programs: Path, scratch: str) -> None:
         work = ends.enter_context(tempfile.TemporaryDirectory(dir=scratch))
         addresses, https = ([reserve_address(ends) for _ in range(IDLE_NODES)] for _ in range(2))
         places = [f"--node={address}@zone-{number % 3}" for number, address in enumerate(addresses)]
-        subprocess.run([programs / "instep", "cluster", "init", "c", *places], cwd=work, check=True, capture_output=True)
+        subprocess.run(
+            [programs / "instep", "cluster", "init", "c", *places], cwd=work, check=True, capture_output=True
+        )
         began, nodes = time.monotonic(), []
         for number, http in enumerate(https):
             words = ["node", "run", "--cluster=c/cluster.toml", f"--key=c/node-{number}.key", f"--data={number}"]

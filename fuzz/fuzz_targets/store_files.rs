@@ -46,7 +46,7 @@ fn read_node(store: &Store) {
     read_all(store);
     store.read_log(0).for_each(drop);
     store.packs().for_each(drop);
-    for (job, _) in store.sweep_job(0..u64::MAX, true) {
+    if let Some((job, _)) = store.sweep_job(0..u64::MAX, true) {
         job.run();
     }
     store.pack_job(0).0.run();

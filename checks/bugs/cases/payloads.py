@@ -4,8 +4,8 @@ import os
 import re
 import shutil
 import time
-from pathlib import Path
 from collections.abc import Sequence
+from pathlib import Path
 
 from catalogue import Seen, case
 from disks import Disk
@@ -166,7 +166,7 @@ def refill_gives_up_a_video_that_is_still_arriving(rig: Rig) -> Seen:
 
 @case(90)
 def erased_photos_are_logged_as_lost(rig: Rig) -> Seen:
-    """A node comes back on an old folder that lacks five photos. All but one have been erased, and that one is really lost.
+    """A node comes back on an old folder that lacks five photos. Four have been erased, and one is really lost.
 
     In the control the folder has the erased ones.
     """
