@@ -95,3 +95,38 @@ Checking a tick's signatures together might gain 4%. Fewer writes need a longer 
 
 Every turn still goes over all links several times, and 300 nodes open 89,700 connections. At 60 nodes, turns are 58% of an idle node and of a start.
 Linking only co-owners would remove both costs. The run of 300 and the loss of capacity at 30 were not profiled.
+
+## With links between co-owners alone
+
+`tools/cluster-costs.py` ran three times at e7a5ff49, on a machine that ran nothing else. Its host was contended during the third run of capacity.
+
+| | measured | target |
+|---|---|---|
+| 30 nodes' capacity, against ten clusters of three | 93, 93, 87% | 90%: **missed** once |
+| a change on 30 nodes, against 3 | 1.06, 1.07, 1.05 | 1.10 |
+| 300 idle nodes: ready; cores each | 0.9 to 1.2 s; 0.0084 to 0.0088 | 5 s; 0.012 |
+| µs for a change | 950, 882, 861 | 550: **missed** |
+| its messages; wake-ups | 1.16; 3.2 | 1.3; 3.5 |
+| its save: median; p99 | 21; 41 ms | 25; 60 ms |
+
+This is a profile of 10 s at that commit. Three nodes spent 871 µs on a change, on a machine that other work kept 98% busy.
+
+| work | share |
+|---|---|
+| the saver's turns | 26% |
+| writing to devices | 18% |
+| the feed's visits | 15% |
+| checking the signature | 11% |
+| jobs, fsyncs among them | 6% |
+| reading sockets | 5% |
+| the node's status | 1.5% |
+
+The allocator takes 10%, spread over all of those. The target needs 37% less, which is more than any one of them.
+
+Two ways to check signatures were timed by themselves, as medians of 1,000 in each of three passes. Neither is in the code, and neither was measured in a cluster.
+
+| way | µs for a signature | |
+|---|---|---|
+| a batch of one, as now | 85, 91, 88 | |
+| a plain check | 67, 72, 70 | would spare about 2% of a change |
+| a batch of three by one author | 39, 42, 41 | about 5% at best, since a tick's offers have different authors |
