@@ -236,11 +236,12 @@ fn fail_if_denied(space: &Space) -> Result<()> {
     }
 }
 
-/// Has the node send its heads now, since the next beat may be far off. A question about an unknown object takes a read
-/// barrier, which does that. Unlike a sync, it moves no payload that the pace holds back. The answer is of no use.
-fn ask_for_heads(space: &Space) {
-    let request = space.get("/object-id").query("prefix", "0".repeat(32)).query("ask", true).query("timeout_ms", 0);
-    space.client.open(request).ok();
+/// Has the node send its heads now, since the next beat may be far off, and says whether they have come promptly. A question
+/// about an unknown object takes a read barrier, which does that. Unlike a sync, it moves no payload that the pace holds back.
+fn gets_heads(space: &Space) -> bool {
+    let request = space.get("/object-id").query("prefix", "0".repeat(32)).query("ask", true);
+    let answer = space.client.open(request.query("timeout_ms", OFFLINE_NOTICE.as_millis()));
+    answer.is_err_and(|error| code_of(&error) == Some(Code::NotFound))
 }
 
 /// The status, once the index has all that was saved before the call and no wanted object is pending, or once nothing has
@@ -249,9 +250,10 @@ pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result
     let started = Instant::now();
     // The device may be in the pause between two dials.
     space.client.open(Request::new(Method::POST, "wake"))?;
-    ask_for_heads(space);
+    // The heads' age is an upper bound, by which even these can seem older than the call.
+    let mut is_current = gets_heads(space);
     let mut standstill = Standstill::new();
-    let (mut status, mut is_current, mut told) = (space.status()?, false, false);
+    let (mut status, mut told) = (space.status()?, false);
     let is_whole = |status: &Status| {
         status.index_complete && status.by_type.iter().all(|(ty, counts)| counts.pending == 0 || !is_wanted(ty))
     };

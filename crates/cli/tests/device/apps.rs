@@ -79,10 +79,10 @@ fn an_import_waits_for_no_beat_and_sends_no_held_photo() {
     tablet.sync();
     api.send("POST /objects?type=photo", &[], noise_bytes("axle", 300_000)).json(200);
     let began = std::time::Instant::now();
-    for _ in 0..2 {
+    for _ in 0..12 {
         tablet.pipe("import --records - --type job --name-field n", r#"{"n": 1}"#).text();
     }
-    assert!(began.elapsed().as_secs() < 30, "each import has waited for a beat");
+    assert!(began.elapsed().as_secs() < 25, "an import has waited for a beat");
     let status = api.call("GET").json(200);
     assert!(status["by_type"]["job"]["present"] == 1 && status["bytes_sent"].as_u64() < Some(100_000), "{status}");
 }
