@@ -87,10 +87,6 @@ impl Local {
 
     pub fn entry(&self, ty: TypeName, id: TreeId, stub: Option<Stub>) -> Entry {
         let (heads, held_heads) = match self.outbox.trees.get(&id) {
-            // A queued purge follows all that is there.
-            Some(edited) if edited.overlay.held.has_purge_of(id) => {
-                (Heads::one(id.erased_head()), Heads::one(id.erased_head()))
-            }
             Some(edited) => (edited.overlay.heads.clone(), edited.overlay.held.clone()),
             None => stub.map(|stub| (stub.known, stub.held.heads)).unwrap_or_default(),
         };

@@ -100,7 +100,12 @@ impl TypeOverlay {
 
 impl Outbox {
     /// Replaces a tree's overlay, or forgets the tree if none of its changes is left.
-    pub(super) fn set_overlay(&mut self, tree: TreeId, overlay: Overlay) {
+    pub(super) fn set_overlay(&mut self, tree: TreeId, mut overlay: Overlay) {
+        // A purge follows all that is there, although it names no parent.
+        if overlay.held.has_purge_of(tree) {
+            overlay.heads = Heads::one(tree.erased_head());
+            overlay.held = overlay.heads.clone();
+        }
         let Some(edited) = self.trees.get_mut(&tree) else { return };
         let Some(totals) = self.types.get_mut(&edited.ty) else { return };
         if !edited.seqs.is_empty() {

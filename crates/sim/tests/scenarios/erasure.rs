@@ -437,6 +437,19 @@ fn a_tablet_whose_disk_is_full_erases_all_the_same_and_saves_the_rest_of_a_batch
     }
 }
 
+#[test]
+fn the_status_counts_an_object_as_the_list_shows_it_while_its_purge_is_ahead_of_the_feed() {
+    let (mut world, space, _) = cluster(Options { reserve_bytes: None, ..Options::small(19) });
+    let [writer, tablet] = [(); 2].map(|()| world.join(space, &["order"]));
+    let object = personal(&mut world, writer);
+    world.sync(tablet);
+    world.set_free_bytes(tablet, Some(0));
+    fill(&mut world, writer, "order", 200, Some(3000));
+    erase(&mut world, object);
+    world.wait_until("it is erased", secs(60), |world| is_erased_on(world, tablet, object));
+    world.check_device(tablet);
+}
+
 fn return_after_an_erasure_and_an_expiry(are_nodes_refilled: bool) {
     for kills_after_ms in [None, Some(20), Some(40), Some(60), Some(100)] {
         let (mut world, space, owners) = cluster(packing(18));
