@@ -1,5 +1,7 @@
 //! Harm to the nodes' caches of runs. It excuses nothing, and any number of nodes may have it.
 
+use instep_disk::Disk;
+
 use crate::{Host, World};
 
 impl World {
@@ -23,10 +25,23 @@ impl World {
                 (1, _) => disk.open(path).and_then(|file| file.truncate(len / 2)),
                 (2, _) => disk.remove(path),
                 _ => {
-                    self.disk(node).flip_byte(path, len / 2);
+                    self.flip_cached_byte(node, path, len / 2);
                     Ok(())
                 }
             };
+        }
+    }
+
+    /// In a file that has been given another's bytes, this can undo an earlier flip, and so complete a signature.
+    fn flip_cached_byte(&mut self, node: Host, path: &str, offset: u64) {
+        let read = |world: &Self| world.disk(node).snapshot().read(path).ok().flatten().unwrap_or_default();
+        let before = read(self);
+        self.disk(node).flip_byte(path, offset);
+        let after = read(self);
+        if let Some(copied) = self.record.copied_into_caches.get_mut(&(node, path.into()))
+            && copied.ends_with(&before)
+        {
+            copied.extend(after);
         }
     }
 }
