@@ -78,7 +78,9 @@ impl Local {
             self.reclaim.note(ty, !self.trees.selects(ty));
         }
         self.has_moved = true;
-        self.refresh_overlays(core, false)
+        self.refresh_overlays(core, false)?;
+        self.recall_erased_heads();
+        Ok(())
     }
 
     pub fn must_reload(&self) -> bool {

@@ -56,6 +56,17 @@ impl Local {
         self.purges.answered.extend(self.purges.trees.take(&tree));
     }
 
+    /// Whether the cluster has shown a tree as erased, so that each owner has its purge or soon will.
+    pub fn has_erased_head(&self, core: &Core, tree: TreeId) -> bool {
+        matches!(self.locate(core, tree), Ok((_, Some(stub))) if stub.known.has_purge_of(tree))
+    }
+
+    /// Looks for erased trees in the outbox, whose purges an earlier opening may have been waiting for.
+    pub(super) fn recall_erased_heads(&mut self) {
+        let erased = self.outbox.trees.iter().filter(|(tree, edited)| edited.overlay.indexed.has_purge_of(**tree));
+        self.maybe_erased.extend(erased.map(|(tree, _)| *tree));
+    }
+
     /// Looks for erased trees in a slice of the refused list.
     pub fn review_refused(&mut self, core: &mut Core) {
         self.purges.has_reviewed_all |= self.refused.changes.is_empty();

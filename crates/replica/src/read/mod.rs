@@ -162,6 +162,11 @@ impl Reader<'_> {
 
     pub fn payload(&self, object: TreeId, change: ChangeId) -> Result<PayloadReader> {
         let Self { core, local, .. } = *self;
+        // The device's own writes stay until the signed purge is here, which can be later than its head.
+        let located = match local.locate_content(core, object) {
+            Err(error @ Error::Erased(_)) => return Err(error),
+            located => located,
+        };
         let record = match (local.outbox().find(&change), local.refused().changes.get(&change)) {
             (Some((seq, queued)), _) if queued.tree == object => Some(read_record(&core.store, local.id(), seq)?),
             (_, Some(refused)) if refused.tree == object => Some(RefusedList::read(&core.store, local.id(), change)?),
@@ -170,7 +175,7 @@ impl Reader<'_> {
         if let Some(record) = record {
             return local.open_payload(core, &record.ty, &record.change);
         }
-        let (ty, stub) = local.locate_content(core, object)?;
+        let (ty, stub) = located?;
         let entry = local.entry(ty.clone(), object, stub.clone());
         if change == object.as_change() && !entry.held_heads.is_empty() {
             return Ok(PayloadReader { kind: Kind::Opaque, size: 0, source: Source::Inline(io::Cursor::default()) });

@@ -46,6 +46,15 @@ fn records_in(bytes: &[u8], space: SpaceId) -> impl Iterator<Item = Record> {
     std::iter::from_fn(move || Record::decode(&mut input, space).ok())
 }
 
+/// The purge of `tree`, if a node has found one with a sound signature.
+fn purge_in(finding: &Finding, space: SpaceId, tree: TreeId) -> Option<Record> {
+    let Finding::Tree { records, .. } = finding else { return None };
+    records_in(records, space).next().filter(|Record { ty, change, .. }| {
+        change.purged_root().is_some_and(|root| root.id() == tree && (root.space, &root.ty) == (space, ty))
+            && verify_changes([change])
+    })
+}
+
 impl Deletions {
     /// Whether a deletion waits for the membership, which even a full disk then has to take.
     pub fn needs_members(&self) -> bool {
@@ -132,33 +141,41 @@ impl Deletions {
                 }
             }
             (Question::Cutoffs, _) => {}
-            (Question::PurgeOf(tree), Finding::Tree { records, .. }) => {
-                let is_its_purge = |Record { ty, change, .. }: &Record| {
-                    change.purged_root().is_some_and(|root| root.id() == tree && (root.space, &root.ty) == (space, ty))
-                        && verify_changes([change])
-                };
-                match records_in(&records, space).next().filter(is_its_purge) {
-                    Some(purge) if local.trees().members().is_valid(&purge.change, &purge.ty) => {
-                        local.take_purge(core, &purge)?;
-                    }
-                    // Its author's grant is on its way.
-                    Some(_) => {
-                        self.fetch_members(core, stream);
-                        self.asked.insert(question, (request, core.clock.now));
-                        return Ok(());
-                    }
-                    None => {}
-                }
-                local.end_wait_for_purge(tree);
-            }
             (Question::PurgeOf(tree), finding) => {
-                if finding == Finding::Erased {
-                    local.drop_if_expired(core, tree)?;
+                if self.take_purge(core, local, stream, tree, &finding)? {
+                    local.end_wait_for_purge(tree);
+                } else {
+                    self.asked.insert(question, (request, core.clock.now));
                 }
-                local.end_wait_for_purge(tree);
             }
         }
         Ok(())
+    }
+
+    /// Says whether the `finding` settles the question.
+    fn take_purge(
+        &mut self,
+        core: &mut Core,
+        local: &mut Local,
+        stream: &mut Stream,
+        tree: TreeId,
+        finding: &Finding,
+    ) -> Result<bool> {
+        match purge_in(finding, local.id(), tree) {
+            Some(purge) if local.trees().members().is_valid(&purge.change, &purge.ty) => {
+                local.take_purge(core, &purge)?
+            }
+            // Its author's grant is on its way.
+            Some(_) => {
+                self.fetch_members(core, stream);
+                return Ok(false);
+            }
+            // The node is behind the one that showed the head, or has failed a read.
+            None if local.has_erased_head(core, tree) => return Ok(false),
+            None if *finding == Finding::Erased => local.drop_if_expired(core, tree)?,
+            None => {}
+        }
+        Ok(true)
     }
 
     /// On a full disk, the frames of the membership wait behind all others. In a new session they come first.

@@ -4,7 +4,7 @@ use instep_disk::Disk;
 use instep_model::{ChangeId, Heads, Role, TreeId};
 use instep_replica::{Error, SaveState, Target};
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
-use instep_wire::{ToDevice, Verdict};
+use instep_wire::{Finding, ToDevice, Verdict};
 
 use crate::{
     cluster,
@@ -333,9 +333,16 @@ fn a_crash_at_any_write_of_wiping_loses_nothing_and_wipes_all_the_same() {
     }
 }
 
+const MARKER: &str = "Ann Smith, 12 Larch Road, Wells";
+
+fn files_with_marker(world: &World, tablet: Tablet) -> Vec<String> {
+    let disk = world.disk(tablet).snapshot();
+    let has_it = |path: &String| memchr::memmem::find(&disk.read(path).unwrap().unwrap(), MARKER.as_bytes()).is_some();
+    disk.files().into_iter().map(|(path, _)| path).filter(has_it).collect()
+}
+
 #[test]
 fn a_dictionary_that_was_learnt_from_an_erased_object_goes_and_nothing_is_fetched_again() {
-    const MARKER: &str = "Ann Smith, 12 Larch Road, Wells";
     for crashes_after in [None, Some(5), Some(20), Some(40), Some(60)] {
         let (mut world, space, _) = cluster(Options { overlay_bytes: Some(2 << 20), ..Options::large(11) });
         let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
@@ -348,20 +355,14 @@ fn a_dictionary_that_was_learnt_from_an_erased_object_goes_and_nothing_is_fetche
             world.run_for(ms(1));
         }
         world.settle();
-        let files = |world: &World| {
-            let disk = world.disk(reader).snapshot();
-            let has_it =
-                |path: &String| memchr::memmem::find(&disk.read(path).unwrap().unwrap(), MARKER.as_bytes()).is_some();
-            Vec::from_iter(disk.files().into_iter().map(|(path, _)| path).filter(has_it))
-        };
-        assert_ne!(files(&world), [""; 0]);
+        assert_ne!(files_with_marker(&world, reader), [""; 0]);
         let before = world.traffic(reader).bytes_down;
         if let Some(writes) = crashes_after {
             world.crash_after_writes(reader, writes, Crash::PowerLoss, ms(10));
         }
         erase(&mut world, object);
         world.run_for(secs(60));
-        assert_eq!(files(&world), [""; 0]);
+        assert_eq!(files_with_marker(&world, reader), [""; 0]);
         assert!(world.traffic(reader).bytes_down < before + 10_000);
         world.check_device(reader);
         assert_eq!(world.verify_disk(reader), [""; 0]);
@@ -494,4 +495,63 @@ fn the_refused_list_gives_up_what_was_erased_before_it_expired_and_keeps_what_ha
 #[should_panic(expected = "the erased write leaves the list")]
 fn so_it_does_after_the_nodes_have_been_refilled() {
     return_after_an_erasure_and_an_expiry(true);
+}
+
+/// A tablet has a write to an object that it now skips. It gets the object's erased head, and its node cannot find the purge.
+fn with_the_erased_head_alone(is_refused: bool) -> (World, Tablet, TreeId, ChangeId) {
+    let (mut world, space, _) = cluster(Options::small(19));
+    let tablet = world.join(space, &["order"]);
+    let object = personal(&mut world, tablet);
+    world.isolate(tablet);
+    let change = world.edit(tablet, object);
+    world.select(tablet, &[]);
+    if is_refused {
+        refuse_the_write(&mut world, tablet);
+        world.isolate(tablet);
+    }
+    erase(&mut world, object);
+    world.intercept(tablet, |message| {
+        if let ToDevice::LookedUp { finding, .. } = message {
+            *finding = Finding::Unknown;
+        }
+    });
+    world.drop_connections(tablet, None);
+    world.reconnect(tablet);
+    world.wait_until("it has the head", secs(60), |world| is_erased_on(world, tablet, object));
+    world.run_for(secs(5));
+    (world, tablet, object, change)
+}
+
+fn refuse_the_write(world: &mut World, tablet: Tablet) {
+    let revocation = world.grant(&[tablet], None);
+    world.wait_saved(revocation);
+    world.reconnect(tablet);
+    world.wait_until("it is refused", secs(30), |world| world.status(tablet).refused == 1);
+    world.grant(&[tablet], Some(Role::Writer));
+}
+
+#[test]
+fn an_unsaved_or_refused_write_cannot_be_read_once_its_object_is_erased() {
+    for is_refused in [false, true] {
+        let (world, tablet, object, change) = with_the_erased_head_alone(is_refused);
+        assert!(matches!(world.replica(tablet).payload(tablet.space, object, change), Err(Error::Erased(_))));
+    }
+}
+
+#[test]
+fn a_tablet_asks_again_for_a_purge_that_its_node_could_not_find() {
+    let (mut world, tablet, ..) = with_the_erased_head_alone(true);
+    world.intercept(tablet, |_| {});
+    world.wait_until_erased();
+}
+
+#[test]
+fn a_write_that_is_refused_after_a_restart_before_the_purge_is_wiped() {
+    let (mut world, tablet, ..) = with_the_erased_head_alone(false);
+    world.crash(tablet, Crash::Kill);
+    world.intercept(tablet, |_| {});
+    world.isolate(tablet);
+    world.start(tablet);
+    refuse_the_write(&mut world, tablet);
+    world.wait_until_erased();
 }
