@@ -251,8 +251,8 @@ impl Trees {
     }
 
     fn what_is_left(&self, core: &Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<Unpinned> {
-        let mut left =
-            Unpinned { payloads: Vec::new(), may_have_more: self.downloads.stash().has(tree), content: None };
+        let may_have_more = stub.is_some_and(|stub| !stub.is_present()) || self.downloads.stash().has(tree);
+        let mut left = Unpinned { payloads: Vec::new(), may_have_more, content: None };
         let Some(stub) = stub.filter(|stub| stub.held.last.is_some()) else { return Ok(left) };
         let mut remains = self.remains.of(ty);
         for stored in core.store.history(self.space, ty, tree, &stub.held) {

@@ -555,3 +555,22 @@ fn a_write_that_is_refused_after_a_restart_before_the_purge_is_wiped() {
     refuse_the_write(&mut world, tablet);
     world.wait_until_erased();
 }
+
+#[test]
+fn half_a_payload_goes_with_the_pin_of_its_object() {
+    let (mut world, space, _) = cluster(Options::large(20));
+    let [writer, tablet] = [&["order"][..], &[]].map(|types| world.join(space, types));
+    let object = fill(&mut world, writer, "order", 1, Some(3_000_000))[0];
+    world.sync(tablet);
+    world.set_link(tablet, link(1.0, 100));
+    world.call(tablet, |replica, now| replica.pin(space, object, true, now)).unwrap();
+    world.run_for(secs(15));
+    world.isolate(tablet);
+    world.crash(tablet, Crash::Kill);
+    world.start(tablet);
+    world.run_for(secs(1));
+    assert_ne!(world.files_with(world.disk(tablet), &[object]), [""; 0]);
+    world.call(tablet, |replica, now| replica.pin(space, object, false, now)).unwrap();
+    erase(&mut world, object);
+    world.settle();
+}
