@@ -27,7 +27,9 @@ impl Ledger {
         let is_kept =
             |space, offset| offset > 0 && log.store.departure(space) < Some(Departure { offset, frees: true });
         let dropped = self.dropped.iter().filter(|(space, offset)| is_kept(**space, **offset));
-        dropped.map(|(space, _)| space).chain(self.leftovers.keys()).copied().collect()
+        // A space is dropped only by a node that has seen all its new owners get it.
+        let undropped = log.spaces().into_iter().filter(|space| !self.place(*space).is_holder(self.me()));
+        dropped.map(|(space, _)| space).chain(self.leftovers.keys()).copied().chain(undropped).collect()
     }
 }
 

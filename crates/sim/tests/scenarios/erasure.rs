@@ -574,3 +574,25 @@ fn half_a_payload_goes_with_the_pin_of_its_object() {
     erase(&mut world, object);
     world.settle();
 }
+
+#[test]
+fn a_former_owner_that_keeps_its_copy_says_that_no_erasure_reaches_it() {
+    let (mut world, first, owners) = cluster(packing(11));
+    let spaces = Vec::from_iter(std::iter::once(first).chain((0..5).map(|_| world.create_space())));
+    let objects = Vec::from_iter(spaces.iter().map(|space| {
+        let tablet = world.join(*space, &["order"]);
+        (*space, personal(&mut world, tablet))
+    }));
+    world.settle();
+    let absent = owners[0];
+    world.crash(absent, Crash::Kill);
+    world.change_map(true, None);
+    world.run_for(secs(90));
+    world.settle();
+    let moved = Vec::from_iter(objects.into_iter().filter(|(space, _)| !world.owners(*space).contains(&absent)));
+    let (_, object) = moved[0];
+    erase(&mut world, object);
+    world.run_for(secs(60));
+    assert_ne!(world.files_with(world.disk(absent), &[object]), [""; 0]);
+    assert_eq!(world.node(absent).status().former_spaces, moved.len() as u64);
+}
