@@ -89,7 +89,7 @@ fn remove_stored(store: &mut Store, space: SpaceId) -> Result<()> {
     Table::OF_A_SPACE.into_iter().try_for_each(|table| table.clear(store, space))?;
     store.remove_space(space)?;
     // The device will hear of no erasure.
-    store.wipe_logs();
+    store.wipe_former_types()?;
     Table::Left.put(store, space, &[], &())
 }
 

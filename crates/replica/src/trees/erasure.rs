@@ -45,7 +45,8 @@ struct Sweep {
 }
 
 impl ErasedPayloads {
-    fn load(&mut self, store: &Store, space: SpaceId) -> Result<()> {
+    /// Takes up what an earlier opening may have left undone.
+    pub fn load(&mut self, store: &Store, space: SpaceId) -> Result<()> {
         self.unswept.clear();
         for entry in Table::Erased.scan(store, space) {
             let (name, value) = entry?;
@@ -99,16 +100,6 @@ impl ErasedPayloads {
 }
 
 impl Trees {
-    /// Takes up what an earlier opening may have left undone.
-    pub(super) fn load_erasures(&mut self, core: &Core) -> Result<()> {
-        if self.last_erasure(core)? > 0
-            && let Err(error) = core.store.cut_off_all_uncommitted(self.space)
-        {
-            tracing::warn!(%error, "cannot remove what unfinished commits have left");
-        }
-        self.erased_payloads.load(&core.store, self.space)
-    }
-
     /// Gives up all of a tree, whose checked purge is stored next.
     pub(super) fn erase(&mut self, core: &mut Core, ty: &TypeName, stub: &mut Stub) -> Result<()> {
         core.store.erase(self.space, ty, stub.id, &mut stub.held)?;

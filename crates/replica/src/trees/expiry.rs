@@ -83,6 +83,10 @@ impl Trees {
         for period in &expired {
             self.drop_period(core, period)?;
         }
+        // Their purges expire with them, so the device cannot tell whether any of their objects was erased.
+        if !expired.is_empty() {
+            core.store.wipe_former_types()?;
+        }
         Ok(Some(expired))
     }
 
@@ -94,8 +98,6 @@ impl Trees {
         }
         self.expiry.untold.push_back(Untold { period: period.clone(), stubs, last_told: None, are_logged });
         core.store.remove_type(self.space, period);
-        // Its purges expire with it, so the device cannot tell whether any of it was erased.
-        core.store.wipe_logs();
         core.txn.set_purpose(Purpose::Clearing);
         core.txn.write_at_once();
         if self.remains.has(period) {

@@ -114,7 +114,7 @@ impl Trees {
         }
         self.remains = Remains::load(store, space)?;
         self.pins.load(store, space)?;
-        self.load_erasures(core)?;
+        self.erased_payloads.load(&core.store, self.space)?;
         let members = TypeName::members();
         if let Some(stub) = undamaged(store.stub(space, &members, self.members.tree()))?.flatten() {
             for record in self.held_records(core, &members, &stub)? {

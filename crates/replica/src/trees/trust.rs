@@ -96,9 +96,13 @@ impl Trees {
 
     /// Stores what follows for the trees from one piece of damage.
     pub fn heed(&mut self, core: &mut Core, damage: &Damage) -> Result<()> {
+        let may_be_anywhere = matches!(damage, Damage::Commit | Damage::Metadata);
+        if may_be_anywhere {
+            core.store.wipe_former_types()?;
+        }
         let has_lost_stubs = |ty: &&TypeName| match damage {
             Damage::Entries { ty: damaged, .. } => damaged == *ty,
-            other => matches!(other, Damage::Commit | Damage::Metadata),
+            _ => may_be_anywhere,
         };
         for ty in Vec::from_iter(core.store.types(self.space).map(|(ty, _)| ty).filter(has_lost_stubs).cloned()) {
             core.store.note_strays(self.space, &ty);

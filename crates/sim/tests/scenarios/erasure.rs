@@ -596,3 +596,56 @@ fn a_former_owner_that_keeps_its_copy_says_that_no_erasure_reaches_it() {
     assert_ne!(world.files_with(world.disk(absent), &[object]), [""; 0]);
     assert_eq!(world.node(absent).status().former_spaces, moved.len() as u64);
 }
+
+/// A tablet whose metadata has a dictionary with the `MARKER`, which it has learnt from the object.
+fn with_a_dictionary(retains: bool) -> (World, Tablet, TreeId) {
+    let (mut world, space, _) = cluster(Options { overlay_bytes: Some(2 << 20), ..Options::large(11) });
+    let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+    if retains {
+        retain(&mut world, space, "order", true);
+        world.sync(writer);
+    }
+    let object = world.create(writer, "order").object;
+    for turn in 0..600 {
+        world.patch(writer, object, None, format!(r#"{{"visit":{turn},"to the customer":"{MARKER}"}}"#));
+        world
+            .try_patch(writer, new_order(), Some(format!(r#"{{"number":{turn},"state":"waiting for parts"}}"#)))
+            .unwrap();
+        world.run_for(ms(1));
+    }
+    world.settle();
+    // Narrowing any type flushes the index.
+    world.select(reader, &["order", "photo"]);
+    world.create(reader, "photo");
+    world.sync(reader);
+    world.select(reader, &["order"]);
+    world.run_for(secs(5));
+    assert!(files_with_marker(&world, reader).iter().any(|path| path.contains("meta")));
+    (world, reader, object)
+}
+
+#[test]
+fn the_dictionary_of_an_expired_period_leaves_the_files() {
+    let (mut world, tablet, _) = with_a_dictionary(true);
+    expire_all(&mut world, tablet.space);
+    world.run_for(secs(60));
+    assert_eq!(files_with_marker(&world, tablet), [""; 0]);
+}
+
+#[test]
+fn so_does_the_dictionary_of_a_type_that_damage_has_taken_out_of_the_catalog() {
+    let (mut world, tablet, object) = with_a_dictionary(false);
+    world.crash(tablet, Crash::Kill);
+    world.note_corruption(tablet.host);
+    let (disk, entry) = (world.disk(tablet), [&tablet.space.0[..], b"\x05order"].concat());
+    for (path, _) in disk.files().into_iter().filter(|(path, _)| path.contains("meta")) {
+        if let Some(at) = memchr::memmem::find(&disk.read(&path).unwrap().unwrap(), &entry) {
+            disk.flip_byte(&path, at as u64);
+        }
+    }
+    world.start(tablet);
+    world.run_for(secs(30));
+    erase(&mut world, object);
+    world.run_for(secs(60));
+    assert_eq!(files_with_marker(&world, tablet), [""; 0]);
+}

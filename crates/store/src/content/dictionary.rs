@@ -21,7 +21,7 @@ use zstd::zstd_safe::{self, CCtx, CDict, DCtx, DDict};
 
 use crate::{
     Error, Offset, Result,
-    index::{Index, Section, TableId, counted, put_counted},
+    index::{Index, Section, TableId, counted, last_number, put_counted},
     locked,
 };
 
@@ -262,6 +262,18 @@ impl Index {
     pub fn drop_former_dictionary(&mut self, number: u64) {
         self.put(TableId::Meta, &Section::FormerDictionary.key(number), None);
         self.dictionaries.forget();
+    }
+
+    /// Damage can take a type out of the catalog, and leave its dictionaries.
+    pub fn drop_dictionaries_of_lost_types(&mut self) -> Result<()> {
+        for section in [Section::Dictionary, Section::FormerDictionary] {
+            let stored = self.table(TableId::Meta).scan(&[section as u8], &[]);
+            let lost = stored.map(|key, _| Some(last_number(key)).filter(|number| self.catalog.get(*number).is_none()));
+            for number in lost.collect::<Result<Vec<_>>>()? {
+                self.drop_dictionary(number);
+            }
+        }
+        Ok(())
     }
 
     /// Removes the dictionaries of a type that has no content left.

@@ -417,7 +417,13 @@ impl Index {
     pub fn commit(&mut self, reach: Reach) -> Result<()> {
         let result = self.try_commit(reach);
         if result.is_err() {
+            let files_of = |number| Some((number, self.catalog.get(number)?.files.clone()?));
+            let written = Vec::from_iter(self.catalog.edited().into_iter().filter_map(files_of));
             self.rollback();
+            // Content that stayed would keep the last of the disk's room, and no history would lead an erasure to it.
+            for (number, files) in written {
+                files.shorten(self.catalog.get(number).map_or(0, |state| state.content.end)).ok();
+            }
         }
         result
     }
@@ -496,8 +502,7 @@ impl Index {
             let Some(TypeState { content, files: Some(files), .. }) = self.catalog.edit(number) else { continue };
             let bytes = std::mem::take(&mut content.uncommitted);
             if !bytes.is_empty() {
-                // A part that stayed would keep the last of the disk's room.
-                files.write(content.end, &bytes).inspect_err(|_| drop(files.shorten(content.end)))?;
+                files.write(content.end, &bytes)?;
                 self.draft.push(Operation::Content(number, content.end, &bytes));
                 self.jobs.wrote_content(number, files, content.end, bytes.len());
                 content.end += bytes.len() as u64;

@@ -151,6 +151,7 @@ impl Index {
         if !index.folder.is_node() {
             index.load_outbox_files()?;
             index.restore_content(flushed)?;
+            index.cut_off_lost_content();
         }
         index.catalog.commit();
         if !index.folder.is_node() && !lost && index.holes() == 0 && index.commits.synced() == index.commits.end() {
@@ -256,6 +257,16 @@ impl Index {
             self.catalog.set(number, Some(state));
         }
         Ok(())
+    }
+
+    /// Removes the records of commits that a crash has taken back, since no history would lead an erasure to them.
+    fn cut_off_lost_content(&self) {
+        for (number, state) in self.catalog.from(0) {
+            // The type's own handle would keep a file open, although most types may never be read.
+            if let Some(files) = self.content_files(number) {
+                files.shorten(state.content.end).ok();
+            }
+        }
     }
 
     /// Deletes the content that is no longer wanted, and writes again what the commits hold and the files lack.

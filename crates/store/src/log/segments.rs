@@ -455,6 +455,7 @@ impl Segments {
         }
         for &segment in self.stored()?.range(end.div_ceil(self.segment_bytes)..).rev() {
             locked(&self.files).remove(&segment);
+            locked(&self.named).remove(&segment);
             self.disk.remove(&self.path(segment))?;
         }
         self.file(end / self.segment_bytes, false)?.map_or(Ok(()), |file| shorten(&*file, end % self.segment_bytes))

@@ -66,17 +66,12 @@ impl Store {
         Ok(())
     }
 
-    /// A commit that has failed, or that a power cut has taken back, may have left records beyond the end of a type's content.
+    /// Removes the records of a failed or lost commit, if the disk refused that at the time.
     fn cut_off_uncommitted(&self, number: u64) -> Result<()> {
         match self.index.catalog.get(number) {
             Some(TypeState { files: Some(files), content, .. }) => Ok(files.shorten(content.end)?),
             _ => Ok(()),
         }
-    }
-
-    /// Does that for all of a space. It makes no fsync, so each opening after an erasure has to repeat it.
-    pub fn cut_off_all_uncommitted(&self, space: SpaceId) -> Result<()> {
-        self.index.catalog.types(space).try_for_each(|(number, _)| self.cut_off_uncommitted(number))
     }
 
     /// Whether a file may have content of this type that no history leads to, as after unpinning or narrowing.
@@ -102,13 +97,15 @@ impl Store {
     /// Has the records wiped that have left the outbox.
     pub fn wipe_outbox(&mut self) {
         if self.index.outbox.is_used() {
-            self.wipe_logs();
+            self.plan(Task::fresh(Kind::Clear, 0, &self.index), &[]);
         }
     }
 
-    /// Has the commit log and the outbox's files cleared of all that has been removed so far.
-    pub fn wipe_logs(&mut self) {
-        self.plan(Task::fresh(Kind::Clear, 0, &self.index), &[]);
+    /// Has all wiped that is left of the types which have been removed, or lost to damage. No erasure reaches those.
+    pub fn wipe_former_types(&mut self) -> Result<()> {
+        self.index.drop_dictionaries_of_lost_types()?;
+        self.plan(Task::fresh(Kind::ClearAndMerge, 0, &self.index), &[]);
+        Ok(())
     }
 
     pub(crate) fn recall_wiping(&mut self) {

@@ -81,3 +81,34 @@ fn a_busy_stream_is_copied_to_the_spare_only_in_a_pause_or_with_a_local_write() 
         assert_eq!(Model::read(&device(&disk, OVERLAY_BYTES)), model);
     }
 }
+
+fn files_with(disk: &SimDisk, text: &str) -> Vec<String> {
+    let has_it = |path: &String| String::from_utf8_lossy(&disk.shared().read(path).unwrap().unwrap()).contains(text);
+    disk.files().into_iter().map(|(path, _)| path).filter(has_it).collect()
+}
+
+/// No erasure would find it there.
+#[test]
+fn a_commit_that_fails_or_is_lost_leaves_no_content_in_a_new_type_or_an_old_one() {
+    for (is_type_new, is_lost) in [(true, false), (false, false), (true, true), (false, true)] {
+        let disk = SimDisk::new(0);
+        let mut store = device(&disk, OVERLAY_BYTES);
+        hold_patches(&mut store, 0..1);
+        store.sync().unwrap();
+        let before = disk.snapshot();
+        hold(&mut store, &root(&ty(if is_type_new { "visit" } else { "order" }), 1), "Ann Smith").unwrap();
+        if is_lost {
+            store.commit().unwrap();
+            drop(store);
+            let path = files_with(&disk, "Ann Smith").into_iter().find(|path| path.contains("content")).unwrap();
+            let bytes = disk.shared().read(&path).unwrap().unwrap();
+            disk.rewind(&before);
+            disk.shared().create(&path).unwrap().write_at(0, &bytes).unwrap();
+            device(&disk, OVERLAY_BYTES);
+        } else {
+            disk.deny_new_names(Some("store/outbox"));
+            store.put_meta(b"o", b"a write").and_then(|()| store.commit()).unwrap_err();
+        }
+        assert_eq!(files_with(&disk, "Ann Smith"), [""; 0], "new: {is_type_new}, lost: {is_lost}");
+    }
+}
