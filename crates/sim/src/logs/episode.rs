@@ -72,10 +72,11 @@ fn make_whole(world: &mut World) {
     world.settle();
     world.crash(node, Crash::Kill);
     world.start(node);
-    world.options.scrub_trees_per_s = pace;
     world.wait_until("a scrub ends", secs(60), |world| {
         world.try_node(node).is_none_or(|node| node.status().counters.scrub_passes > 0)
     });
+    // Only now, since a node that sets its log apart starts once more.
+    world.options.scrub_trees_per_s = pace;
     world.settle();
     world.trace(node, format_args!("IS WHOLE"));
     world.record.lossy_node = None;
