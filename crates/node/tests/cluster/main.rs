@@ -31,6 +31,7 @@ mod salvage;
 mod saving;
 mod shuffled;
 mod single_files;
+mod soundings;
 mod streams;
 mod third_copies;
 mod ticks;
