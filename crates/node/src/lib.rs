@@ -61,7 +61,7 @@ pub use links::{LAZY_TICK, TICK};
 pub use node::Node;
 pub use protocol::incoming::{Incoming, Sides, decode, decode_in, is_piece};
 pub use saver::{Report, Saver};
-pub use sent_facts::unstored_fact;
+pub use sent_facts::{LastLedger, unstored_fact};
 pub use status::{
     AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause,
 };

@@ -22,7 +22,7 @@ impl World {
     /// Looks at a frame that one node sends to another.
     pub(crate) fn check_facts_are_durable(&mut self, sender: Host, receiver: Host, sent: &Incoming) {
         let receiver = self.nodes.iter().position(|node| *node == receiver).expect("it is a node") as NodeIndex;
-        let machine = &self.machines[sender.0];
+        let machine = &mut self.machines[sender.0];
         let read_durable = |name: &str| {
             let mut found = Vec::new();
             machine.disk.any_durable(|path, bytes| {
@@ -33,7 +33,7 @@ impl World {
             });
             found
         };
-        let too_soon = instep_node::unstored_fact(sent, receiver, read_durable);
+        let too_soon = instep_node::unstored_fact(sent, receiver, &mut machine.last_ledger, read_durable);
         if let Some(fact) = too_soon.filter(|_| !machine.corrupted && !machine.has_harmed_copy) {
             panic!("{} told of {fact} that its disk does not have yet: {sent:?}", machine.name);
         }

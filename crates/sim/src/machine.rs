@@ -10,7 +10,7 @@ use std::{
 
 use instep_disk::{Job, SimDisk, is_bad_sector};
 use instep_model::SecretKey;
-use instep_node::Node;
+use instep_node::{LastLedger, Node};
 use instep_replica::Replica;
 use instep_wire::{ConnId, Now};
 use rand::Rng;
@@ -100,6 +100,7 @@ pub(crate) struct Machine {
     /// It has left the cluster for good.
     pub(crate) retired: bool,
     pub(crate) last_error: Option<String>,
+    pub(crate) last_ledger: LastLedger,
 }
 
 impl World {
@@ -135,6 +136,7 @@ impl World {
             fails_syncs: false,
             retired: false,
             last_error: None,
+            last_ledger: LastLedger::default(),
         });
         Host(self.machines.len() - 1)
     }

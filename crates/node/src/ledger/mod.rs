@@ -430,7 +430,7 @@ fn frame(generation: u64, ledger: &Ledger) -> Vec<u8> {
 }
 
 /// The newest sound one of these copies.
-pub(crate) fn newest_of(copies: [Vec<u8>; 2]) -> Option<Ledger> {
+pub(crate) fn newest_of(copies: &[Vec<u8>; 2]) -> Option<Ledger> {
     let sound = copies.iter().filter_map(|bytes| parse(bytes).ok().flatten());
     sound.max_by_key(|(generation, _)| *generation).map(|(_, ledger)| ledger)
 }
