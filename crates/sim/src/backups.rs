@@ -71,8 +71,11 @@ impl World {
             let problems = archive.verify(|offered| held.extend(offered.records.iter().map(|it| it.change.id())));
             assert_eq!(problems.expect("a backup can be read"), [""; 0], "the backup is not sound");
         }
+        // The backup may be the first to show that a purge is saved.
         for id in &held {
             self.note_saved(*id, OPERATOR);
+        }
+        for id in &held {
             let written = &self.record.changes[id];
             // Devices bring back only the types that they hold.
             let batch = written.batch.filter(|_| !self.record.cluster_restored);
