@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use instep_model::{ChangeId, Role};
+use instep_replica::SaveState;
 
 use super::{Fault, Run};
 use crate::{Crash, Tablet, World, secs};
@@ -27,15 +28,25 @@ impl World {
         self.trace(tablet.host, format_args!("RETRY: {outcome:?}"));
     }
 
+    /// Whether a tablet has listed a change because its object has expired, which takes it out of its batch.
+    fn is_listed_as_expired(&self, tablet: Tablet, id: ChangeId) -> bool {
+        let state = self.replica(tablet).save_state(tablet.space, id);
+        self.has_expired(self.record.changes[&id].tree)
+            && matches!(state, Ok(SaveState::Refused(refusal)) if refusal.reason.starts_with("its object has expired"))
+    }
+
     /// What a discard gives up: these changes, the rest of their batches, and all batches that follow any of that.
-    pub(super) fn given_up_with(&self, discarded: &[ChangeId]) -> BTreeSet<ChangeId> {
+    /// The `expired` changes have left their batches.
+    pub(super) fn given_up_with(&self, discarded: &[ChangeId], expired: &BTreeSet<ChangeId>) -> BTreeSet<ChangeId> {
         let (mut given_up, mut next) = (BTreeSet::new(), discarded.to_vec());
         while let Some(id) = next.pop() {
             let change = &self.record.changes[&id];
             if given_up.insert(id) {
                 let tree = self.record.trees[&change.tree].changes.iter();
                 next.extend(tree.filter(|other| self.record.changes[other].parents.has(&id)));
-                next.extend(change.batch.and_then(|first| self.record.batches.get(&first)).into_iter().flatten());
+                let first = change.batch.filter(|_| !expired.contains(&id));
+                let batch = first.and_then(|first| self.record.batches.get(&first));
+                next.extend(batch.into_iter().flatten().filter(|mate| !expired.contains(mate)));
             }
         }
         given_up
@@ -67,6 +78,7 @@ impl Run {
         let Some(refused) = self.world.refused_of(tablet) else { return };
         let percent = self.pick(&[0, 3, 20]);
         let discarded = Vec::from_iter(refused.iter().copied().filter(|_| self.chance(percent)));
+        let expired = refused.iter().copied().filter(|id| self.world.is_listed_as_expired(tablet, *id)).collect();
         if !self.discard(tablet, &discarded) {
             return;
         }
@@ -79,7 +91,7 @@ impl Run {
         self.rest();
 
         let (given_up, is_excused) =
-            (self.world.given_up_with(&discarded), self.world.machines[tablet.host.0].corrupted);
+            (self.world.given_up_with(&discarded, &expired), self.world.machines[tablet.host.0].corrupted);
         for id in refused {
             match self.world.is_saved(id) {
                 true => assert!(!given_up.contains(&id), "{id:?} is saved, although a discard had given it up"),

@@ -50,7 +50,8 @@ impl Run {
         };
         let own = || record.changes.iter().filter(|(_, change)| change.author == tablet);
         let is_doomed = |id: &ChangeId| if before.contains(id) { !world.is_saved(*id) } else { !is_allowed(id) };
-        let doomed = world.given_up_with(&Vec::from_iter(own().map(|(id, _)| *id).filter(is_doomed)));
+        let doomed = Vec::from_iter(own().map(|(id, _)| *id).filter(is_doomed));
+        let doomed = world.given_up_with(&doomed, &BTreeSet::new());
         for (id, change) in own().filter(|(id, _)| !before.contains(id)) {
             let is_excused =
                 !change.required || world.machines[tablet.host.0].corrupted || world.deletion_of(*id).is_some();
