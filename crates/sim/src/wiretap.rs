@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use instep_model::{ChangeId, Role, SpaceId};
-use instep_wire::{Fetch, Offered, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
+use instep_model::{Role, SpaceId};
+use instep_wire::{BatchName, Fetch, Offered, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Host, Tablet, World, world::OPERATOR};
@@ -32,8 +32,9 @@ pub(crate) struct Wiretap {
     traffic: BTreeMap<Host, Traffic>,
     /// The peers to which each node has sent any change.
     pub(crate) shipped_to: BTreeMap<Host, BTreeSet<Host>>,
-    /// What has been sent of the records that go in pieces, by their batches and their places there.
-    pieces: BTreeMap<(ChangeId, u32), Vec<u8>>,
+    /// What has been sent of the records that go in pieces, by their batches and their places there. A batch that
+    /// loses a dead change can keep its last one, and has other records in those places.
+    pieces: BTreeMap<(BatchName, u32), Vec<u8>>,
     pub(crate) lies: BTreeMap<Host, Lie>,
 }
 
@@ -123,8 +124,9 @@ impl World {
                 return self.overhear_offer(device, node, *space, records);
             }
             ToNode::OfferPiece { space, batch, after, from, bytes, is_last, .. } => {
-                let (record, from) = (self.wiretap.pieces.entry((batch.last, *after)).or_default(), *from as usize);
+                let (record, from) = (self.wiretap.pieces.entry((*batch, *after)).or_default(), *from as usize);
                 record.extend(bytes.iter().skip(record.len().checked_sub(from).expect("pieces leave no gap")));
+                assert!(record[from..].starts_with(bytes), "a piece of {batch:?} differs from an earlier one");
                 let whole = Bytes::from(if *is_last { record.clone() } else { Vec::new() });
                 self.overhear_offer(device, node, *space, &whole);
             }
