@@ -174,6 +174,10 @@ impl Uploader {
     ) {
         self.follow(outbox);
         let Some((last, _)) = outbox.find(&batch.last) else { return };
+        // A batch that has lost dead changes since is another one to the node.
+        if batch != name_of(outbox, last) {
+            return;
+        }
         self.weigh_head_start(io, conn, last, bytes_within(batch, reach));
         if self.offers.sent_on(last, conn).is_some_and(|sent| sent.parts().is_some()) {
             self.offers.update_parts(last, |parts| parts.answered(reach));

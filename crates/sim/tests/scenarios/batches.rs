@@ -209,3 +209,24 @@ fn a_long_batch_whose_verdict_was_lost_is_not_called_saved_again_while_one_owner
     world.heal();
     world.settle();
 }
+
+/// The world checks that the pieces of a record leave no gap.
+#[test]
+fn a_batch_that_loses_an_erased_change_half_way_up_starts_again_from_its_first_byte() {
+    for lead_ms in (500..4000).step_by(500) {
+        let (mut world, space, _) = cluster(Options::large(1));
+        let tablet = world.join(space, &["order"]);
+        let object = world.create(tablet, "order").object;
+        world.set_link(tablet, link(0.1, 1000));
+        world.try_create(tablet, "order", Some(15_000)).unwrap();
+        world.sync(tablet);
+        let mut writes = vec![(Target::Append { object, parents: None }, Some(15_000))];
+        writes.extend([(); 4].map(|()| (create("order"), Some(15_000))));
+        let written = world.write_batch(tablet, writes).unwrap();
+        world.run_for(ms(lead_ms));
+        world.erase(object);
+        world.wait_saved(written[4].change);
+        world.settle();
+        assert!(!world.is_saved(written[0].change));
+    }
+}
