@@ -1,8 +1,10 @@
 //! Backups among a run's faults, and at its end the loss of the cluster, which is rebuilt and restored. Any command may be killed at any step.
 
+use std::collections::BTreeSet;
+
 use instep_backup::BackupOptions;
 use instep_disk::SimDisk;
-use instep_model::ChangeId;
+use instep_model::{ChangeId, TreeId};
 use rand::Rng;
 
 use super::Run;
@@ -73,15 +75,16 @@ impl Run {
         for node in survivors {
             self.world.set_paused(*node, true);
         }
-        self.rebuild_from(&[dest], expected, survivors);
+        self.rebuild_from(&[dest], expected, &BTreeSet::new(), survivors);
     }
 
     /// Rebuilds the cluster, restores `sources` until that has ended, and opens it. The `expected` changes have to come back before any device does.
-    /// The `survivors` are old nodes that are paused or down. They then return, and have to leave.
+    /// Only the `half_freed` trees may be called incomplete. The `survivors` are old nodes that are paused or down. They then return, and have to leave.
     pub(super) fn rebuild_from(
         &mut self,
         sources: &[&SimDisk],
         expected: impl IntoIterator<Item = ChangeId>,
+        half_freed: &BTreeSet<TreeId>,
         survivors: &[Host],
     ) {
         let count = self.pick(&[3, 3, 4, 6]);
@@ -91,7 +94,7 @@ impl Run {
         let mut attempts = risks.map(|risk| restore(&mut Busy { run: self, risk, writes_left: 4 }, sources));
         let restored = attempts.find_map(Result::ok).expect("a restore ends once nothing fails");
         assert!(
-            restored.incomplete.is_empty() && restored.damage.is_empty(),
+            restored.incomplete.iter().all(|(_, tree)| half_freed.contains(tree)) && restored.damage.is_empty(),
             "sound sources are incomplete: {restored:?}"
         );
         for change in expected {

@@ -1,7 +1,9 @@
 //! The loss of a whole cluster whose map has changed, and its restore from backups of before and after.
 
+use std::collections::BTreeSet;
+
 use instep_disk::SimDisk;
-use instep_model::ChangeId;
+use instep_model::{ChangeId, TreeId};
 
 use super::Run;
 use crate::{Crash, Host, World, machine::Kind, secs};
@@ -22,6 +24,23 @@ impl World {
 
     fn is_owners_copy(&self, change: ChangeId, node: Host) -> bool {
         self.owners(self.record.changes[&change].author.space).contains(&node) && self.is_durable_on(change, node)
+    }
+
+    /// The trees of which one of these nodes, in freeing a space that has moved away, has left a change whose parent none of them has.
+    fn half_freed_trees(&self, nodes: &[Host]) -> BTreeSet<TreeId> {
+        let mut trees = BTreeSet::new();
+        for (id, written) in &self.record.changes {
+            let frees = |node: Host| self.node(node).store().departure(written.author.space).is_some_and(|it| it.frees);
+            let is_gone = |parent: &ChangeId| {
+                *parent != written.tree.as_change() && !nodes.iter().any(|node| self.has_record(*parent, *node))
+            };
+            if nodes.iter().any(|node| frees(*node) && self.has_record(*id, *node))
+                && written.parents.iter().any(is_gone)
+            {
+                trees.insert(written.tree);
+            }
+        }
+        trees
     }
 
     fn take_backups(&self) -> Backups {
@@ -68,7 +87,8 @@ impl Run {
         if nodes.iter().any(|node| !self.world.node(*node).status().kept_spaces.is_empty()) {
             self.count(format_args!("RebuildFromFolders"));
             let folders = Vec::from_iter(nodes.iter().map(|node| self.world.disk(*node).snapshot()));
-            return self.rebuild_from(&Vec::from_iter(&folders), expected, &absent);
+            let half_freed = self.world.half_freed_trees(&nodes);
+            return self.rebuild_from(&Vec::from_iter(&folders), expected, &half_freed, &absent);
         }
         for change in expected {
             let is_back = self.world.nodes.iter().any(|node| self.world.is_owners_copy(change, *node));
