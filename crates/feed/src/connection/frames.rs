@@ -170,6 +170,10 @@ impl Connection {
         if let Want::Fetch(ty, Fetch::Compare(_)) = &self.requests[at].want
             && turn.visit.origin()?.relays.get(space).is_none()
         {
+            // A device that has yet to pull the cutoff's parents would take the period's objects for lost.
+            if turn.visit.origin()?.node.store(space)?.is_type_dead(space, ty) {
+                return Ok(self.take_request(desk, at).map(|request| soon(request.id)));
+            }
             // A comparison is about one instant.
             let (before, is_there) = session.frame_before_answer(turn, ty)?;
             if is_there {

@@ -1,10 +1,12 @@
 //! What a node sends its devices around the moment at which a period expires.
 
+use instep_model::Role;
+use instep_replica::Target;
 use instep_sim::{Crash, Options, ms, secs};
 use instep_wire::ToDevice;
 
 use crate::{
-    cluster, fill,
+    cluster, fill, link, never_sampling,
     retention::{expire_all, retain},
     spread_cluster,
 };
@@ -67,5 +69,31 @@ fn an_edit_that_is_logged_beside_its_cutoff_is_sent_to_no_tablet_that_returns() 
             world.start(reader);
             world.sync(reader);
         }
+    }
+}
+
+/// Without cursors, the tablet has to pull the grant that it has missed before it can store the cutoff, which follows that.
+#[test]
+fn a_comparison_that_meets_a_cutoff_does_not_make_an_expired_parent_look_lost() {
+    for lead_ms in (0..1500).step_by(100) {
+        let (mut world, space, _) = cluster(never_sampling(Options::large(1)));
+        let (writer, tablet) = (world.join(space, &["photo"]), world.join(space, &["photo", "order"]));
+        retain(&mut world, space, "photo", true);
+        let photo = fill(&mut world, writer, "photo", 1, None)[0];
+        world.sync(tablet);
+        world.isolate(tablet);
+        world.edit(writer, photo);
+        world.grant(&[writer], Some(Role::Admin));
+        world.run_for(secs(11));
+        world.call(tablet, |replica, now| replica.forget_cursors(now)).unwrap();
+        world.set_link(tablet, link(10.0, 400));
+        world.reconnect(tablet);
+        world.run_for(ms(lead_ms));
+        world.expire(space);
+        let writes = [Target::Create("order".parse().unwrap()), Target::Append { object: photo, parents: None }];
+        let order = world.write_batch(tablet, writes.map(|target| (target, None)).into()).unwrap()[0].change;
+        world.select(tablet, &["order"]);
+        world.wait_saved(order);
+        world.settle();
     }
 }
