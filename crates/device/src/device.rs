@@ -15,7 +15,7 @@ use instep_replica::{Config, Now, Pace, Replica};
 use crate::{
     Event, Result, Space, Verified,
     derived::Derivations,
-    driver::{Driver, Stop},
+    driver::{ClusterFile, Driver, Stop},
     folder,
 };
 
@@ -82,8 +82,9 @@ impl Device {
     pub fn open_with(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
         let waiting = Arc::default();
         let options = Options { offline: options.offline || options.read_only, ..options };
-        let ((endpoint, replica, disk), key) = folder::open(dir.as_ref(), options.read_only, |disk, key, cluster| {
+        let (opened, key) = folder::open(dir.as_ref(), options.read_only, |disk, key, cluster| {
             let endpoint = Endpoint::new(&key);
+            let cluster_file = ClusterFile::new(dir.as_ref().join(folder::CLUSTER_FILE), cluster.clone());
             let mut config = Config::new(key, cluster);
             config.beat = options.beat.unwrap_or(config.beat);
             let copes = options.dialer.as_deref().unwrap_or(&TcpDialer).copes_with_loss();
@@ -91,8 +92,10 @@ impl Device {
             // What a reader writes stays in its memory.
             config.reserve_bytes = if options.read_only { 0 } else { config.reserve_bytes };
             config.waiting = Some(Arc::clone(&waiting));
-            Ok((endpoint, Replica::open(disk.clone(), config, instep_net::fresh_random(), Now::ZERO)?, disk))
+            let replica = Replica::open(disk.clone(), config, instep_net::fresh_random(), Now::ZERO)?;
+            Ok((endpoint, cluster_file, replica, disk))
         })?;
+        let (endpoint, cluster_file, replica, disk) = opened;
         (!options.read_only).then(|| key.mend());
         let unsynced = Arc::new(Mutex::new(Some(disk)));
         if !options.puts_off_sync {
@@ -104,7 +107,7 @@ impl Device {
             derivations.keep_only(&replica.spaces())?;
             derivations.drop_erased(derivations.last_erasures(&replica))?;
         }
-        let driver = Arc::new(Driver::start(replica, endpoint, waiting, derivations, options)?);
+        let driver = Arc::new(Driver::start(replica, endpoint, cluster_file, waiting, derivations, options)?);
         driver.derivations.belong_to(&driver);
         Ok(Self { driver, id, admin, unsynced })
     }

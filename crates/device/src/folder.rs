@@ -16,7 +16,7 @@ use crate::{
     key::{self, KEY_FILE, SPARE_KEY_FILE, StoredKey},
 };
 
-const CLUSTER_FILE: &str = "cluster.toml";
+pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
 const TOKEN_FILE: &str = "token";
 const SECRET_FILES: [&str; 3] = [KEY_FILE, SPARE_KEY_FILE, TOKEN_FILE];
 /// The cluster file's name until all else is there. It is written first, so it marks the files of a call that was killed.

@@ -7,7 +7,7 @@ use instep_replica::{Commit, Now, Output, PREPARE_JOB, Replica};
 use tokio::sync::Notify;
 
 use super::{
-    Waiters,
+    ClusterFile, Waiters,
     commits::{Effect, OnDurable},
     is_fsync,
     jobs::Jobs,
@@ -20,14 +20,15 @@ pub(crate) struct Core {
     pub(crate) waiters: Waiters,
     pub(crate) clock: Clock,
     links: Links,
+    cluster_file: ClusterFile,
     jobs: Jobs,
     /// Short jobs, which the driver's thread does itself once it has given up the lock.
     own_jobs: Vec<Job>,
 }
 
 impl Core {
-    pub(super) fn new(replica: Replica, links: Links, waiters: Waiters, jobs: Jobs) -> Self {
-        Self { replica, waiters, clock: Clock::start(), links, jobs, own_jobs: Vec::new() }
+    pub(super) fn new(replica: Replica, links: Links, cluster_file: ClusterFile, waiters: Waiters, jobs: Jobs) -> Self {
+        Self { replica, waiters, clock: Clock::start(), links, cluster_file, jobs, own_jobs: Vec::new() }
     }
 
     /// The time. After a sleep, the links are given up before anything that waited in them is taken for news.
@@ -69,7 +70,10 @@ impl Core {
     pub(super) fn step(&mut self, arrived: impl Iterator<Item = Input>, now: Now) -> Option<Now> {
         for input in arrived {
             match self.links.accept(input) {
-                (conn, LinkEvent::Connected(_)) => self.replica.connected(conn, now),
+                (conn, LinkEvent::Connected(_)) => {
+                    self.cluster_file.note_connected();
+                    self.replica.connected(conn, now);
+                }
                 (conn, LinkEvent::Hello(hello)) => self.replica.greeted(conn, hello.capabilities),
                 (conn, LinkEvent::Frame(frame)) => self.replica.received(conn, frame, now),
                 (conn, LinkEvent::Arriving(bytes)) => self.replica.arriving(conn, bytes, now),
@@ -80,6 +84,9 @@ impl Core {
                 }
                 (conn, LinkEvent::Closed(_)) => self.replica.closed(conn, now),
             }
+        }
+        if let Some(map) = self.cluster_file.take_changed() {
+            self.replica.use_cluster_file(map, now);
         }
         self.replica.tick(now);
         let has_only_news = self.replica.has_only_news();
@@ -119,7 +126,12 @@ impl Core {
     fn next_job(&mut self, now: Now) -> Option<Job> {
         loop {
             match self.replica.poll(now)? {
-                Output::Dial { conn, node, approach } => self.links.dial(conn, node, approach),
+                Output::Dial { conn, node, approach } => {
+                    self.links.dial(conn, node, approach);
+                    if let Some(read) = self.cluster_file.note_dial(now) {
+                        return Some(read);
+                    }
+                }
                 Output::Send { conn, frame } => self.links.send(conn, frame),
                 Output::Close { conn } => self.links.close(conn),
                 Output::Event(event) => self.waiters.tell(event, &self.replica, now),

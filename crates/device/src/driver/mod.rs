@@ -4,6 +4,7 @@
 //! time; a slice ends early for a thread that waits. Nobody waits under it: a writer leaves a note in [`Waiters`], and
 //! outside either does the fsync or sleeps, so all who write during one fsync share the next.
 
+mod cluster_file;
 mod commits;
 mod core;
 mod fair_lock;
@@ -38,6 +39,7 @@ use tokio::{
 };
 
 pub(crate) use self::{
+    cluster_file::ClusterFile,
     commits::Effect,
     core::Core,
     fair_lock::locked,
@@ -156,6 +158,7 @@ impl Driver {
     pub(crate) fn start(
         replica: Replica,
         endpoint: Endpoint,
+        cluster_file: ClusterFile,
         waiting: Arc<AtomicUsize>,
         derivations: Arc<Derivations>,
         options: Options,
@@ -171,7 +174,7 @@ impl Driver {
         let (stager, events) = (replica.stager(), Arc::new(EventLog::new()));
         let signal = Arc::new(Signal { waiting, derivations: derivations.clone(), ..Signal::default() });
         let waiters = Waiters::new(options.observer, events.clone(), signal.clone());
-        let core = Core::new(replica, links, waiters, Jobs::new(signal.clone()));
+        let core = Core::new(replica, links, cluster_file, waiters, Jobs::new(signal.clone()));
         let (core, (calls, is_overflowing, app_jobs)) = (FairLock::new(Some(core)), Default::default());
         let shared = Arc::new(Shared { core, signal, calls, is_overflowing, app_jobs });
         let thread = thread::Builder::new().name("instep-device".into()).spawn({

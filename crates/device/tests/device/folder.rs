@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use instep_device::{Device, Error, SecretKey, verify};
+use instep_device::{Device, Error, Role, SecretKey, verify};
+use instep_server::testing::reserve_port;
 use tempfile::TempDir;
 
 use crate::site::*;
@@ -112,4 +113,27 @@ fn the_lock_of_an_open_device_cannot_be_removed() {
     fs::remove_file(&lock).unwrap_err();
     device.close().unwrap();
     fs::remove_file(&lock).unwrap();
+}
+
+#[test]
+fn a_running_device_finds_the_nodes_of_a_cluster_file_that_is_copied_into_its_folder() {
+    let (site, folder) = (Site::start(), TempDir::new().unwrap());
+    let mut lost = site.cluster.map().clone();
+    lost.version -= 1;
+    let unused = [reserve_port(), reserve_port(), reserve_port()];
+    for (node, (_, address)) in lost.nodes.iter_mut().zip(&unused) {
+        node.address = address.to_string();
+    }
+    for group in &mut lost.groups {
+        group.epoch = lost.version;
+    }
+    let lost = lost.signed(site.cluster.admin()).unwrap();
+    let id = Device::init_with(&folder, &lost, &SecretKey::from_seed([7; 32])).unwrap();
+    site.cluster.grant(site.space, &[id], Role::Writer);
+
+    let device = Device::open(&folder).unwrap();
+    let space = device.join(site.space, only(["note"])).unwrap();
+    let note = space.create("note", numbered(1)).unwrap();
+    fs::copy(site.cluster.folder().cluster_file(), folder.path().join("cluster.toml")).unwrap();
+    space.wait_saved(&note, WAIT).unwrap();
 }

@@ -373,6 +373,18 @@ impl Replica {
         self.go_by(map);
     }
 
+    /// Goes by the map of a new cluster file, as the next opening would. It is not stored, since it may never come into force.
+    pub fn use_cluster_file(&mut self, map: ClusterMap, now: Now) {
+        if !map.updates(&self.core.config.map) {
+            return;
+        }
+        self.stir(now);
+        // A node says which map is in force only if it knows that the device has another.
+        self.core.net().close_all("the cluster file has changed");
+        self.go_by(map);
+        self.is_map_from_file = true;
+    }
+
     fn go_by(&mut self, map: ClusterMap) {
         self.is_map_from_file = false;
         self.core.config.map = map;

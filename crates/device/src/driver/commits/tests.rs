@@ -23,8 +23,10 @@ fn open(disk: &SimDisk) -> (Arc<Driver>, Space) {
     let replica = Replica::open(disk.shared(), config, disk.writes(), Now::ZERO).unwrap();
     let options = Options { offline: true, ..Options::default() };
     let derivations = Arc::new(crate::derived::Derivations::new("unused".as_ref()).unwrap());
-    let driver =
-        Arc::new(Driver::start(replica, Endpoint::new(&key(8)), Arc::default(), derivations, options).unwrap());
+    let cluster_file = crate::driver::ClusterFile::new(Default::default(), replica.map().clone());
+    let driver = Arc::new(
+        Driver::start(replica, Endpoint::new(&key(8)), cluster_file, Arc::default(), derivations, options).unwrap(),
+    );
     (driver.clone(), Space::new(driver, SPACE))
 }
 
