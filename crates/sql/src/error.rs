@@ -20,6 +20,9 @@ impl From<rusqlite::Error> for Failure {
             Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => return Self::Damaged(error),
             Some(ErrorCode::DiskFull) => Error::StorageFull,
             Some(ErrorCode::TooBig | ErrorCode::OutOfMemory) => Error::TooLarge(format!("SQL: {error}")),
+            None | Some(ErrorCode::Unknown) if error.to_string().starts_with("no such table") => {
+                Error::Invalid(format!("SQL: {error}; a type has one only after `keep_table` or `instep table`"))
+            }
             None | Some(ErrorCode::Unknown | ErrorCode::TypeMismatch) => Error::Invalid(format!("SQL: {error}")),
             Some(_) => Error::Io(io::Error::other(format!("the database of tables failed: {error}"))),
         })

@@ -223,7 +223,7 @@ fn what_is_no_plain_read_fails_by_name_and_changes_nothing() {
         (&format!("VACUUM INTO '{}'", other.display()), "only reads"),
         ("SELECT 1; DROP TABLE 'order'", "Multiple statements"),
         ("SELEC 1", "syntax error"),
-        ("SELECT * FROM photo", "no such table: photo"),
+        ("SELECT * FROM photo", "no such table: photo; a type has one only after `keep_table`"),
         ("SELECT ?", "number of parameters"),
         (&format!("{endless} SELECT count(*) FROM n"), "stopped after 10s"),
         (&format!("{endless} SELECT printf('%9000000s', i) FROM n"), "over 256 MiB"),
