@@ -87,6 +87,9 @@ class Rows:
 
 def query(space: Space, sql: str, *params: Any, after: str | None = None, timeout: timedelta | None = None) -> Rows:
     """`Space.query`, with Python values in place of JSON text."""
+    # `sqlite3` takes all parameters as one tuple. Here that would be one JSON array, which matches no row.
+    if any(isinstance(param, tuple) for param in params):
+        raise TypeError("give each parameter as an argument of its own, not in a tuple; for a JSON array, give a list")
     result = space.query(sql, _as_json(params), after, timeout)
     return Rows(result.columns, json.loads(result.rows), result.complete, result.next)
 

@@ -225,6 +225,9 @@ def test_a_query_sees_unsaved_writes_and_takes_python_values(site: Site) -> None
     empty = instep.query(space, sql, "O'Hare", 1)
     space.put_named("job", "J-1", instep.patch({"crew": "O'Hare", "due": 1.5}))
     assert (empty.rows, instep.query(space, sql, "O'Hare", 1, after=empty.next).rows) == ([], [["J-1", 1.5, 1]])
+    with pytest.raises(TypeError, match="not in a tuple"):
+        instep.query(space, "SELECT id FROM job WHERE name = ?", ("J-1",))
+    assert instep.query(space, "SELECT value FROM json_each(?)", [7, 8]).rows == [[7], [8]]
     with pytest.raises(TypeError, match="a list of strings"):
         space.keep_table("job", ["crew"])
     space.drop_table("job")
