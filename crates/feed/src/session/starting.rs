@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     config::Config,
-    history::History,
+    history::{Detail, History},
     origin::Origin,
     relay::Mirror,
     seam::Standing,
@@ -133,8 +133,17 @@ impl Session {
         }
         let cursors = self.opening.iter().flat_map(|(cursors, _)| cursors);
         let mut unplaced = Vec::new();
-        for (ty, cursor) in cursors.filter(|(ty, _)| space.place(ty).is_some()) {
-            if origin.locate_oldest(space, cursor, self.selection.contains(ty)).is_none() {
+        for (ty, cursor) in cursors {
+            let Some(history) = space.place(ty).map(|place| &space.types[place]) else { continue };
+            // What a relay's copy no longer has, it can ask for only by a place in its present owner's log.
+            let is_out_of_reach = |offset| {
+                offset < history.changed
+                    && !history.reaches(offset, Detail::Heads)
+                    && space.log.place_of_reader(offset, &cursor.heads).is_none()
+            };
+            if origin.locate_oldest(space, cursor, self.selection.contains(ty)).is_none()
+                || origin.locate(space, &cursor.heads).is_some_and(is_out_of_reach)
+            {
                 unplaced.push(ty);
             }
         }

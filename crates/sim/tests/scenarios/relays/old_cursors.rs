@@ -1,7 +1,10 @@
 //! Devices whose cursors are older than any node's history, which relays serve from runs that they fetch.
 
+use std::{cell::Cell, rc::Rc};
+
 use instep_node::{FeedConfig, StoredRuns};
 use instep_sim::{Crash, Tablet, ms, secs};
+use instep_wire::{End, ToDevice};
 
 use super::HotSpace;
 use crate::old_content::forgetful;
@@ -93,5 +96,35 @@ fn a_relay_whose_owner_dies_with_its_runs_unmade_gets_them_from_the_next() {
             assert!(shift.hot.node_of(reader) == Some(relay) && shift.hot.world.status(reader).in_step);
         }
         shift.finish_by_the_feed_alone();
+    }
+}
+
+/// A cursor from the middle of a stored run has a place in one owner's log alone. A relay that has followed that owner
+/// still knows the place, but cannot ask the next owner for what follows it.
+#[test]
+fn a_relay_sends_a_device_to_its_owner_if_only_its_former_owner_could_serve_the_cursor() {
+    for dying in 0..3 {
+        let feed = FeedConfig { serve_bytes_per_s: 100, history_bytes: 20_000, ..forgetful() };
+        let mut hot = HotSpace::quiet(4, 8, feed);
+        hot.write_for(10);
+        let (reader, index) = (hot.relayed()[0].0, hot.world.map().owners(&hot.space)[dying]);
+        let failures = Rc::new(Cell::new(0));
+        let heard = failures.clone();
+        hot.world.intercept(reader, move |message| match message {
+            ToDevice::Feed { cursor, .. } => cursor.heads.0.retain(|position| position.node == index),
+            ToDevice::Ended { why: End::Unavailable, .. } => heard.set(heard.get() + 1),
+            _ => {}
+        });
+        hot.write_for(3);
+        hot.world.isolate(reader);
+        hot.world.drop_connections(reader, None);
+        hot.write_for(40);
+        hot.world.crash(hot.world.owners(hot.space)[dying], Crash::Kill);
+        hot.write_for(5);
+        hot.bring_readers_back();
+        hot.write_for(10);
+        assert_eq!(failures.get(), 0);
+        hot.world.sync(reader);
+        hot.world.settle();
     }
 }
