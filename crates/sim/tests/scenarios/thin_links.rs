@@ -92,6 +92,49 @@ fn an_upload_has_its_pace_again_after_a_dip_in_the_links_rate() {
     assert!(after_dip < usual + secs(60), "{after_dip:?}, not {usual:?}");
 }
 
+/// A node cuts an answer by its size on the disk, so these edits come one or two to an answer, although each is short on the link.
+#[test]
+fn a_history_that_the_node_cuts_short_is_pulled_in_many_parts_at_a_time() {
+    let (mut world, space, _) = cluster(Options { overlay_bytes: Some(512), ..Options::large(1) });
+    let (writer, reader) = (world.join(space, &["order"]), world.join(space, &[]));
+    let object = world.create(writer, "order").object;
+    for edit in 0..60 {
+        world.patch(writer, object, None, format!(r#"{{"text":"{edit}{}"}}"#, " ".repeat(12_000)));
+    }
+    world.set_link(reader, link(0.02, 4800));
+    world.drop_connections(reader, None);
+    world.settle();
+    world.select(reader, &["order"]);
+    let took = world.wait_until("the order is here", secs(600), |world| world.status(reader).counts.present == 1);
+    assert!(took < secs(150), "{took:?} is over half a round trip for each edit");
+}
+
+/// Under retention the digest depends on the membership, which has the cutoffs.
+#[test]
+fn a_long_membership_does_not_wait_behind_a_large_payload() {
+    let feed = instep_node::FeedConfig { page_bytes: 500, ..Default::default() };
+    let (mut world, space, _) = cluster(Options { feed, overlay_bytes: Some(512), ..Options::large(1) });
+    let [writer, reader] = [(); 2].map(|()| world.join(space, &["photo"]));
+    world.set_link(reader, link(0.02, 1000));
+    world.drop_connections(reader, None);
+    world.settle();
+    world.try_create(writer, "photo", Some(2_000_000)).unwrap();
+    world.run_for(secs(30));
+    // It then finds the membership by a comparison, and pulls it.
+    world.intercept(reader, |message| match message {
+        ToDevice::Feed { ty, batch, .. } if ty.is_members() => batch.clear(),
+        _ => {}
+    });
+    for days in 1..=100 {
+        world.retain(space, "log", Some(secs(86_400 * days)), true);
+    }
+    world.retain(space, "order", Some(secs(86_400)), true);
+    world.wait_until("it has both rules", secs(200), |world| {
+        world.replica(reader).members(space).unwrap().retentions().len() == 2
+    });
+    assert_eq!(world.status(reader).counts.pending, 1, "the photo is still on its way");
+}
+
 /// The way to a relay takes so long that the relay may have stopped by then, and be back by the time that the device is.
 #[test]
 fn a_device_is_not_sent_to_and_fro_between_its_owner_and_a_relay() {

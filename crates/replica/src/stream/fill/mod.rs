@@ -430,7 +430,7 @@ impl Filler {
             self.end_parts(tree, asking.requests);
             return true;
         }
-        let what = Fetch::Pull { trees: vec![(tree, since)], urgent: false };
+        let what = Fetch::Pull { trees: vec![(tree, since)], urgent: ty.is_members() };
         asking.fetch(core, ty, Asked::Pull(vec![tree]), what, core.links.most_answer_bytes().unwrap_or(PULL_BYTES));
         true
     }

@@ -84,8 +84,12 @@ impl Parts {
         let brought = end.saturating_sub(part.start);
         if !part.is_empty() {
             let fitting = brought.saturating_mul(self.bytes) / bytes.max(1) as u64;
-            self.most_changes =
-                if rest.is_some() { brought - brought / 4 } else { self.most_changes.saturating_add(1) };
+            if rest.is_some() {
+                self.most_changes = brought - brought / 4;
+            } else if self.width == MOST_PARTS {
+                // A part that is cut costs all those behind it, so a longer one is tried only after many have fitted.
+                self.most_changes = self.most_changes.saturating_add(1);
+            }
             self.changes = fitting.min(self.changes.saturating_mul(2)).min(self.most_changes).max(1);
         }
         self.width = if rest.is_some() { 1 } else { MOST_PARTS.min(self.width + 1) };
