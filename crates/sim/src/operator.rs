@@ -34,6 +34,8 @@ pub(crate) struct Operator {
     purges: Vec<(SpaceId, Record)>,
     /// Counts attempts, and names the connection of the current one.
     attempt: u64,
+    /// The last attempt before a restore. What it is told has been saved may have been lost since.
+    outdated_attempt: u64,
     next_attempt_at: Now,
     actions: VecDeque<Action>,
 }
@@ -66,7 +68,7 @@ impl Operator {
                     self.actions.push_back(Action::Send(conn, encode(&ToNode::Admin(encode(&request)))));
                 }
             }
-            Input::Received(_, frame) if !frame.is_empty() => {
+            Input::Received(conn, frame) if !frame.is_empty() && conn.0 > self.outdated_attempt => {
                 self.take_answer(decode(&frame).expect("a node's frames can be decoded"), now);
                 if self.next_wake().is_none() {
                     self.actions.push_back(Action::Close(current));
@@ -215,7 +217,10 @@ impl World {
 
     /// Offers all edits of memberships again, since a restored cluster may lack some.
     pub fn repeat_member_edits(&mut self) {
-        self.instruct_operator(|operator| operator.unsaved.clone_from(&operator.edits));
+        self.instruct_operator(|operator| {
+            operator.unsaved.clone_from(&operator.edits);
+            operator.outdated_attempt = operator.attempt;
+        });
     }
 
     /// Starts to give tablets of one space a role, or to revoke them. Returns the membership change.
