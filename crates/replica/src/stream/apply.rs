@@ -10,7 +10,7 @@ use instep_wire::{ToDevice, Told, TreeRef};
 use super::{
     Following, Phase, Position, Stream, brief,
     cover::Cover,
-    doubts::Setback,
+    doubts::{Next, Setback},
     following::Fault,
     inbox::{Arrival, SIGNATURE_COST},
     phase::Subscription,
@@ -160,8 +160,15 @@ fn apply(
                 core.store.prime(found);
             }
             let Subscription { line, inbox, .. } = &mut batch.following.subscription;
-            if !inbox.places.clear_doubts(core, (batch.local, line), &ty, steps.as_slice(), setback)? {
-                return Ok(Applied::Some);
+            match inbox.places.clear_doubts(core, (batch.local, line), &ty, steps.as_slice(), setback)? {
+                Next::Apply => {}
+                Next::WaitForNode => return Ok(Applied::Some),
+                Next::PassOver => {
+                    steps.next();
+                    foreseen.next();
+                    slice.spent += 1;
+                    continue;
+                }
             }
         }
         let Some(step) = steps.next() else {

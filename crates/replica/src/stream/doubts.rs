@@ -5,7 +5,8 @@
 //! the held content either. A guess would show a change as a head beside its own child, or leave one out.
 //!
 //! A node's heads of a tree cover a start of its order of that tree's changes. So the inbox waits while the node is asked
-//! where the changes and the heads lie in that order.
+//! where the changes and the heads lie in that order. If it has erased the tree meanwhile, it no longer knows. Those heads are
+//! then passed over, and the purge follows.
 //!
 //! The heads may also cover a change on the refused list: if this folder is from a copy, the change may have been retried
 //! and saved since. That was before the folder was opened, so the node is asked about each only once.
@@ -42,6 +43,14 @@ pub(super) enum Setback {
     OfContent,
 }
 
+/// What is to become of the next step.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Next {
+    Apply,
+    WaitForNode,
+    PassOver,
+}
+
 /// What the node has been asked about the batch that is being applied. A change that it lacks may come later, so the
 /// answers say nothing of later batches.
 #[derive(Debug, Default)]
@@ -71,7 +80,7 @@ impl Places {
         !self.asked.is_empty()
     }
 
-    /// Gets the outbox ready for the first of `steps`. If that has to wait for the node, says false.
+    /// Gets the outbox ready for the first of `steps`.
     pub fn clear_doubts(
         &mut self,
         core: &mut Core,
@@ -79,12 +88,15 @@ impl Places {
         ty: &TypeName,
         steps: &[Step],
         setback: Setback,
-    ) -> Result<bool> {
-        let Some((stub, heads)) = doubtful_move(core, local, ty, &steps[0], setback)? else { return Ok(true) };
+    ) -> Result<Next> {
+        let Some((stub, heads)) = doubtful_move(core, local, ty, &steps[0], setback)? else { return Ok(Next::Apply) };
+        if heads.iter().any(|head| self.answered.get(head) == Some(&None)) {
+            return Ok(Next::PassOver);
+        }
         let finding = self.weigh(core, local, ty, &stub, &heads, setback);
         if !finding.unplaced.is_empty() {
             self.ask(core, (local, line), ty, steps, setback)?;
-            return Ok(false);
+            return Ok(Next::WaitForNode);
         }
         let tree = stub.id;
         if finding.is_held_lost {
@@ -98,7 +110,7 @@ impl Places {
         }
         // Those that need a verdict are back in the outbox now.
         local.note_shown(finding.found);
-        Ok(true)
+        Ok(Next::Apply)
     }
 
     fn weigh(

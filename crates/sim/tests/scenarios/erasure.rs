@@ -1,5 +1,7 @@
 //! Erased objects leave every file, and nothing of them comes back. [`World::settle`] searches the files.
 
+use std::{cell::Cell, rc::Rc};
+
 use instep_disk::Disk;
 use instep_model::{ChangeId, Heads, Role, TreeId};
 use instep_replica::{Error, SaveState, Target};
@@ -117,6 +119,47 @@ fn a_write_that_crosses_the_purge_on_its_way_is_not_called_saved() {
     let batch = world.write_batch(tablet, vec![(new_order(), None), (append(object), None)]).unwrap();
     world.settle();
     assert!(world.is_saved(batch[0].change) && !world.is_saved(batch[1].change));
+}
+
+fn erase_while_a_tablet_asks_what_new_heads_cover(is_pinned: bool) {
+    let (mut world, space, _) = cluster(Options::small(20));
+    let [office, crew] = [(); 2].map(|()| world.join(space, &["order"]));
+    let object = world.create(office, "order").object;
+    world.settle();
+    // The crew never hears that its edit is saved.
+    world.set_link(crew, link(10.0, 400));
+    let edit = world.edit(crew, object);
+    world.call(crew, |replica, now| replica.pin(space, object, is_pinned, now)).unwrap();
+    world.select(crew, &[]);
+    world.wait_until("the office has it", secs(10), |world| world.heads(office, object).has(&edit));
+    world.crash(crew, Crash::Kill);
+    let child = world.edit(office, object);
+    world.wait_saved(child);
+
+    let are_heads_sent = Rc::new(Cell::new(false));
+    let noted = are_heads_sent.clone();
+    world.intercept(crew, move |message| match message {
+        ToDevice::Feed { batch, .. } if !batch.is_empty() => noted.set(true),
+        _ => {}
+    });
+    world.start(crew);
+    world.wait_until("the heads are on their way", secs(10), |_| are_heads_sent.get());
+    erase(&mut world, object);
+    world.wait_until("it is erased", secs(10), |world| {
+        assert_eq!((world.heads(crew, object).len(), world.status(crew).refused), (1, 0));
+        is_erased_on(world, crew, object)
+    });
+    world.settle();
+}
+
+#[test]
+fn an_edit_is_not_set_beside_its_child_if_the_object_is_erased_while_the_tablet_asks_about_them() {
+    erase_while_a_tablet_asks_what_new_heads_cover(true);
+}
+
+#[test]
+fn nor_is_it_listed_as_having_lost_its_parent() {
+    erase_while_a_tablet_asks_what_new_heads_cover(false);
 }
 
 #[test]
