@@ -63,6 +63,7 @@ pub(crate) use reclaim::remove_payload;
 pub(crate) use refused::{Reason, RefusedList};
 pub use retry::Retry;
 use stored_verdicts::Unstored;
+pub(crate) use turning_up::Evidence;
 pub(crate) use unconfirmed::Unconfirmed;
 
 use crate::{

@@ -14,7 +14,9 @@ use instep_rules::OpenOffers;
 use instep_store::device::Store;
 use instep_wire::{PayloadKey, Record};
 
-use super::{Discard, Lane, Marks, Outbox, Seq, decode_record, orphans::MissingParents, read_record, refusing::Doomed};
+use super::{
+    Discard, Evidence, Lane, Marks, Outbox, Seq, decode_record, orphans::MissingParents, read_record, refusing::Doomed,
+};
 use crate::{
     Commit, Error, Event, Refusal, Refused, Result,
     core::Core,
@@ -402,10 +404,10 @@ impl Local {
         }
     }
 
-    /// Follows from the cluster's having a change: it is not refused, and the children that lacked it can be saved.
-    pub fn pardon(&mut self, core: &mut Core, id: ChangeId) -> Result<()> {
+    /// Follows from the known heads' covering a change: it is not refused, and the children that lacked it can be saved.
+    pub(super) fn pardon(&mut self, core: &mut Core, id: ChangeId) -> Result<()> {
         self.refused.missing.remove(&mut core.store, self.id, id)?;
-        self.take_turned_up(core, id)?;
+        self.take_turned_up(core, id, Evidence::Heads)?;
         if !self.refused.lost_parents.contains(&id) {
             return Ok(());
         }

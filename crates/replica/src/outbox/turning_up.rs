@@ -2,6 +2,9 @@
 //!
 //! Being shown proves only a lone, small change saved, as in `settle`. A batch or a large payload goes back to the outbox
 //! for a verdict, which a node gives to a repeat even if its author has been revoked.
+//!
+//! So does any change that its tree's heads may not cover yet. Only it shows what its children follow, and without it they
+//! would be laid beside their own ancestors.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,13 +17,25 @@ use crate::{Event, Result, core::Core, meta::Table, outbox::Local};
 /// The numbers and records of a batch, in order.
 type Records = Vec<(Seq, Record)>;
 
+/// How the cluster is known to have a change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Evidence {
+    /// Its tree's known heads cover it.
+    Heads,
+    /// An offer from before it was listed has been answered.
+    Verdict,
+}
+
 impl Local {
     /// Takes in that the cluster has a change, and so its ancestors, any of which may be listed.
-    pub(super) fn take_turned_up(&mut self, core: &mut Core, id: ChangeId) -> Result<()> {
+    pub fn take_turned_up(&mut self, core: &mut Core, id: ChangeId, evidence: Evidence) -> Result<()> {
         if !self.refused.changes.contains_key(&id) {
             return Ok(());
         }
-        for batch in self.find_logged(core, id)?.into_values() {
+        let logged = self.find_logged(core, id)?;
+        // Only a batch leads to other trees.
+        let are_covered = evidence == Evidence::Heads && logged.values().all(|batch| batch.len() == 1);
+        for batch in logged.into_values() {
             let [(_, Record { change, .. })] = &batch[..] else {
                 self.ask_for_verdict(core, batch)?;
                 continue;
@@ -30,7 +45,8 @@ impl Local {
             if change.parents.iter().any(|parent| self.refused.changes.contains_key(parent)) {
                 continue;
             }
-            if rejection.large.is_none() && !change.parents.iter().any(|parent| self.outbox.is_unsaved(parent)) {
+            let follows_unsaved = change.parents.iter().any(|parent| self.outbox.is_unsaved(parent));
+            if are_covered && rejection.large.is_none() && !follows_unsaved {
                 self.refused.forget(&id);
                 Table::Refused.remove(&mut core.store, self.id, &id.0)?;
                 core.lately_saved.add(self.id, object, id);

@@ -11,7 +11,7 @@ use crate::{
     core::Core,
     links::Links,
     outage::Outage,
-    outbox::{Outbox, Seq, read_encoded},
+    outbox::{Evidence, Outbox, Seq, read_encoded},
     route::Route,
     status::Monitor,
     upload::{Facts, Io, Outcome, Uploader},
@@ -139,7 +139,7 @@ impl Space {
             for &(id, verdict) in verdicts {
                 let Some((seq, _)) = space.local.outbox().find(&id) else {
                     if verdict == Verdict::Saved {
-                        space.local.pardon(core, id)?;
+                        space.local.take_turned_up(core, id, Evidence::Verdict)?;
                     }
                     continue;
                 };

@@ -324,3 +324,21 @@ fn a_listed_edit_that_turns_up_while_the_device_asks_releases_the_next_only_with
         world.settle();
     }
 }
+
+#[test]
+fn a_late_verdict_on_a_listed_edit_does_not_set_the_next_beside_older_heads() {
+    for delay in (0..1500).step_by(50) {
+        let (mut story, _) = lose_edits(false);
+        let Story { world, crew, order, edit, .. } = &mut story;
+        let photo = (Target::Append { object: *order, parents: None }, Some(100_000));
+        *edit = world.write_batch(*crew, vec![photo]).unwrap()[0].change;
+        world.select(*crew, &[]);
+        world.run_for(secs(5));
+        world.crash(*crew, Crash::Kill);
+        world.heal();
+        world.set_link(*crew, link(20.0, 200));
+        world.start(*crew);
+        world.run_for(ms(delay));
+        story.bring_the_parent_back();
+    }
+}

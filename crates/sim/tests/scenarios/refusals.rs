@@ -583,6 +583,31 @@ fn a_batch_that_an_absent_owner_has_logged_from_parts_is_in_doubt_and_turns_up_w
 
 /// Without the content, only a question to the node shows a change that is no head any more.
 #[test]
+fn a_batch_that_turns_up_in_one_object_keeps_the_edit_that_it_follows_in_another() {
+    let (mut world, tablet, [absent, others @ ..]) = at_the_first_owner();
+    world.select(tablet, &["log", "order"]);
+    let [log, order] = ["log", "order"].map(|ty| world.create(tablet, ty).object);
+    world.sync(tablet);
+    world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
+    world.edit(tablet, order);
+    let edits = [log, order].map(|object| (Target::Append { object, parents: None }, None));
+    let last = world.write_batch(tablet, edits.to_vec()).unwrap()[1].change;
+    freeze_once_logged(&mut world, absent, others);
+    let demotion = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(demotion);
+    world.reach_only(tablet, others[0]);
+    world.wait_until("all are listed", secs(30), |world| world.status(tablet).refused == 3);
+    // The order's heads now wait for a beat.
+    world.select(tablet, &["log"]);
+    world.heal();
+    world.set_paused(absent, false);
+    world.wait_until("the batch turns up", secs(10), |world| world.status(tablet).refused == 0);
+    assert_eq!(world.heads(tablet, order)[..], [last]);
+    world.settle();
+    assert_eq!(world.status(tablet).refused, 0);
+}
+
+#[test]
 fn an_edit_of_a_skipped_object_turns_up_although_the_node_once_lacked_it_and_it_is_never_seen_as_a_head() {
     let (mut world, space, [absent, others @ ..]) = cluster(Options::large(5));
     let (office, tablet) = (world.join(space, &["order"]), world.join(space, &["order"]));
