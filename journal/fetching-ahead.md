@@ -36,7 +36,7 @@ What an app sees of an object is the index's heads with the outbox laid over the
 6. **No refusal takes them out.** A refusal moves a change with all that follows it. So an answer waits while it has, or follows, a change that is unsaved here, and is dropped if its tree has refused changes.
    Fetched changes are numbered among the local writes, which keeps parents first both ways.
 
-After a restore the cluster may have lost them. The device offers one again if its tree is present without it after a later barrier. If that is refused, the change is dropped and not listed, since it is no write of this device.
+After a restore the cluster may have lost them. The device offers one again if the index has not been seen to cover it by a barrier of a later subscription. If that is refused, the change is dropped and not listed, since it is no write of this device.
 
 The first version offered them like the device's own saved changes: whenever it had caught up on a new subscription and they were still queued. A review asked what becomes of a reader's. That showed a fault with no restore at all.
 The next node first finishes the old round, so the device had caught up, offered changes that were not lost, and depended on the verdict for its heads.

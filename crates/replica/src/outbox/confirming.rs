@@ -101,6 +101,9 @@ impl Local {
 
     /// Takes in that the cluster still has these saved changes.
     pub fn note_saved_again(&mut self, seqs: Vec<Seq>) {
+        for seq in &seqs {
+            self.outbox.changes.entry(*seq).and_modify(|queued| queued.may_be_lost = false);
+        }
         self.newly_saved.extend(seqs);
     }
 

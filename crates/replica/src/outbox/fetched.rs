@@ -56,9 +56,12 @@ impl Local {
     /// Has the fetched changes wait for a barrier of a new subscription. Only if the index lacks one after that has a restore
     /// lost it, and only then is it offered: the device may have no right to write.
     pub fn expect_fetched(&mut self) {
-        let changes = self.outbox.changes.iter().rev().filter(|(_, queued)| queued.is_fetched);
-        let newest_first = Vec::from_iter(changes.take(self.outbox.fetched).map(|(seq, _)| *seq));
-        self.newly_saved.extend(newest_first.into_iter().rev());
+        let changes = self.outbox.changes.iter_mut().rev().filter(|(_, queued)| queued.is_fetched);
+        let newest_first = Vec::from_iter(changes.take(self.outbox.fetched));
+        for (seq, queued) in newest_first.into_iter().rev() {
+            queued.may_be_lost = true;
+            self.newly_saved.push(*seq);
+        }
     }
 
     /// Lays what has been fetched over its tree, whole or not at all.

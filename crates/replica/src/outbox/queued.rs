@@ -31,6 +31,8 @@ pub(crate) struct Queued {
     pub(super) is_covered: bool,
     /// Whether it has come from the cluster, ahead of the feed. It is then saved from the start.
     pub(super) is_fetched: bool,
+    /// Whether it was fetched before the present subscription, and no verdict has come since. A restore may have lost it.
+    pub(super) may_be_lost: bool,
     pub open_offers: OpenOffers,
 }
 
@@ -52,6 +54,7 @@ impl Queued {
             overlaid: false,
             is_covered: false,
             is_fetched: false,
+            may_be_lost: false,
             open_offers: OpenOffers::UNKNOWN,
         }
     }

@@ -411,8 +411,17 @@ impl Local {
         Ok(dropped.iter().any(|id| self.outbox.children_of(id).next().is_some()))
     }
 
-    /// Notes that the index covers these changes, which were saved before a barrier that it has since passed.
-    pub fn cover(&mut self, seqs: impl IntoIterator<Item = Seq>) {
+    /// Takes in that these changes were saved before a barrier that the index has since passed. So it covers them, unless
+    /// a restore came in between.
+    pub fn note_barrier_passed(&mut self, seqs: Vec<Seq>) {
+        let may_be_lost = |seq: &Seq| self.outbox.changes.get(seq).is_some_and(|queued| queued.may_be_lost);
+        let (doubted, covered): (Vec<_>, Vec<_>) = seqs.into_iter().partition(may_be_lost);
+        self.outbox.offer_uncovered_again(&doubted);
+        self.cover(covered);
+    }
+
+    /// Notes that the index covers these changes.
+    pub(super) fn cover(&mut self, seqs: impl IntoIterator<Item = Seq>) {
         for seq in seqs {
             if let Some(queued) = self.outbox.changes.get(&seq) {
                 self.outbox.stale.entry(queued.tree).or_default().due.push(seq);

@@ -256,7 +256,7 @@ impl Syncs {
         if let Some(covered) =
             stream.following().and_then(|it| self.echoes.take_covered(it, local.outbox(), &mut core.clock))
         {
-            local.cover(covered);
+            local.note_barrier_passed(covered);
             local.refresh_overlays(core, true)?;
         }
         self.look_up(core, local, stream)?;

@@ -320,6 +320,24 @@ fn fetched_changes_that_a_restore_has_lost_keep_no_reader_from_syncing_or_leavin
 }
 
 #[test]
+fn a_fetched_change_that_a_restore_has_lost_is_brought_back_although_its_object_is_not_present() {
+    let mut story = Behind::catching_up();
+    let (tablet, order, backups) = (story.tablet, story.order, story.world.back_up_cluster());
+    story.edit(order);
+    story.fetch(order);
+    let Behind { mut world, office, .. } = story;
+    world.crash(office, Crash::Kill);
+    world.isolate(tablet);
+    let edit = world.edit(tablet, order);
+    world.call(tablet, |replica, now| replica.pin(tablet.space, order, false, now)).unwrap();
+    world.select(tablet, &[]);
+    world.restore_cluster(&backups);
+    world.heal();
+    world.wait_saved(edit);
+    world.settle();
+}
+
+#[test]
 fn unpinning_and_narrowing_take_back_no_head_that_was_fetched_ahead() {
     let mut story = Behind::catching_up();
     let (tablet, photo) = (story.tablet, story.photo);
