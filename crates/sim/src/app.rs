@@ -38,6 +38,8 @@ pub(crate) struct App {
     unsynced: Vec<(Commit, ChangeId)>,
     /// The saved changes that each object's heads have covered since the last power cut.
     pub(crate) seen: BTreeMap<TreeId, BTreeSet<ChangeId>>,
+    /// The objects whose cutoffs it knew when it went down, and that it has not listed since.
+    pub(crate) expired: BTreeSet<TreeId>,
     /// The objects that events have named, once a test listens.
     told: Option<BTreeSet<TreeId>>,
     /// Calls of `sync` that have not ended.
@@ -356,7 +358,8 @@ impl World {
             };
             let App { saved_at_join, synced, .. } = *app;
             let seen = std::mem::take(&mut app.seen);
-            *app = App { selections, saved_at_join, synced, seen, ..App::default() };
+            let expired = std::mem::take(&mut app.expired);
+            *app = App { selections, saved_at_join, synced, seen, expired, ..App::default() };
             self.check_has_saved(tablet, synced, false);
             self.check_device_now(tablet);
         }

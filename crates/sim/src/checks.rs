@@ -195,7 +195,8 @@ impl World {
         let expected = older.map(|id| self.record.changes[id].tree);
         let seen = app.seen.iter().filter(|(_, seen)| !seen.is_empty() && !corrupted).map(|(tree, _)| *tree);
         for tree in expected.chain(seen).filter(|tree| self.is_object_of(tablet, *tree)) {
-            assert!(listed.contains(&tree) || self.has_dropped(tablet, tree), "{tree:?} is silently missing on {name}");
+            let has_expired = || app.expired.contains(&tree) || self.has_dropped(tablet, tree);
+            assert!(listed.contains(&tree) || has_expired(), "{tree:?} is silently missing on {name}");
         }
         if !corrupted {
             self.check_waits_for_verdicts(tablet);
@@ -309,7 +310,9 @@ impl World {
         let ahead = entry.held_heads.iter().find(|head| !known.contains(head));
         assert!(ahead.is_none() || excused, "{} holds {ahead:?}, which is beyond the heads of {entry:?}", machine.name);
         known.retain(must_stay);
-        self.apps.get_mut(&tablet).expect("it was there above").seen.insert(entry.id, known);
+        let app = self.apps.get_mut(&tablet).expect("it was there above");
+        app.seen.insert(entry.id, known);
+        app.expired.remove(&entry.id);
     }
 
     /// The held history is complete, parents first, with the bytes that were written and the value that others show.

@@ -29,6 +29,7 @@ impl World {
     pub fn crash(&mut self, host: impl Into<Host>, how: Crash) {
         let host = host.into();
         self.trace(host, format_args!("CRASH {how:?}"));
+        self.remember_expired(host);
         self.abandon_connections(host, how == Crash::Kill);
         let machine = &mut self.machines[host.0];
         if how != Crash::Kill || machine.fails_syncs {

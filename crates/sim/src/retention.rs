@@ -90,6 +90,16 @@ impl World {
         self.record.cutoff_of(id).is_some() && on_node().or_else(on_device) == Some(true)
     }
 
+    /// Notes what a device that is going down has rightly dropped. Damage or a full disk can make it forget why.
+    pub(crate) fn remember_expired(&mut self, host: Host) {
+        let dropped = Vec::from_iter(self.record.trees.keys().copied().filter(|id| self.has_dropped(host, *id)));
+        for id in dropped {
+            if let Some(app) = self.apps.get_mut(&Tablet { host, space: self.record.trees[&id].space }) {
+                app.expired.insert(id);
+            }
+        }
+    }
+
     /// Follows a `device` that offers a change without those of its batch that it knows to have expired.
     pub(crate) fn take_expired_out_of_batch(&mut self, change: ChangeId, device: Host) {
         let first = self.record.changes[&change].batch.filter(|_| !self.record.cutoffs.is_empty());
