@@ -193,7 +193,10 @@ impl World {
         let app = &self.apps[&tablet];
         let older = self.record.saved[..app.saved_at_join].iter().filter(|_| status.index_complete);
         let expected = older.map(|id| self.record.changes[id].tree);
-        let seen = app.seen.iter().filter(|(_, seen)| !seen.is_empty() && !corrupted).map(|(tree, _)| *tree);
+        // An object goes with the last of its changes.
+        let is_taken_back = |id: &ChangeId| self.may_take_back(tablet, *id) && self.is_in_doubt(*id);
+        let seen =
+            app.seen.iter().filter(|(_, seen)| !corrupted && !seen.iter().all(is_taken_back)).map(|(tree, _)| *tree);
         for tree in expected.chain(seen).filter(|tree| self.is_object_of(tablet, *tree)) {
             let has_expired = || app.expired.contains(&tree) || self.has_dropped(tablet, tree);
             assert!(listed.contains(&tree) || has_expired(), "{tree:?} is silently missing on {name}");
@@ -292,24 +295,31 @@ impl World {
         assert!(stale.is_none(), "{} shows {stale:?} as a head beside its descendant: {entry:?}", self.name(tablet));
     }
 
+    /// A device that is revoked, or whose space is deleted, can list a change as refused that was saved from an earlier offer.
+    fn must_stay(&self, tablet: Tablet, id: ChangeId) -> bool {
+        let change = &self.record.changes[&id];
+        let is_deleted = self.record.deletions.contains_key(&tablet.space);
+        change.saved.is_some() && (change.author != tablet || self.record.was_always_allowed(change) && !is_deleted)
+    }
+
+    /// One that it showed before then can only go once the nodes have dropped it, and no longer know that it was saved.
+    fn may_take_back(&self, tablet: Tablet, id: ChangeId) -> bool {
+        let tree = self.record.changes[&id].tree;
+        let is_deleted = self.record.deletions.contains_key(&tablet.space);
+        let is_dead = is_deleted || self.has_expired(tree) || self.record.is_erased(tree);
+        is_dead && !self.must_stay(tablet, id) && !self.is_refused_for_certain(id)
+    }
+
     fn check_never_backwards(&mut self, tablet: Tablet, entry: &Entry, mut known: BTreeSet<ChangeId>) {
         let Some(app) = self.apps.get(&tablet) else { return };
         let machine = &self.machines[tablet.host.0];
-        // A device that is revoked, or whose space is deleted, can list a change as refused that was saved from an earlier offer.
-        let is_deleted = self.record.deletions.contains_key(&tablet.space);
-        let must_stay = |id: &ChangeId| {
-            let change = &self.record.changes[id];
-            change.saved.is_some() && (change.author != tablet || self.record.was_always_allowed(change) && !is_deleted)
-        };
-        // One that it showed before then can only go once the nodes have dropped it, and no longer know that it was saved.
-        let is_dead = is_deleted || self.has_expired(entry.id) || self.record.is_erased(entry.id);
-        let is_lost = |id: &&ChangeId| must_stay(id) || !is_dead || self.is_refused_for_certain(**id);
+        let is_lost = |id: &&ChangeId| !self.may_take_back(tablet, **id);
         let lost = app.seen.get(&entry.id).and_then(|seen| seen.difference(&known).find(is_lost));
         let excused = machine.corrupted || self.record.cluster_restored;
         assert!(lost.is_none() || excused, "{} moved backwards, from {lost:?} to {entry:?}", machine.name);
         let ahead = entry.held_heads.iter().find(|head| !known.contains(head));
         assert!(ahead.is_none() || excused, "{} holds {ahead:?}, which is beyond the heads of {entry:?}", machine.name);
-        known.retain(must_stay);
+        known.retain(|id| self.must_stay(tablet, *id));
         let app = self.apps.get_mut(&tablet).expect("it was there above");
         app.seen.insert(entry.id, known);
         app.expired.remove(&entry.id);
