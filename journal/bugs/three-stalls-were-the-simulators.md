@@ -10,3 +10,4 @@
 
 Both waits are real, so the guarantees now list them. A shorter pause would break the revoked device's budget of 1 MB a day.
 The simulator's reserve is 8 KiB, where a real one is 1 MiB. `retention::a_tablet_whose_disk_is_full_or_hangs…` still requires the split with a real one.
+With a real reserve and up to 3 MB of expired writes, on a full disk or at a quota, the rest was saved within 0.3 s in ten trials.
