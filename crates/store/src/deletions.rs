@@ -119,6 +119,8 @@ pub struct DeletionList {
     committed: Option<Arc<RwLock<BySpace>>>,
     /// The same in the order in which they were listed.
     in_order: Arc<Vec<Listed>>,
+    /// Each space's purges, in that order.
+    purged: Arc<HashMap<SpaceId, Vec<PurgedTree>>>,
     /// The marks of their commits, and of those among them that have more than purges.
     marks: Arc<Vec<u64>>,
     marks_of_types: Arc<Vec<u64>>,
@@ -161,6 +163,11 @@ impl DeletionList {
             let mut spaces = self.committed.get_or_insert_default().write().unwrap_or_else(PoisonError::into_inner);
             for listed in &self.uncommitted {
                 listed.add_to(&mut spaces, mark);
+                if let Cause::Signed(Deletion::Purge(id)) = listed.cause {
+                    let purged = Arc::make_mut(&mut self.purged).entry(listed.space).or_default();
+                    let sum = purged.last().map_or(0, |last| last.sum).wrapping_add(id.prefix().0);
+                    purged.push(PurgedTree { id, sum });
+                }
             }
             if !self.uncommitted.iter().all(Listed::is_purge) {
                 Arc::make_mut(&mut self.marks_of_types).push(mark);
@@ -184,21 +191,13 @@ impl DeletionList {
     }
 }
 
-/// The trees of one space that the listed purges had erased at one moment. Any thread may read them.
-#[derive(Debug)]
-pub struct PurgedTrees {
-    space: SpaceId,
-    listed: Arc<Vec<Listed>>,
-}
-
-impl PurgedTrees {
-    /// In the order of [`Store::deletions`].
-    pub fn iter(&self) -> impl Iterator<Item = &TreeId> {
-        self.listed.iter().filter_map(|listed| match &listed.cause {
-            Cause::Signed(Deletion::Purge(tree)) if listed.space == self.space => Some(tree),
-            _ => None,
-        })
-    }
+/// A tree that a listed purge has erased.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PurgedTree {
+    /// Its id.
+    pub id: TreeId,
+    /// The wrapping sum of its prefix and those of its space's earlier ones. It tells whether two lists agree so far.
+    pub sum: u64,
 }
 
 /// The deletions that were durably indexed at one moment, under which a reader omits records. Any thread may use it.
@@ -300,9 +299,9 @@ impl Store {
         self.omissions().ask(space, |deletions| deletions.has_purge(tree)).unwrap_or(false)
     }
 
-    /// All such trees.
-    pub fn purged_trees(&self, space: SpaceId) -> PurgedTrees {
-        PurgedTrees { space, listed: self.side.deletions.in_order.clone() }
+    /// All such trees, in the order of [`Store::deletions`].
+    pub fn purged_trees(&self, space: SpaceId) -> &[PurgedTree] {
+        self.side.deletions.purged.get(&space).map_or(&[], Vec::as_slice)
     }
 
     /// Whether one has deleted the space.

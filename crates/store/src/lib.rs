@@ -51,7 +51,7 @@ pub use census::{Counted, Usage};
 pub use copy::{
     Baseline, Build, Built, Export, Import, Installed, Installing, Mark, Pace, Records, Shown, Taken, Tally,
 };
-pub use deletions::{Listed, PurgedTrees};
+pub use deletions::{Listed, PurgedTree};
 pub use entries::Found;
 pub use error::{Damage, Error, Result};
 pub use folder::{Config, FORMAT_PATH, Layout, STORE_DIR};

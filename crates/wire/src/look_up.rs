@@ -38,14 +38,6 @@ pub struct PurgeCursor {
     pub sum: u64,
 }
 
-impl PurgeCursor {
-    /// The place after one more.
-    pub fn after(self, tree: &TreeId) -> Self {
-        let first_bytes = tree.0.first_chunk().copied().unwrap_or_default();
-        Self { count: self.count + 1, sum: self.sum.wrapping_add(u64::from_be_bytes(first_bytes)) }
-    }
-}
-
 /// What a node has found.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Finding {

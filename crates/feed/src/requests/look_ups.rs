@@ -1,7 +1,7 @@
 //! Look-ups: one tree as it is now, or the list of erased ones, for a device whose stream is behind.
 
 use instep_model::{Heads, Root, Since, SpaceId, TreeId, TypeName};
-use instep_store::{Lacking, PurgedTrees, Result, Search, Store};
+use instep_store::{Lacking, PurgedTree, Result, Search, Store};
 use instep_wire::{Finding, LookUp, PurgeCursor, Record, limits::LOOKED_UP_HEADS};
 
 /// A tree of unknown type is sought in at most this many types. That costs a quarter of the longest pull.
@@ -14,7 +14,6 @@ const LISTED_PURGES: usize = 128;
 pub(super) enum Sought {
     Settled(Finding),
     Tree { root: Root, heads: Heads, search: Box<Search> },
-    Purges(PurgedTrees, PurgeCursor),
 }
 
 impl Sought {
@@ -24,7 +23,7 @@ impl Sought {
             LookUp::Tree { tree, ty, since } => {
                 Self::find(store, space, *tree, ty.as_ref(), since).unwrap_or(Self::Settled(Finding::Unknown))
             }
-            LookUp::Purges(cursor) => Self::Purges(store.purged_trees(space), *cursor),
+            LookUp::Purges(cursor) => Self::Settled(purges_after(store.purged_trees(space), *cursor)),
         }
     }
 
@@ -52,7 +51,6 @@ impl Sought {
     pub fn finding(self, read: impl FnOnce(&Search) -> Option<Lacking>) -> Finding {
         let (root, heads, search) = match self {
             Self::Settled(finding) => return finding,
-            Self::Purges(purged, cursor) => return purges_after(&purged, cursor),
             Self::Tree { root, heads, search } => (root, heads, search),
         };
         let Some(lacking) = read(&search).filter(|lacking| lacking.unknown.is_empty()) else { return Finding::Unknown };
@@ -65,10 +63,26 @@ impl Sought {
     }
 }
 
-fn purges_after(purged: &PurgedTrees, cursor: PurgeCursor) -> Finding {
-    let count = usize::try_from(cursor.count).unwrap_or(usize::MAX);
-    let is_of_this_list = purged.iter().take(count).fold(PurgeCursor::default(), PurgeCursor::after) == cursor;
-    let start = if is_of_this_list { cursor } else { PurgeCursor::default() };
-    let trees = Vec::from_iter(purged.iter().skip(start.count as usize).take(LISTED_PURGES).copied());
-    Finding::Purges { next: trees.iter().fold(start, PurgeCursor::after), trees }
+fn purges_after(purged: &[PurgedTree], cursor: PurgeCursor) -> Finding {
+    let cursor_at = |count| PurgeCursor { count: count as u64, sum: purged[..count].last().map_or(0, |last| last.sum) };
+    let is_of_this_list = |count: &usize| *count <= purged.len() && cursor_at(*count) == cursor;
+    let start = usize::try_from(cursor.count).ok().filter(is_of_this_list).unwrap_or(0);
+    let end = purged.len().min(start + LISTED_PURGES);
+    Finding::Purges { trees: purged[start..end].iter().map(|tree| tree.id).collect(), next: cursor_at(end) }
+}
+
+#[test]
+fn purges_come_in_pages_and_a_cursor_of_another_list_starts_again() {
+    let purged = Vec::from_iter((0..200).map(|at| PurgedTree { id: TreeId([at; 32]), sum: u64::from(at) + 1 }));
+    let page = |cursor| match purges_after(&purged, cursor) {
+        Finding::Purges { trees, next } => (Vec::from_iter(trees.iter().map(|tree| tree.0[0])), next),
+        other => panic!("{other:?}"),
+    };
+    let (first, middle) = page(PurgeCursor::default());
+    let (second, end) = page(middle);
+    assert_eq!([first.clone(), second], [Vec::from_iter(0..128), Vec::from_iter(128..200)]);
+    assert_eq!(page(end), (Vec::new(), end));
+    for foreign in [PurgeCursor { sum: 7, ..middle }, PurgeCursor { count: u64::MAX, ..end }] {
+        assert_eq!(page(foreign), (first.clone(), middle));
+    }
 }

@@ -138,6 +138,9 @@ fn a_purge_becomes_all_of_its_history_and_a_late_change_stays_out() {
         assert_eq!(history(&store, photo, &stub.held).unwrap(), [Change::purge(&KEY, photo).unwrap()]);
         assert_eq!(store.root(SPACE, &photo.ty, photo.id()).unwrap().as_ref(), Some(photo));
     }
+    let [first, second] = photos.each_ref().map(Root::id);
+    let sums = [(first, first.prefix().0), (second, first.prefix().0.wrapping_add(second.prefix().0))];
+    assert_eq!(Vec::from_iter(store.purged_trees(SPACE).iter().map(|tree| (tree.id, tree.sum))), sums);
     assert_eq!(live_batches(&store), photos.map(|photo| vec![photo.id()]));
     assert_sound(&disk);
 }
