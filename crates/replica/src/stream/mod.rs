@@ -36,7 +36,7 @@ mod steps;
 use std::{collections::VecDeque, time::Duration};
 
 use instep_model::{ChangeId, NodeIndex, SpaceId, TypeName};
-use instep_wire::{Channel, ConnId, Debt, End, Now, PayloadKey, ToDevice, ToNode, Verdict};
+use instep_wire::{Channel, ConnId, Debt, End, Now, PayloadKey, RequestId, ToDevice, ToNode, Verdict};
 
 pub use self::inbox::{HEADS_JOB, PREPARE_JOB};
 use self::{
@@ -492,6 +492,11 @@ impl Stream {
         if let Some(subscription) = self.phase.subscription_mut() {
             subscription.line.send(core, message);
         }
+    }
+
+    /// The id for a request to the node, if there is a subscription.
+    pub fn next_request(&mut self) -> Option<RequestId> {
+        self.phase.subscription_mut().map(|subscription| subscription.line.next_request())
     }
 
     /// Has the node stay at its cut, or go on.

@@ -4,7 +4,7 @@ use std::{sync::LazyLock, time::Duration};
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, Selection, SpaceId, TypeName};
-use instep_wire::{Channel, ConnId, Differing, Now, Sample, ToNode};
+use instep_wire::{Channel, ConnId, Differing, Now, RequestId, Sample, ToNode};
 
 use super::{
     Following, Inbox, Position,
@@ -62,11 +62,18 @@ pub(super) struct Line {
     pub conn: ConnId,
     pub channel: Channel,
     sent_bytes: u64,
+    last_request: u32,
 }
 
 impl Line {
     pub fn new(node: NodeIndex, conn: ConnId, channel: Channel) -> Self {
-        Self { node, conn, channel, sent_bytes: 0 }
+        Self { node, conn, channel, sent_bytes: 0, last_request: 0 }
+    }
+
+    /// An id that no other request has, and that tells [its channel](super::channel_of).
+    pub fn next_request(&mut self) -> RequestId {
+        self.last_request = self.last_request.wrapping_add(1);
+        u64::from(self.channel) << 32 | u64::from(self.last_request)
     }
 
     pub fn sent_bytes(&self) -> u64 {

@@ -37,7 +37,6 @@ pub(super) struct Request {
 #[derive(Debug)]
 pub(super) struct Requests {
     open: BTreeMap<RequestId, Request>,
-    last: u32,
     window: Window,
     /// The node has asked for no comparison, and no fetch of content, before these times.
     compare_at: Now,
@@ -49,7 +48,7 @@ pub(super) struct Requests {
 impl Default for Requests {
     fn default() -> Self {
         let window = Window::new(WINDOW_BYTES);
-        Self { open: BTreeMap::new(), last: 0, window, compare_at: Now::ZERO, fill_at: Now::ZERO, freed: 0 }
+        Self { open: BTreeMap::new(), window, compare_at: Now::ZERO, fill_at: Now::ZERO, freed: 0 }
     }
 }
 
@@ -112,8 +111,7 @@ impl Requests {
     }
 
     fn send(&mut self, core: &mut Core, line: &mut Line, request: Request, what: Fetch) {
-        self.last = self.last.wrapping_add(1);
-        let id = u64::from(line.channel) << 32 | u64::from(self.last);
+        let id = line.next_request();
         line.send(core, &ToNode::Fetch { channel: line.channel, request: id, ty: request.ty.clone(), what });
         self.open.insert(id, request);
     }

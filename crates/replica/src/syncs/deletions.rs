@@ -6,23 +6,22 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{Deletion, Heads, Since, SpaceId, TreeId, TypeName, codec::Reader, verify_changes};
-use instep_wire::{Channel, Finding, LookUp, Now, PurgeCursor, Record, RequestId, ToNode};
+use instep_wire::{Finding, LookUp, Now, PurgeCursor, Record, RequestId};
 
+use super::sent_look_up::SentLookUp;
 use crate::{
     Result,
     core::{Core, Level},
     outbox::Local,
-    stream::{Stream, channel_of},
+    stream::Stream,
 };
 
 /// How often a device with a full disk asks.
 const POLL_EVERY: Duration = Duration::from_secs(15);
-/// A relay that changes its owner loses its answers, so a question is repeated after this long.
+/// A question that no answer has settled is repeated after this long.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// The most questions that wait for the node.
 const ASKED: usize = 4;
-/// The session numbers its requests from the bottom, and look-ups from the top.
-const FIRST_REQUEST: u64 = 1 << 31;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Question {
@@ -33,9 +32,7 @@ enum Question {
 
 #[derive(Debug, Default)]
 pub(crate) struct Deletions {
-    /// With when each was sent.
-    asked: BTreeMap<Question, (RequestId, Now)>,
-    last_request: u16,
+    asked: BTreeMap<Question, SentLookUp>,
     poll_at: Now,
     purges: PurgeCursor,
     needs_members: bool,
@@ -68,20 +65,20 @@ impl Deletions {
             self.needs_members = false;
         }
         let Some(channel) = stream.channel() else { return };
-        self.asked.retain(|_, (request, at)| channel_of(*request) == channel && !core.clock.due(*at + PATIENCE));
+        self.asked.retain(|_, sent| sent.is_on(channel) && !sent.is_overdue(core, PATIENCE));
         if core.room.level() == Level::Nothing && core.clock.due(self.poll_at) {
-            self.send(core, local, stream, channel, Question::Purges);
-            self.send(core, local, stream, channel, Question::Cutoffs);
+            self.send(core, local, stream, Question::Purges);
+            self.send(core, local, stream, Question::Cutoffs);
         }
         local.review_refused(core);
         for tree in local.awaited_purges().take(ASKED).filter(|_| !self.needs_members).collect::<Vec<_>>() {
             if self.asked.len() < ASKED {
-                self.send(core, local, stream, channel, Question::PurgeOf(tree));
+                self.send(core, local, stream, Question::PurgeOf(tree));
             }
         }
     }
 
-    fn send(&mut self, core: &mut Core, local: &Local, stream: &mut Stream, channel: Channel, question: Question) {
+    fn send(&mut self, core: &mut Core, local: &Local, stream: &mut Stream, question: Question) {
         if self.asked.contains_key(&question) {
             return;
         }
@@ -97,17 +94,13 @@ impl Deletions {
                 LookUp::Tree { tree, ty, since: Since::Heads(Heads::default()) }
             }
         };
-        self.last_request = self.last_request.wrapping_add(1);
-        let request = u64::from(channel) << 32 | FIRST_REQUEST | u64::from(self.last_request);
-        if what.is_within_limits() {
-            stream.send(core, &ToNode::LookUp { channel, request, what });
+        if let Some(sent) = SentLookUp::send(core, stream, what, PATIENCE) {
+            self.asked.insert(question, sent);
         }
-        self.asked.insert(question, (request, core.clock.now));
-        core.clock.wake(core.clock.now + PATIENCE);
     }
 
     pub fn has_asked(&self, request: RequestId) -> bool {
-        self.asked.values().any(|(asked, _)| *asked == request)
+        self.asked.values().any(|sent| sent.request == request)
     }
 
     /// Acts on an answer, in the open commit.
@@ -119,7 +112,7 @@ impl Deletions {
         request: RequestId,
         finding: Finding,
     ) -> Result<()> {
-        let Some((question, _)) = self.asked.extract_if(.., |_, (asked, _)| *asked == request).next() else {
+        let Some((question, sent)) = self.asked.extract_if(.., |_, sent| sent.request == request).next() else {
             return Ok(());
         };
         let space = local.id();
@@ -145,7 +138,7 @@ impl Deletions {
                 if self.take_purge(core, local, stream, tree, &finding)? {
                     local.end_wait_for_purge(tree);
                 } else {
-                    self.asked.insert(question, (request, core.clock.now));
+                    self.asked.insert(question, sent);
                 }
             }
         }

@@ -9,13 +9,14 @@ use std::{
 
 use instep_disk::Ticket;
 use instep_model::{Heads, Since, TreeId, TypeName, codec::Reader, verify_changes};
-use instep_wire::{Channel, Finding, LookUp, Now, PayloadKey, Record, RequestId, ToNode, limits::LOOKED_UP_HEADS};
+use instep_wire::{Channel, Finding, LookUp, Now, PayloadKey, Record, RequestId};
 
+use super::sent_look_up::SentLookUp;
 use crate::{
     Result,
     core::{Core, Level},
     outbox::{Fetched, Local, Uptake},
-    stream::{PREPARE_JOB, Stream, channel_of},
+    stream::{PREPARE_JOB, Stream},
     trees::Trees,
 };
 
@@ -56,8 +57,6 @@ pub(super) struct LookUps {
     passed: BTreeMap<TreeId, Call>,
     /// How often one has been added to those.
     pub passes: u64,
-    /// Requests are numbered downwards, so that they never meet the session's.
-    last_request: u32,
 }
 
 #[derive(Debug)]
@@ -87,8 +86,8 @@ struct Asking {
     goal: Option<Heads>,
     /// What that node has said to go on with.
     rest: Option<Since>,
-    /// The open request, and when it was sent.
-    sent: Option<(RequestId, Now)>,
+    /// The open request.
+    sent: Option<SentLookUp>,
     repeats: u32,
 }
 
@@ -215,30 +214,20 @@ impl LookUps {
         };
         let patience = ANSWER_PATIENCE + PATIENCE_LAGS * core.links.lag();
         match asking.sent {
-            Some((request, _)) if channel_of(request) != channel => asking.rest = None,
-            Some((_, at)) if !core.clock.due(at + patience) => return Step::GoesOn,
+            Some(sent) if !sent.is_on(channel) => asking.rest = None,
+            Some(sent) if !sent.is_overdue(core, patience) => return Step::GoesOn,
             Some(_) if asking.repeats == REPEATS => return Step::Dropped,
             Some(_) => asking.repeats += 1,
             None => {}
         }
         let since = asking.rest.clone().unwrap_or_else(|| Since::Heads(asking.reached.clone()));
-        if since.named() > LOOKED_UP_HEADS {
-            return Step::Dropped;
-        }
-        self.last_request = self.last_request.wrapping_sub(1);
-        let request = u64::from(channel) << 32 | u64::from(self.last_request);
-        stream.send(
-            core,
-            &ToNode::LookUp { channel, request, what: LookUp::Tree { tree, ty: asking.ty.clone(), since } },
-        );
-        asking.sent = Some((request, core.clock.now));
-        core.clock.wake(core.clock.now + patience);
-        Step::GoesOn
+        asking.sent = SentLookUp::send(core, stream, LookUp::Tree { tree, ty: asking.ty.clone(), since }, patience);
+        if asking.sent.is_some() { Step::GoesOn } else { Step::Dropped }
     }
 
     pub fn take_answer(&mut self, core: &mut Core, local: &mut Local, request: RequestId, finding: Finding) {
         let room_bytes = ANSWER_BYTES.saturating_sub(self.under_way.values().map(|it| it.bytes).sum());
-        let is_asked = |it: &UnderWay| matches!(&it.stage, Stage::Asking(Asking { sent: Some((sent, _)), .. }) if *sent == request);
+        let is_asked = |it: &UnderWay| matches!(&it.stage, Stage::Asking(Asking { sent: Some(sent), .. }) if sent.request == request);
         let Some((&tree, look_up)) = self.under_way.iter_mut().find(|(_, it)| is_asked(it)) else { return };
         let step = look_up.take_finding(core, local, tree, finding, room_bytes);
         self.end(core, local, tree, step);

@@ -8,6 +8,7 @@ mod echoes;
 mod last_step;
 mod look_ups;
 mod owed;
+mod sent_look_up;
 
 use std::{collections::BTreeMap, time::Duration};
 
