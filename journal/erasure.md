@@ -53,5 +53,9 @@ A `sync` that has paused the feed would wait for content that is erased meanwhil
 ## Left
 
 - A node keeps each purge in memory for good, also once a cutoff has overtaken it, and each new link goes through all of them. Millions have not been tried.
+- A purge expires with its period, so a node that has been refilled since, or has gained the space, cannot tell a returning device that its refused write is to an erased object.
+  Purges could outlive cutoffs instead. That keeps 400 bytes for each for good, and packs, copies, the feed, `verify` and backups all take a dead type to be wholly dead. It was not built.
+  Dropping every unsaved write to an expired object would lose work that the app can now rescue.
+- A former owner that [keeps its copy](bugs/former-owner-keeps-a-copy-in-silence.md) hears of no erasure.
 - `changes` keeps the ids of an erased long history.
 - A device that fetches on demand nearly always has strays, so each erasure in that type has it copy what it holds of the type. That is little, by the nature of such types.
