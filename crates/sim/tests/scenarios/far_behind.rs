@@ -156,9 +156,12 @@ fn it_takes_no_heads_from_an_owner_that_lacks_its_own() {
         world.hold_jobs(node, READING_BACK);
     }
     world.heal();
+    world.reach_only(c, a);
     world.start(c);
     let own = reported(&world, c, space);
     world.run_for(secs(5));
+    let is_own = |it: &instep_node::SpaceStatus| it.digest == world.node(c).store().space_digest(it.space);
+    assert!(world.node(c).spaces().iter().all(is_own));
     assert!(own.is_some_and(|(_, objects)| objects == 36));
     assert!(!world.is_durable_on(change, a));
     assert_eq!(reported(&world, c, space), own);

@@ -261,6 +261,13 @@ fn a_widening_pulls_what_has_changed_since_its_pages_and_a_damaged_cache_costs_i
 
 #[test]
 fn a_relay_hears_of_a_revocation_before_an_answer_that_was_read_across_it() {
+    // In at least one of these, the owner's next flush is not about to take the revocation along anyway.
+    for lead_ms in [0, 20, 40] {
+        read_across_a_revocation(lead_ms);
+    }
+}
+
+fn read_across_a_revocation(lead_ms: usize) {
     let mut hot = HotSpace::new();
     let ((revoked, _), photo, owners) = (hot.relayed()[0], hot.objects[1], hot.world.owners(hot.space));
     for owner in owners {
@@ -271,13 +278,23 @@ fn a_relay_hears_of_a_revocation_before_an_answer_that_was_read_across_it() {
     let owner = owners.into_iter().find(|owner| hot.world.held_jobs(*owner) > 0).expect("a job is to read it");
     hot.world
         .intercept(revoked, |message| assert!(!matches!(message, ToDevice::Pulled { .. } | ToDevice::LookedUp { .. })));
-    let digest = |world: &World| world.node(owner).store().space_digest(revoked.space);
-    // The owner has just flushed, so the revocation waits for the next flush.
-    let edit = hot.world.edit(hot.writer, hot.objects[0]);
-    hot.world.wait_until("it is flushed", secs(1), |world| world.heads(revoked, hot.objects[0]).has(&edit));
-    let before = digest(&hot.world);
-    hot.world.grant(&[revoked], None::<Role>);
-    hot.world.wait_until("the owner has it", secs(1), |world| digest(world) != before);
+    // Edits keep the owners flushing as often as they will, so the revocation waits for the next flush.
+    let members =
+        |world: &World| world.node(owner).store().summary(revoked.space, &instep_model::TypeName::members()).changed;
+    let before = members(&hot.world);
+    for at_ms in 0..2000 {
+        if at_ms == lead_ms {
+            hot.world.grant(&[revoked], None::<Role>);
+        }
+        if at_ms % 20 == 0 {
+            hot.world.edit(hot.writer, hot.objects[0]);
+        }
+        hot.world.run_for(ms(1));
+        if members(&hot.world) != before {
+            break;
+        }
+    }
+    assert_ne!(members(&hot.world), before);
     hot.world.run_held_jobs(owner);
     hot.write_for(1);
 }
