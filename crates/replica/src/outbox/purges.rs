@@ -2,7 +2,7 @@
 //!
 //! Such a purge waits in the outbox, as any fetched change does, until the index has its head.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Bound};
 
 use instep_model::TreeId;
 use instep_wire::Record;
@@ -74,7 +74,8 @@ impl Local {
             return;
         }
         for _ in 0..SLICE_TREES {
-            self.purges.reviewed = self.refused.tree_after(self.purges.reviewed);
+            self.purges.reviewed =
+                self.refused.next_tree(self.purges.reviewed.map_or(Bound::Unbounded, Bound::Excluded));
             let Some(tree) = self.purges.reviewed else {
                 self.purges.has_reviewed_all = true;
                 break;

@@ -261,17 +261,13 @@ impl RefusedList {
     }
 
     pub fn has_tree(&self, tree: TreeId) -> bool {
-        self.next_tree(tree) == Some(tree)
+        self.of_tree(tree).next().is_some()
     }
 
-    pub(super) fn tree_after(&self, last: Option<TreeId>) -> Option<TreeId> {
-        let after = last.map_or(Bound::Unbounded, |last| Bound::Excluded((last, ChangeId([u8::MAX; 32]))));
-        self.by_tree.range((after, Bound::Unbounded)).next().map(|(tree, _)| *tree)
-    }
-
-    /// The first tree from `first` on that has listed changes.
-    pub fn next_tree(&self, first: TreeId) -> Option<TreeId> {
-        self.by_tree.range((first, ChangeId([0; 32]))..).next().map(|(tree, _)| *tree)
+    /// The first tree with listed changes in the range that has this `start`.
+    pub fn next_tree(&self, start: Bound<TreeId>) -> Option<TreeId> {
+        let edge = ChangeId(if matches!(start, Bound::Excluded(_)) { [u8::MAX; 32] } else { [0; 32] });
+        self.by_tree.range((start.map(|tree| (tree, edge)), Bound::Unbounded)).next().map(|(tree, _)| *tree)
     }
 
     pub fn has_doubts(&self) -> bool {

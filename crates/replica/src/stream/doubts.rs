@@ -12,7 +12,10 @@
 //! and saved since. That was before the folder was opened, so the node is asked about each only once.
 //! But another device can bring back a lost parent at any time, so the node is asked about that whenever the heads move.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Bound,
+};
 
 use foldhash::{HashMap, HashSet};
 use instep_model::{ChangeId, Heads, TreeId, TypeName};
@@ -268,7 +271,7 @@ fn doubtful_move(
         let mut first = TreeId::default();
         first.0[..8].copy_from_slice(&tree.prefix().0.to_be_bytes());
         let queued = local.outbox().types.get(ty).and_then(|queued| queued.trees.range(first..).next().copied());
-        let listed = local.refused().next_tree(first).filter(|_| setback != Setback::None);
+        let listed = local.refused().next_tree(Bound::Included(first)).filter(|_| setback != Setback::None);
         let refused = local.refused().next_in_doubt(first).into_iter().chain(listed);
         queued.into_iter().chain(refused).any(|next| next.prefix() == tree.prefix())
     };
