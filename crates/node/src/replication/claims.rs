@@ -189,18 +189,22 @@ impl Replication {
     pub fn forget_claims(&mut self, log: &Log, ledger: &mut Ledger, salvaged: Salvaged, now: Now) {
         assert!(self.claims.untold.is_empty(), "a `Pong` that waits may rest on a claim");
         let own = self.claims.own(salvaged);
-        for (id, claim) in ledger.claims.clone() {
+        let mut done = Vec::new();
+        for (&id, claim) in &ledger.claims {
             let (place, heard) = (ledger.place(claim.space), &self.claims.heard[&id]);
             let is_settled = self.groups.is_clear(ledger, &place)
                 && (self.is_settled(ledger, &place, id, &own)
-                    || id.boot != own.boot && now >= heard.at + LINGERING && are_taken(log, &claim));
+                    || id.boot != own.boot && now >= heard.at + LINGERING && are_taken(log, claim));
             let heard = self.claims.heard.get_mut(&id).expect("it has just been read");
             if is_settled {
                 heard.settled_by.get_or_insert(log.end());
             }
             if heard.settled_by.is_some_and(|end| end <= log.synced()) || !place.is_holder(ledger.me()) {
-                self.claims.forget(ledger, id);
+                done.push(id);
             }
+        }
+        for id in done {
+            self.claims.forget(ledger, id);
         }
     }
 
