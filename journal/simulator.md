@@ -199,3 +199,30 @@ Of 1,700 new seeds, four failed in these ways.
 | dead bytes in a file of the cache | 2 | The simulator had spoilt that very file before the deletion. One of its ways is to copy in the next file, which can be another space's. The check now passes over what the simulator has copied, and both seeds pass |
 | a backup lacks `spare-catalog` | 1 | [Two runs in a row were killed](bugs/backup-lacks-its-spare-catalog.md) between the two copies |
 | a deleted space's large payload stays on a node (seed 9102) | 1 | [The deletion overtook a fetch](bugs/part-of-a-payload-outlasts-its-space.md) |
+
+## Its speed in 0.9.0
+
+**Problem.** A seed now takes about 1.5 core-seconds, so 100,000 take 80 minutes of 32 cores. The aim was several times less, with every seed's course and every check as they were. That is missed.
+
+The guess was that the checks had grown dear. But the seeds have grown: one lasts 100 simulated seconds and saves 150 changes, where the first had 18 and 45. `perf` on seeds 1,000 to 1,079 gave these shares, which overlap:
+
+| what | share |
+|---|---|
+| calls on nodes and devices, without their jobs | 43% |
+| copying bytes; allocating | 8%; 8% |
+| reading back what a device shows | 9% |
+| searching files for signatures | 5% |
+| Ed25519; BLAKE3; zstd | 5%; 4.5%; 1.7% |
+| reading logs around each packing | 4% |
+| checking frames against the durable ledger | 3%, and 15% with `--maps` |
+
+| tried | gain |
+|---|---|
+| parsing a ledger only when its bytes have changed | Kept. It spares most of 2%, and of 13% with `--maps`. It was not timed by itself. |
+| fat LTO, one code unit and `target-cpu=native`, with `MIMALLOC_PURGE_DELAY=-1` | 1.14 times |
+| the same with profile-guided optimization | 1.30 times, and 1.19 without that variable |
+
+Those are CPU times of four seeds, with all programs sharing one core at the same time, and equal fingerprints. Runs side by side on different cores of the busy machine gave from 0.9 to 1.4 for the
+same pair of programs, so they say nothing. Such a build takes about ten minutes there, so it pays only for long sweeps, and the release profile stays as it is.
+
+Several times less would take shorter seeds, and so other courses.
