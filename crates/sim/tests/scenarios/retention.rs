@@ -9,7 +9,7 @@ use std::{
 
 use instep_backup::{Archive, BackupOptions};
 use instep_disk::SimDisk;
-use instep_model::{SpaceId, TreeId};
+use instep_model::{Role, SpaceId, TreeId};
 use instep_replica::{ChangedCursor, Error, Filter, Keyed, SaveState, Target};
 use instep_sim::{Crash, Host, Options, Tablet, World, back_up, ms, restore, secs};
 use instep_wire::ToDevice;
@@ -488,4 +488,23 @@ fn a_type_with_retention_takes_no_names() {
     world.settle();
     let state = world.replica(absent).save_state(space, put.change).unwrap();
     assert!(matches!(&state, SaveState::Refused(why) if why.contains("retention")), "{state:?}");
+}
+
+#[test]
+fn discarding_an_expired_write_gives_up_none_of_its_batch() {
+    let (mut world, tablet, _) = depot(Options::small(1));
+    let (space, photo) = (tablet.space, fill(&mut world, tablet, "photo", 1, None)[0]);
+    world.isolate(tablet);
+    let writes = [Target::Create("order".parse().unwrap()), Target::Append { object: photo, parents: None }];
+    let written = world.write_batch(tablet, writes.map(|target| (target, None)).into()).unwrap();
+    world.grant(&[tablet], Some(Role::Reader));
+    expire_all(&mut world, space);
+    world.reconnect(tablet);
+    world.wait_until("both are listed", secs(30), |world| world.status(tablet).refused == 2);
+
+    world.call(tablet, |replica, _| replica.discard_refused(space, written[1].change)).unwrap();
+    let grant = world.grant(&[tablet], Some(Role::Writer));
+    world.wait_saved(grant);
+    world.call(tablet, |replica, now| replica.retry_refused(space, now)).unwrap();
+    world.wait_saved(written[0].change);
 }
