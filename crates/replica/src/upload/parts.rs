@@ -1,8 +1,6 @@
 //! Sending a long batch in parts, and going on from where the node says that it is. A part has whole records, or else a
 //! piece of one that is long for the link.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 use instep_model::TypeName;
 use instep_rules::OpenOffers;
@@ -46,24 +44,26 @@ pub(super) struct Parts {
     gathered: Reach,
     /// What the node will have once all that is sent has arrived.
     next: Reach,
-    /// The same after each part that is not yet answered.
-    expected: VecDeque<Reach>,
-    /// The node has more or less than that, so nothing is sent until all is answered.
-    is_astray: bool,
+    /// The node may have some from an earlier try, so nothing is sent until it has said how much.
+    is_asking: bool,
 }
 
 impl Parts {
+    fn new(name: BatchName, turn: TypeName, is_asking: bool) -> Self {
+        Self { name, turn, gathered: (0, 0), next: (0, 0), is_asking }
+    }
+
     pub fn is_all_sent(&self) -> bool {
-        !self.is_astray && self.next.0 == self.name.changes
+        self.next.0 == self.name.changes
     }
 
     pub fn has_more_to_send(&self) -> bool {
-        !self.is_astray && !self.is_all_sent()
+        !self.is_asking && !self.is_all_sent()
     }
 
     /// Whether it is the device's turn.
     pub fn is_paused(&self) -> bool {
-        self.expected.is_empty() && !self.is_all_sent()
+        self.gathered == self.next && self.has_more_to_send()
     }
 
     /// About how much the node has, unless that is all.
@@ -71,14 +71,15 @@ impl Parts {
         (self.gathered.0 < self.name.changes).then(|| bytes_within(self.name, self.gathered))
     }
 
-    /// Takes the answer to the oldest part.
+    /// Takes an answer, which may be to a part of an earlier try. They come in order, so one that names less than the
+    /// last shows that the node has forgotten the batch.
     fn answered(&mut self, reach: Reach) {
-        self.gathered = reach;
-        self.is_astray |= self.expected.pop_front() != Some(reach);
-        if self.is_astray && self.expected.is_empty() {
-            self.next = reach.min((self.name.changes, 0));
-            self.is_astray = false;
+        let reach = reach.min((self.name.changes, 0));
+        if reach < self.gathered || reach > self.next {
+            self.next = reach;
         }
+        self.gathered = reach;
+        self.is_asking = false;
     }
 }
 
@@ -97,14 +98,8 @@ impl Uploader {
         let goes_round = self.probing.is_on() || self.aside.has(last);
         let is_begun = self.offers.begun_at(last).is_some_and(|node| node == round.node || goes_round);
         self.offers.note_begun(last, round.node);
-        let parts = Parts {
-            name: name_of(outbox, last),
-            turn: turn.unwrap_or_else(|| outbox.type_of(last).clone()),
-            gathered: (0, 0),
-            next: (0, 0),
-            expected: is_begun.then_some((0, 0)).into_iter().collect(),
-            is_astray: is_begun,
-        };
+        let turn = turn.unwrap_or_else(|| outbox.type_of(last).clone());
+        let parts = Parts::new(name_of(outbox, last), turn, is_begun);
         self.note_sent(last, round.sent(outbox.size(last), Stage::InParts(Box::new(parts))));
         if is_begun {
             let question = self.question_about(io, outbox, last);
@@ -127,10 +122,7 @@ impl Uploader {
             return Ok(false);
         }
         let (frame, reach) = self.make_part(io, outbox, last, parts)?;
-        self.offers.update_parts(last, |parts| {
-            parts.next = reach;
-            parts.expected.push_back(reach);
-        });
+        self.offers.update_parts(last, |parts| parts.next = reach);
         self.send_for(io, conn, frame, &[last]);
         Ok(true)
     }
@@ -183,5 +175,48 @@ impl Uploader {
             self.offers.update_parts(last, |parts| parts.answered(reach));
             self.hedging.note_gathered(io, conn, bytes_within(batch, reach));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const CHANGES: u32 = 100;
+    const WINDOW: usize = 8;
+
+    /// Counts the parts that get a batch up, one change in each. The link still has `earlier` parts ahead of the question,
+    /// and the node forgets the batch once, when it has `forgotten_at` changes.
+    fn parts_sent(earlier: u32, mut forgotten_at: Option<u32>) -> u32 {
+        let name = BatchName { last: Default::default(), changes: CHANGES, bytes: CHANGES };
+        let mut parts = Parts::new(name, TypeName::members(), true);
+        let mut link = VecDeque::from_iter((0..earlier).map(Some).chain([None]));
+        let (mut gathered, mut sent) = (0, 0);
+        while let Some(part) = link.pop_front() {
+            if forgotten_at.take_if(|at| *at == gathered).is_some() {
+                gathered = 0;
+            }
+            gathered += u32::from(part == Some(gathered));
+            parts.answered((gathered, 0));
+            while link.len() < WINDOW && parts.has_more_to_send() {
+                link.push_back(Some(parts.next.0));
+                parts.next.0 += 1;
+                sent += 1;
+            }
+        }
+        assert!(gathered == CHANGES && parts.is_all_sent());
+        sent
+    }
+
+    #[test]
+    fn answers_to_an_earlier_try_cost_no_more_than_its_parts() {
+        assert_eq!([0, 1, 6].map(|earlier| parts_sent(earlier, None)), [CHANGES, CHANGES - 1, CHANGES - 1]);
+    }
+
+    #[test]
+    fn a_batch_that_the_node_forgets_goes_again_once() {
+        assert_eq!(parts_sent(0, Some(30)), 30 + WINDOW as u32 + CHANGES);
     }
 }
