@@ -8,3 +8,5 @@ The seeds are those of 6018b555. Each of these looked like a loss or a wrong ans
 | 36006 | a backup has a part of a batch | The missing change was erased, and the backup had its purge. It was the first to show the purge as saved, which the check took in only when it came to that id. | It takes in all of the backup first. |
 | 23264, 23705, 37096, 39840, 45727 | a write is saved that a discard had given up | The app had discarded a write to an expired object. That had left its batch, whose rest is saved. | A write that is listed as expired stands alone. The rest of its batch now has to be saved. |
 | 8269 | sound sources are called incomplete | The sources were folders of different ages. The newest was half way through freeing a space that had moved away, and had two changes whose parent was in none of them. The restore said just that. | It allows that report for such trees alone. |
+
+In 8269 the folder still had that parent when it was put back, and its node went on freeing. Stopping that would not spare the check its exception: a later copy of the same folder was half freed already.
