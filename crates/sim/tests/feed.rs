@@ -1,5 +1,7 @@
 //! Stories about the node's feed: cursors that outlive nodes.
 
+use std::time::Duration;
+
 use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
 
 /// A writer with 3,000 orders and as many photos, and a reader of orders on a 2 Mbit/s link, who missed `edits` to each.
@@ -52,6 +54,52 @@ fn a_tablet_whose_node_dies_half_way_goes_on_from_there_on_another() {
     });
     // What was on the link when the node died is sent again.
     assert!(bytes < usual + (200 << 10), "{bytes} against {usual}");
+}
+
+/// A reader that skips 6,000 photos. It was sent the heads of 600 edits for this `time`, and then missed two edits to each.
+fn reader_cut_off_after(time: Duration) -> (World, Tablet) {
+    let mut options = Options::large(1);
+    options.feed.frame_bytes = 2 << 10;
+    let mut world = World::new(options);
+    let space = world.create_space();
+    let (writer, reader) = (world.join(space, &["photo"]), world.join(space, &["order"]));
+    // The link is thin from the start, so that little is on it at a cut.
+    world.set_link(reader, Link { delay: ms(20), jitter: ms(0), bits_per_second: 200_000 });
+    let objects: Vec<_> = (0..6000).map(|_| world.create(writer, "photo").object).collect();
+    world.settle();
+    let miss_edits = |world: &mut World, edits: usize| {
+        world.isolate(reader);
+        world.drop_connections(reader, None);
+        for batch in objects.repeat(2)[..edits].chunks(100) {
+            for object in batch {
+                _ = world.edit(writer, *object);
+            }
+            world.run_for(ms(50));
+        }
+        world.sync(writer);
+    };
+    miss_edits(&mut world, 600);
+    let start = world.traffic(reader).bytes_down;
+    world.heal();
+    world.wait_until("heads are sent", secs(60), |world| world.traffic(reader).bytes_down - start > 2000);
+    world.run_for(time);
+    miss_edits(&mut world, 12_000);
+    // The nodes forget that round's goal. A device that leaves in a beat has none either.
+    world.run_for(secs(130));
+    (world, reader)
+}
+
+#[test]
+fn a_cut_in_a_return_costs_no_more_if_the_tablet_had_left_in_the_middle_of_a_round() {
+    let [in_a_round, after_it] = [ms(500), secs(10)].map(|time| {
+        let (mut world, reader) = reader_cut_off_after(time);
+        catch_up(&mut world, reader, |world| {
+            let start = world.traffic(reader).bytes_down;
+            world.wait_until("most has come", secs(60), |world| world.traffic(reader).bytes_down - start > 168_000);
+            world.drop_connections(reader, None);
+        })
+    });
+    assert!(in_a_round < after_it + after_it / 20, "{in_a_round} against {after_it}");
 }
 
 #[test]

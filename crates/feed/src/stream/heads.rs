@@ -15,7 +15,7 @@ use super::{
     turn::Turn,
 };
 use crate::{
-    history::Detail,
+    history::{Detail, History},
     runs::{Form, Key, Piece, Slice, merged_heads},
     space::Mark,
 };
@@ -23,6 +23,8 @@ use crate::{
 /// Runs are asked for this many slices ahead. Their stubs are asked for sooner, since a relay has to fetch them.
 const SLICES_AHEAD: usize = 3;
 const STUBS_AHEAD: usize = 6;
+/// A span is sent from its first tree if it is this many times as long as the one that the device was cut off in.
+const RESTART_FACTOR: u64 = 16;
 
 /// Heads on their way.
 #[derive(Debug, Clone)]
@@ -53,6 +55,9 @@ impl Track {
         piece_bytes: usize,
     ) -> Result<(Bytes, Option<Offset>), Halt> {
         let history = &turn.space.types[place];
+        if self.span.is_none() {
+            self.forget_small_lead(history, goal.offset);
+        }
         let resumed = self.partial.map(|(prefix, _)| (prefix, false));
         let span = self.span.get_or_insert_with(|| Span::new(goal.clone(), resumed));
         let (goal, resumed) = (span.goal.clone(), span.resumed);
@@ -92,6 +97,16 @@ impl Track {
             (None, _) => self.reach(&goal),
         }
         Ok((batch.clone(), self.stated.then_some(self.heads)))
+    }
+
+    /// Forgets that some trees are ahead of the others, if that spares little on the way to `goal`. A cursor holds only one such
+    /// break, so a second cut would otherwise lose much of what has been sent.
+    fn forget_small_lead(&mut self, history: &History, goal: Offset) {
+        let Some((_, lead)) = self.partial else { return };
+        if history.estimate(self.heads, lead) * RESTART_FACTOR < history.estimate(lead, goal) {
+            self.partial = None;
+            self.cursor.partial = None;
+        }
     }
 
     /// Lets the heads that are on their way go on to a later goal, as they would on another node.
