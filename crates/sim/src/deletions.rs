@@ -35,7 +35,6 @@ impl World {
 
     /// Takes a node's word that a deletion covers a change, or another of its batch.
     pub(crate) fn note_gone(&mut self, change: ChangeId, node: Host) {
-        self.record.called_gone.insert(change);
         let batch = self.record.changes[&change].batch.and_then(|first| self.record.batches.get(&first));
         let batch = batch.into_iter().flatten().chain([&change]);
         let mut deletions = BTreeSet::from_iter(batch.filter_map(|id| self.deletion_of(*id)));

@@ -237,9 +237,6 @@ impl World {
         let change = changes.reduce(|_, later| later).expect("an edit");
         for tablet in tablets {
             self.record.roles.entry(*tablet).or_default().push((change, role));
-            if role.is_none() {
-                self.record.first_revoked_at.entry(*tablet).or_insert(self.now);
-            }
         }
         change
     }

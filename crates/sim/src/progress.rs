@@ -5,8 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use instep_disk::Disk;
-use instep_model::{ChangeId, Role};
+use instep_model::Role;
 use instep_replica::Pace;
 
 use crate::{Host, Tablet, Traffic, World, app::type_name, random::TYPES, secs};
@@ -60,32 +59,7 @@ impl World {
     }
 
     fn has_its_writes_saved(&self, tablet: Tablet) -> bool {
-        let mut owed =
-            self.record.owed().filter(|(_, change)| change.author == tablet && !self.has_expired(change.tree));
-        owed.all(|(id, _)| self.can_store_nothing(tablet.host) && self.waits_for_a_split(*id))
-    }
-
-    /// Whether a device's disk hangs, or is full with the half of its reserve spent that syncing may draw on.
-    fn can_store_nothing(&self, host: Host) -> bool {
-        let machine = &self.machines[host.0];
-        let len = |name: &str| machine.disk.open(name).and_then(|file| file.len()).unwrap_or(0);
-        let is_spent = |whole: u64| ["reserve", "reserve-1", "reserve-2"].into_iter().map(len).sum::<u64>() < whole / 2;
-        machine.disk_stalled || machine.disk.is_limited() && self.options.reserve_bytes.is_some_and(is_spent)
-    }
-
-    /// Whether a change is in, or follows, a batch that has been offered and turned down for a dead change. The rest of that
-    /// can be saved only once its author has stored it as a batch of its own.
-    fn waits_for_a_split(&self, change: ChangeId) -> bool {
-        let (mut next, mut seen) = (vec![change], BTreeSet::new());
-        while let Some(id) = next.pop() {
-            if let Some(written) = self.record.changes.get(&id).filter(|it| it.saved.is_none())
-                && seen.insert(id)
-            {
-                next.extend(written.batch.and_then(|first| self.record.batches.get(&first)).into_iter().flatten());
-                next.extend(written.parents.iter());
-            }
-        }
-        !seen.is_disjoint(&self.record.called_gone)
+        self.record.owed().all(|(_, change)| change.author != tablet || self.has_expired(change.tree))
     }
 
     fn is_in_step(&self, tablet: Tablet) -> bool {

@@ -61,9 +61,6 @@ pub(crate) struct Record {
     pub(crate) roles: BTreeMap<Tablet, Vec<(ChangeId, Option<Role>)>>,
     /// The tablets that have had a grant by type.
     pub(crate) limited: BTreeSet<Tablet>,
-    pub(crate) first_revoked_at: BTreeMap<Tablet, instep_wire::Now>,
-    /// The last changes of the batches that a node has turned down for a dead change.
-    pub(crate) called_gone: BTreeSet<ChangeId>,
     /// The changes with which the operator has deleted spaces.
     pub(crate) deletions: BTreeMap<SpaceId, ChangeId>,
     /// The trees that it has begun to erase.

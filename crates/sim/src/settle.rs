@@ -32,8 +32,7 @@ impl World {
         self.trace(OPERATOR, format_args!("SETTLE"));
         self.end_faults();
         self.go_live();
-        let convergence = CONVERGENCE + self.time_to_hear_of_grants();
-        let (began, limit) = (self.now, convergence + self.time_for_thin_content());
+        let (began, limit) = (self.now, CONVERGENCE + self.time_for_thin_content());
         self.wait_until("the writes on thin links are decided", limit, |world| {
             let is_going_up = |(id, change): (&ChangeId, &Written)| {
                 let Tablet { host, space } = change.author;
@@ -48,7 +47,7 @@ impl World {
             |world: &mut Self| world.is_map_in_force() && world.undecided_write().is_none() && world.digests_agree();
         loop {
             let left = |world: &Self| limit.saturating_sub(world.now - began);
-            let for_heads = left(self).min(convergence + self.time_for_missed_heads());
+            let for_heads = left(self).min(CONVERGENCE + self.time_for_missed_heads());
             self.wait_until("all digests agree and all writes are decided", for_heads, |world| {
                 agree(world) || world.is_bringing_back()
             });
@@ -84,18 +83,6 @@ impl World {
             self.is_on_thin_link(tablet.host) && matches!(status, Some(Ok(status)) if status.unsaved > 0)
         };
         self.record.cluster_restored && self.apps.keys().any(is_uploading)
-    }
-
-    /// A revoked device asks again after a quarter of the time for which it has been refused. This is by how much that
-    /// exceeds the half of the limit which is not meant for heads, for the tablets that have been granted again.
-    fn time_to_hear_of_grants(&self) -> Duration {
-        let pause = |(tablet, revoked_at): (&Tablet, &Duration)| {
-            let status = self.try_replica(tablet.host)?.status(tablet.space, self.clock(*tablet)).ok()?;
-            let is_unaware =
-                matches!(status.link, instep_replica::Link::Denied(_)) && self.record.role(*tablet).is_some();
-            is_unaware.then(|| (self.now - *revoked_at) / 4)
-        };
-        self.record.first_revoked_at.iter().filter_map(pause).max().unwrap_or_default().saturating_sub(CONVERGENCE / 2)
     }
 
     /// What the slowest thin link takes for the heads that its device lacks, and for the round trips of finding them.
