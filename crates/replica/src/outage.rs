@@ -17,6 +17,10 @@ pub(crate) struct Outage {
 }
 
 impl Outage {
+    pub fn length(&self, now: Now) -> Duration {
+        now.saturating_sub(self.failing_since.unwrap_or(now))
+    }
+
     pub fn pause(&mut self, core: &mut Core) {
         self.pause_up_to(core, LONGEST_PAUSE);
     }

@@ -13,6 +13,10 @@ use crate::{Result, clock::Clock, core::Core, outage::Outage, trees::Trees};
 /// The longest wait for a node to take in the membership that it was offered after a denial.
 const APPEAL_PATIENCE: Duration = Duration::from_secs(2);
 const APPEAL_FRAME_BYTES: usize = 256 << 10;
+/// A device is often started before its grant, and a wrong revocation is soon undone.
+const GRANT_IS_LIKELY_FOR: Duration = Duration::from_secs(600);
+/// Meanwhile it pauses this long at most, so that it is in step within a minute of the grant.
+const EARLY_PAUSE: Duration = Duration::from_secs(30);
 /// A revoked device may stay switched on for months. `sync` and `wake` ask again at once.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1800);
 
@@ -104,7 +108,8 @@ impl Admission {
     pub fn deny(&mut self, core: &mut Core, has_appealed: bool) {
         let denial = self.0.get_or_insert_default();
         denial.is_final = !has_appealed;
-        denial.outage.pause_up_to(core, LONGEST_PAUSE);
+        let is_recent = denial.outage.length(core.clock.now) < GRANT_IS_LIKELY_FOR;
+        denial.outage.pause_up_to(core, if is_recent { EARLY_PAUSE } else { LONGEST_PAUSE });
         if has_appealed {
             denial.outage.until = denial.outage.until.max(core.clock.now + APPEAL_PATIENCE + 2 * core.links.lag());
         }

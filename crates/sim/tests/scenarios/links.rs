@@ -261,6 +261,19 @@ fn a_revoked_device_uses_under_1_mb_a_day_and_finds_out_when_it_is_let_in_again(
     world.wait_until("it is in step", secs(1), |world| world.status(tablet).in_step);
 }
 
+#[test]
+fn a_device_that_is_granted_again_within_10_minutes_is_soon_in_step_by_itself() {
+    let (mut world, space, _) = cluster(Options::large(4));
+    let tablets = [(); 4].map(|()| world.join(space, &["order"]));
+    world.settle();
+    world.grant(&tablets, None);
+    world.run_for(secs(420));
+    for tablet in tablets {
+        world.grant(&[tablet], Some(Role::Writer));
+        world.wait_until("it is in step", secs(31), |world| world.status(tablet).in_step);
+    }
+}
+
 /// The tablet follows another owner during the cut, and is away only for its end.
 #[test]
 fn a_return_on_a_modest_link_loses_little_to_an_owner_that_has_just_rejoined() {

@@ -280,6 +280,27 @@ fn a_tablet_whose_disk_is_full_or_hangs_takes_a_cutoff_and_saves_the_rest_of_a_b
     }
 }
 
+/// An open bug: a tablet whose flush hangs takes no more frames, and so never gets the cutoff.
+#[test]
+#[should_panic(expected = "the rest is saved")]
+fn a_tablet_whose_flush_hangs_saves_the_rest_of_a_batch_with_an_expired_change() {
+    let (mut world, writer, _) = depot(Options { overlay_bytes: Some(2048), ..Options::small(21) });
+    let tablet = world.join(writer.space, &["photo", "order"]);
+    let old = fill(&mut world, writer, "photo", 1, None);
+    world.sync(tablet);
+    world.isolate(tablet);
+    let writes = [Target::Create("order".parse().unwrap()), Target::Append { object: old[0], parents: None }];
+    let written = world.write_batch(tablet, writes.map(|target| (target, None)).into()).unwrap();
+    world.run_for(secs(3));
+    world.set_disk_stalled(tablet, true);
+    for _ in 0..100 {
+        world.create(tablet, "order");
+    }
+    expire_all(&mut world, writer.space);
+    world.reconnect(tablet);
+    world.wait_until("the rest is saved", secs(45), |world| world.is_saved(written[0].change));
+}
+
 #[test]
 fn an_expiry_frees_a_full_tablet_that_has_no_writes_of_its_own() {
     let (mut world, writer, _) = depot(Options { reserve_bytes: None, ..Options::large(30) });
