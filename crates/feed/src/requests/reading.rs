@@ -11,7 +11,7 @@ use instep_wire::{Channel, ConnId, LookUp, Now, RequestId, ToDevice};
 use super::{
     look_ups::Sought,
     pulls::Pull,
-    request::{Rank, pull_bytes},
+    request::{Rank, pull_bytes, soon},
 };
 use crate::{
     jobs::{Ended, Jobs, Work},
@@ -46,6 +46,7 @@ pub(crate) struct Read {
 enum Plan {
     Pull(Pull),
     LookUp(Sought),
+    PutOff,
 }
 
 impl Read {
@@ -68,6 +69,8 @@ impl Read {
 
     fn plan(&self, store: &Store) -> Option<Plan> {
         Some(match &self.subject {
+            // A device that has yet to store the cutoff would take what it holds for lost.
+            Subject::Pull { ty, .. } if store.is_type_dead(self.space, ty) => Plan::PutOff,
             Subject::Pull { ty, trees, .. } => {
                 let warn = |error: &_| tracing::warn!(%error, "cannot read the index for a pull");
                 let index = StoredType { store, space: self.space, ty };
@@ -106,6 +109,7 @@ impl Plan {
         match self {
             Self::Pull(pull) => pull.answer(request, max_bytes, read),
             Self::LookUp(sought) => ToDevice::LookedUp { request, finding: sought.finding(|it| read(it, max_bytes)) },
+            Self::PutOff => soon(request),
         }
     }
 }

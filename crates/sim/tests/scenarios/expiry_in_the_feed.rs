@@ -97,3 +97,33 @@ fn a_comparison_that_meets_a_cutoff_does_not_make_an_expired_parent_look_lost() 
         world.settle();
     }
 }
+
+#[test]
+fn nor_does_a_pull_that_meets_one_make_held_content_look_lost() {
+    for lead_ms in (0..3000).step_by(100) {
+        let (mut world, space, _) = cluster(never_sampling(Options::small(1)));
+        let [writer, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
+        retain(&mut world, space, "photo", true);
+        let photo = fill(&mut world, writer, "photo", 1, None)[0];
+        world.sync(tablet);
+        // The head of the large edit arrives, and its payload does not.
+        world.set_link(tablet, link(0.2, 20));
+        let target = Target::Append { object: photo, parents: None };
+        let edit = world.write_batch(writer, vec![(target, Some(200_000))]).unwrap()[0].change;
+        world.wait_until("the head arrives", secs(10), |world| world.heads(tablet, photo).has(&edit));
+        world.isolate(tablet);
+        world.crash_for(tablet, Crash::Kill, secs(1));
+        world.grant(&[writer], Some(Role::Admin));
+        world.run_for(secs(11));
+        world.call(tablet, |replica, now| replica.forget_cursors(now)).unwrap();
+        world.set_link(tablet, link(10.0, 400));
+        world.reconnect(tablet);
+        world.run_for(ms(lead_ms));
+        world.expire(space);
+        world.wait_until("the photo is gone", secs(60), |world| {
+            assert_eq!(world.status(tablet).unsaved, 0);
+            world.heads(tablet, photo).is_empty()
+        });
+        world.settle();
+    }
+}
