@@ -204,7 +204,15 @@ impl Chronicle {
     }
 
     /// When the first change in a `range` was saved that is lacked by one who has so many `changes` of each of these trees.
-    pub fn first_lacked(&self, kind: usize, range: &RangeInclusive<Prefix>, changes: &HashMap<Prefix, u64>) -> Time {
+    ///
+    /// Only those `since` its newest count. Another part may never have made an earlier one, for want of the object.
+    pub fn first_lacked(
+        &self,
+        kind: usize,
+        range: &RangeInclusive<Prefix>,
+        changes: &HashMap<Prefix, u64>,
+        since: Time,
+    ) -> Time {
         let mut first = Time::MAX;
         self.scan(kind, *range.start(), |tree| {
             if !range.contains(&tree.id.prefix()) {
@@ -212,7 +220,7 @@ impl Chronicle {
             }
             let preloaded = tree.preloaded.map_or(0, |tree| tree.changes);
             let held = changes.get(&tree.id.prefix()).and_then(|held| held.checked_sub(preloaded));
-            if let Some(lacked) = held.and_then(|held| tree.versions.get(held as usize)) {
+            if let Some(lacked) = held.and_then(|held| tree.versions.get(tree.saved_before(since).max(held as usize))) {
                 first = first.min(lacked.at);
             }
             ControlFlow::Continue(())
@@ -261,6 +269,18 @@ mod tests {
         assert_eq!(listing(&chronicle, Prefix::MIN, 6), Vec::from_iter(due.clone()));
         assert_eq!(listing(&chronicle, new[1].prefix(), 6), Vec::from_iter(due.split_off(&new[1])));
         assert_eq!(chronicle.created_in(0, Time::ZERO..Time::from_secs(6)), 3);
+    }
+
+    #[test]
+    fn a_write_that_another_part_never_made_does_not_date_a_later_page() {
+        let chronicle = chronicle();
+        let trees = &chronicle.plan.preloaded(0, 0)[..3];
+        for (tree, at_s) in trees.iter().zip([1, 100, 110]) {
+            chronicle.touch(Time::from_secs(at_s), 0, tree.id);
+        }
+        let page = trees.iter().zip([0, 1, 0]).map(|(tree, more)| (tree.id.prefix(), tree.changes + more)).collect();
+        let first_lacked = chronicle.first_lacked(0, &(Prefix::MIN..=Prefix::MAX), &page, Time::from_secs(100));
+        assert_eq!(first_lacked, Time::from_secs(110));
     }
 
     #[test]

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -250,13 +251,17 @@ impl Holdings {
         Ok(())
     }
 
-    /// A page that has come `now` ends at an earlier edge, which shows in the changes that it lacks.
+    /// A page that has come `now` ends at an earlier edge, which lies between its newest change and the next that it lacks.
     fn date_page(&self, kind: usize, range: &RangeInclusive<Prefix>, batch: &Bytes, now: Time) -> Result<Time> {
         let mut changes = foldhash::HashMap::default();
+        let mut newest_ms = 0;
         for item in BatchReader::new(batch, self.space, &self.plan.types[kind])? {
-            *changes.entry(item?.tree.prefix()).or_default() += 1;
+            let item = item?;
+            *changes.entry(item.tree.prefix()).or_default() += 1;
+            newest_ms = newest_ms.max(item.body().map_or(0, |body| body.time_ms));
         }
-        Ok(now.min(self.chronicle.first_lacked(kind, range, &changes)))
+        let newest_age = SystemTime::UNIX_EPOCH.elapsed()?.saturating_sub(Duration::from_millis(newest_ms));
+        Ok(now.min(self.chronicle.first_lacked(kind, range, &changes, now.saturating_sub(newest_age))))
     }
 
     fn locate(&mut self, ty: TypeName, items: &[Item]) {
