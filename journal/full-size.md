@@ -24,6 +24,8 @@ The second run of Larkspur gets 120 machines for devices. With 78, a fifth of th
 7. Relays that are past their limit now hand on devices in step first. Does that bring the shift's last 100 s within 30 s? A tenth of the shift never fills a relay's limit.
 8. The run for question 6 collapsed once an owner had been wiped. Do two owners keep 28 relays current beside a refill, if they read each change once for all of them?
    That takes owners on 4 weak cores, and 10,000 tablets that fall back on them. It shares one cluster with questions 5 and 7, each on machines of its own.
+9. The run for question 5 stalled. [Three causes](bugs/widenings-stall.md) have been found and fixed on one machine, each scaled down. Does the full widening now end, with every promise kept?
+   One machine cannot carry its 30 Gbit/s, nor 27 relays on three owners. It takes the same cluster as before: 30 machines of 4 cores for nodes, and 25 for devices.
 
 About 119 core-hours went on a run between questions 5 and 6 whose results were lost before they had been fetched. Nothing is known of it.
 

@@ -85,6 +85,10 @@ impl<W: Work> Jobs<W> {
         !self.line.is_empty()
     }
 
+    pub fn line_len(&self) -> usize {
+        self.line.len()
+    }
+
     /// Whether [`Jobs::next_in_line`] has something.
     pub fn can_begin(&self) -> bool {
         self.has_line() && !self.is_full()

@@ -5,12 +5,18 @@ use instep_wire::{Channel, Fetch, Now, RequestId, ToDevice};
 
 use super::state::Connection;
 use crate::{
-    requests::{Desk, Want, soon},
+    requests::{Desk, Request, Want, soon},
     runs::{Form, Key, Runs},
     space::Space,
 };
 
 impl Connection {
+    /// Whether `request` may be taken on, and is not the start of a widening that has to wait for others.
+    pub fn is_admitted(&mut self, desk: &mut Desk, request: &Request) -> bool {
+        let Want::Fetch(_, Fetch::Page { first, last }) = request.want else { return true };
+        desk.admission.admits(&mut self.ticket, first, last)
+    }
+
     /// The answer to the request in place `at`, unless it has to wait.
     pub(super) fn answer_page(
         &mut self,

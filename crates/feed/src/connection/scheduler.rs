@@ -95,6 +95,11 @@ impl Scheduler {
         queues.map(|queue| self.queues[queue].len()).sum()
     }
 
+    /// How many connections that widen wait for a turn of bulk, at rest or not.
+    pub fn waiting_widenings(&self) -> usize {
+        self.queues[WIDENING_BULK].len()
+    }
+
     /// Notes what the last [`Scheduler::pop`] has led to, even if that was nothing.
     pub fn charge(&mut self, class: Class, bytes: usize) {
         let (cost, used) = (bytes as u64 + FRAME_COST, &mut self.used[self.last_queue]);

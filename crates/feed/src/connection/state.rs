@@ -15,7 +15,7 @@ use super::{depth::Depth, sessions::Sessions};
 use crate::{
     config::Config,
     port::{Gauge, Port},
-    requests::{Desk, Rank, Read, Request, Subject},
+    requests::{Desk, Rank, Read, Request, Subject, Ticket},
     ring::Rings,
     session::Session,
 };
@@ -78,6 +78,7 @@ pub(crate) struct Connection {
     /// For each class, whether it has a place in the queue of a scheduler. It never has two.
     pub queued: [bool; 3],
     pub(super) paged_at: Option<Now>,
+    pub(super) ticket: Option<Ticket>,
     pub compared_at: Option<Now>,
     /// See [`crate::Source::set_stranger`].
     pub is_stranger: bool,
@@ -107,6 +108,7 @@ impl Connection {
             last_channel: 0,
             queued: [false; 3],
             paged_at: None,
+            ticket: None,
             compared_at: None,
             is_stranger: false,
         }

@@ -219,7 +219,11 @@ impl Feed {
         // One small request of each kind always gets in, so every device makes progress and heads never wait for content.
         let fits = self.desk.memory_bytes() + request.bytes() <= self.config.request_bytes
             || (!connection.has_request_like(&request) && request.bytes() <= 64 << 10);
-        if fits && connection.open_requests() < OPEN_REQUESTS && !is_doubted(connection, request.channel) {
+        if fits
+            && connection.open_requests() < OPEN_REQUESTS
+            && !is_doubted(connection, request.channel)
+            && connection.is_admitted(&mut self.desk, &request)
+        {
             connection.add_request(&mut self.desk, request);
             return Ok(());
         }

@@ -9,6 +9,7 @@ use crate::{
     connection::{Class, Connection, Means},
     failure::{Failure, Stop},
     origin::{Origin, Visit},
+    relay::Mirror,
     seam::Source,
 };
 
@@ -62,10 +63,19 @@ impl Feed {
     pub(super) fn keep_time(&mut self, now: Now) {
         self.now = now;
         self.slack.note_time(now);
+        self.desk.admission.note(self.has_widening_backlog(), now);
         self.runs.stored.pace_pages(self.slack.is_short_of_time(now));
         for scheduler in [&mut self.scheduler, &mut self.visitors] {
             scheduler.rest_widening(self.slack.is_resting(now));
         }
+    }
+
+    /// Whether a crowd waits for this node or its owners, and not for its links. One that waits for pages to be made does not
+    /// count, since newcomers would share those.
+    fn has_widening_backlog(&self) -> bool {
+        let forwarded: usize = self.relays.mirrors.values().map(Mirror::open_requests).sum();
+        let turns = self.scheduler.waiting_widenings() + self.visitors.waiting_widenings();
+        turns + self.desk.reads.waiting_pulls() + forwarded >= CROWD
     }
 
     /// Whether widening takes all the time that there is, or a crowd waits for turns in any class.

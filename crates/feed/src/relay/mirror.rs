@@ -286,6 +286,11 @@ impl Mirror {
         true
     }
 
+    /// How many devices' requests wait for the owner.
+    pub fn open_requests(&self) -> usize {
+        self.forwarded.len()
+    }
+
     fn may_ask(&self) -> bool {
         self.stream.is_some() && !self.copy.is_splicing()
     }

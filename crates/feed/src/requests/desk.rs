@@ -1,13 +1,14 @@
-//! What all connections' requests share: the jobs, and a budget.
+//! What all connections' requests share: the jobs, a budget, and the queue for widenings.
 
 use instep_disk::Job;
 use instep_wire::{RequestId, ToDevice};
 
-use super::{comparing::Answering, reading::Reads};
+use super::{admission::Admission, comparing::Answering, reading::Reads};
 use crate::{jobs::Jobs, stats::Totals};
 
 #[derive(Debug, Default)]
 pub(crate) struct Desk {
+    pub admission: Admission,
     pub reads: Reads,
     pub answering: Jobs<Answering>,
     /// The size of the requests that wait in connections.

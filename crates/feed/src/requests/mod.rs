@@ -1,5 +1,6 @@
 //! What devices ask for: pulls, look-ups, payloads and the steps of comparisons, and the jobs that answer them.
 
+mod admission;
 mod answers;
 mod comparing;
 mod desk;
@@ -8,6 +9,7 @@ mod pulls;
 mod reading;
 mod request;
 
+pub(crate) use admission::Ticket;
 pub(crate) use comparing::{Answering, Stage};
 pub(crate) use desk::Desk;
 pub(crate) use pulls::put_changes;

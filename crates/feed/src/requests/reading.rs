@@ -19,6 +19,9 @@ use crate::{
     seam::Source,
 };
 
+/// The queue for the pulls of this node's own devices, unless an app waits for them.
+const DEVICE_PULLS: usize = 2;
+
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Asker {
     Device(ConnId, Channel),
@@ -59,7 +62,7 @@ impl Read {
         match (self.rank(), self.asker) {
             (Rank::Awaited, _) => 0,
             (_, Asker::Relay(..)) => 1,
-            (_, Asker::Device(..)) => 2,
+            (_, Asker::Device(..)) => DEVICE_PULLS,
         }
     }
 
@@ -145,6 +148,11 @@ impl Reads {
 
     fn take(&mut self, number: u64) -> Option<Read> {
         self.open.remove(&number).inspect(|read| self.memory_bytes -= read.memory_bytes())
+    }
+
+    /// How many of this node's own devices have a pull in line.
+    pub fn waiting_pulls(&self) -> usize {
+        self.queues[DEVICE_PULLS].line_len()
     }
 
     pub fn next_job(&mut self) -> Option<Job> {

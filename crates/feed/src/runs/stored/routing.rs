@@ -7,7 +7,7 @@ use std::{
 };
 
 use instep_disk::{Disk, Job};
-use instep_model::{NodeIndex, SpaceId};
+use instep_model::{NodeIndex, Prefix, SpaceId};
 use instep_store::Offset;
 use instep_wire::{Channel, ConnId, Now, RequestId};
 
@@ -23,6 +23,9 @@ use crate::{
 
 /// No further page is taken on while so many runs are wanted.
 const MOST_WANTED: usize = 4096;
+/// A node is behind with an edge while more of its pages wait to be made or fetched. A device that is limited by
+/// its link asks for one at a time.
+const FEW_PAGES: usize = 3;
 
 /// Who waits for a stored run.
 #[derive(Debug, Clone, Copy)]
@@ -127,7 +130,14 @@ impl Stored {
 
     /// The edge for pages of a type that may go as far as the cut at `limit`.
     pub fn page_edge(&mut self, space: &Space, place: usize, limit: Offset, now: Now) -> Offset {
-        self.paging.edges.choose(space, place, limit, now)
+        let has_backlog = |edge| {
+            let Some(to) = space.log.place_of(edge) else { return false };
+            let page = |prefix| Form::Page(space.log.id, prefix, prefix);
+            let bound = |prefix| Key { space: space.id, place, form: page(prefix), from: 0, to, piece_bytes: 0 };
+            let wanted = self.wanted.range(bound(Prefix::MIN)..bound(Prefix::MAX)).map(|(key, _)| key);
+            wanted.filter(|key| key.space == space.id && !self.cache.has(key)).nth(FEW_PAGES).is_some()
+        };
+        self.paging.edges.choose(space, place, limit, has_backlog, now)
     }
 
     /// Pages get one job at a time while the node `is_short_of_time`.

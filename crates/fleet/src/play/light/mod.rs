@@ -149,8 +149,8 @@ impl Actor {
         }
         loop {
             let paused_until = self.holdings.downloads.paused_until.filter(|_| self.is_started());
-            let owed =
-                if self.stream.has_round { self.catching_up.then_some(Owed::Answers) } else { Some(Owed::Round) };
+            let awaits_answers = self.catching_up && paused_until.is_none();
+            let owed = if self.stream.has_round { awaits_answers.then_some(Owed::Answers) } else { Some(Owed::Round) };
             tokio::select! {
                 biased;
                 command = commands.recv() => match command {

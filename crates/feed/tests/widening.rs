@@ -1,0 +1,275 @@
+//! Tablets begin to widen faster than a node's jobs can serve them. Those take simulated time.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use instep_disk::{Job, SimDisk};
+use instep_feed::{Action, Config, Feed, Recorder, Source, Standing, Switchboard};
+use instep_model::{
+    Body, Change, ClusterMap, DeviceId, Heads, Kind, NodeInfo, Payload, Prefix, Role, Root, SecretKey, Selection,
+    Signature, SpaceId, TypeName,
+};
+use instep_store::{Offset, Store, Tip};
+use instep_wire::{
+    BootId, ConnId, Cut, End, Fetch, Now, PayloadKey, PayloadPart, Position, RequestId, ToDevice, ToNode, decode,
+};
+
+const SPACE: SpaceId = SpaceId([1; 32]);
+const STEP: Duration = Duration::from_millis(20);
+const WINDOW: usize = 4;
+/// The type has far fewer trees than these pages are meant for, which keeps the test quick.
+const PAGES: u64 = 256;
+const TREES: usize = 2048;
+
+fn parts() -> TypeName {
+    "part".parse().unwrap()
+}
+
+/// A node that saves at once, and lets everyone in.
+struct Node {
+    store: Store,
+    recorder: Recorder,
+}
+
+impl Node {
+    fn add_tree(&mut self) {
+        let (author, unique) = (DeviceId([1; 32]), self.store.log_end().to_le_bytes());
+        let root = Root { space: SPACE, ty: parts(), author, nonce: std::array::from_fn(|at| unique[at % 8]) };
+        let body = Body {
+            parents: Heads::one(root.id().as_change()),
+            author,
+            time_ms: 1 << 40,
+            kind: Kind::Opaque,
+            mark: None,
+            payload: Payload::Inline(Bytes::new()),
+            signature: Signature([0; 64]),
+        };
+        let change = Change::new(root.id(), body).unwrap();
+        let logged = self.store.log_change(SPACE, &root.ty, Some(&root), &Tip::default(), &change, 0).unwrap();
+        if let Some(job) = self.store.log_sync_job() {
+            job.run();
+        }
+        self.recorder.showing(&self.store, &logged);
+        self.store.index_change(&logged).unwrap();
+    }
+}
+
+impl Source for Node {
+    fn store(&self, _: SpaceId) -> Result<&Store, End> {
+        Ok(&self.store)
+    }
+
+    fn last_changes(&self, space: SpaceId) -> Vec<(TypeName, Offset)> {
+        instep_feed::last_changes(&self.store, space)
+    }
+
+    fn me(&self) -> instep_model::NodeIndex {
+        0
+    }
+
+    fn recorder(&mut self) -> &mut Recorder {
+        &mut self.recorder
+    }
+
+    fn is_closed_to(&mut self, _: SpaceId, _: &DeviceId) -> bool {
+        false
+    }
+
+    fn barrier(&mut self, _: SpaceId) -> u64 {
+        0
+    }
+
+    fn standing(&mut self, _: SpaceId, _: Option<u64>) -> Standing {
+        Standing::Ready
+    }
+
+    fn role(&mut self, _: SpaceId, _: &DeviceId) -> Result<Option<Role>, End> {
+        Ok(Some(Role::Reader))
+    }
+
+    fn frontier(&self, _: SpaceId) -> Offset {
+        self.store.log_end()
+    }
+
+    fn cut(&self, _: SpaceId, offset: Offset) -> Cut {
+        Cut((0..3).map(|node| Position { node, boot: BootId(1), offset }).collect())
+    }
+
+    fn locate(&self, cursor: &Cut) -> Option<Offset> {
+        Some(cursor.position(0)?.offset)
+    }
+
+    fn payload_part(&mut self, _: &PayloadKey, _: PayloadPart) -> Option<Bytes> {
+        None
+    }
+}
+
+/// It asks for each page in turn, and for a pull after each.
+struct Tablet {
+    wanted: VecDeque<Fetch>,
+    asked: BTreeMap<RequestId, Fetch>,
+    last_request: RequestId,
+    paused_until: Now,
+}
+
+impl Tablet {
+    fn new() -> Self {
+        let pages = (0..PAGES).map(|page| Fetch::page(Prefix(page << (64 - PAGES.ilog2())), 256 * PAGES));
+        let wanted = pages.map(|(first, last)| Fetch::Page { first, last }).collect();
+        Self { wanted, asked: BTreeMap::new(), last_request: 0, paused_until: Now::MAX }
+    }
+
+    fn next_request(&mut self, now: Now) -> Option<ToNode> {
+        let what = self.wanted.pop_front_if(|_| self.asked.len() < WINDOW && now >= self.paused_until)?;
+        self.last_request += 1;
+        self.asked.insert(self.last_request, what.clone());
+        Some(ToNode::Fetch { channel: 1, request: self.last_request, ty: parts(), what })
+    }
+
+    fn hear(&mut self, message: ToDevice, now: Now) {
+        match message {
+            ToDevice::Started { .. } => self.paused_until = now,
+            ToDevice::Page { request, .. } => {
+                self.asked.remove(&request);
+                self.wanted.push_front(Fetch::Pull { trees: Vec::new(), urgent: false });
+            }
+            ToDevice::Pulled { request, .. } => _ = self.asked.remove(&request),
+            ToDevice::Later { request, after_ms } => {
+                self.wanted.push_front(self.asked.remove(&request).unwrap());
+                self.paused_until = now + Duration::from_millis(after_ms.into());
+            }
+            ToDevice::Ended { why, .. } => panic!("a stream has ended: {why:?}"),
+            _ => {}
+        }
+    }
+
+    fn has_ended(&self) -> bool {
+        self.wanted.is_empty() && self.asked.is_empty()
+    }
+}
+
+struct Site {
+    node: Node,
+    feed: Feed,
+    ports: Switchboard,
+    tablets: Vec<Tablet>,
+    /// The jobs with this label run one at a time, and take so long. All others take no time.
+    slow_label: &'static str,
+    job_time: Duration,
+    slow_jobs: VecDeque<Job>,
+    now: Now,
+}
+
+impl Site {
+    fn new(slow_label: &'static str, job_time: Duration) -> Self {
+        let key = |seed| SecretKey::from_seed([seed; 32]);
+        let info = |index: u8| NodeInfo {
+            index: index.into(),
+            id: key(index).id(),
+            address: format!("node:{}", index + 1),
+            zone: String::new(),
+        };
+        let map = ClusterMap::new(&key(9), (0..3).map(info).collect()).unwrap();
+        let store = Store::open(SimDisk::new(0).shared(), instep_store::Config::node(0)).unwrap();
+        let mut node = Node { store, recorder: Recorder::default() };
+        for _ in 0..TREES {
+            node.add_tree();
+        }
+        Self {
+            node,
+            feed: Feed::new(Config::default(), map, SimDisk::new(0).shared()),
+            ports: Switchboard::default(),
+            tablets: Vec::new(),
+            slow_label,
+            job_time,
+            slow_jobs: VecDeque::new(),
+            now: Now::ZERO,
+        }
+    }
+
+    /// How often something with this `period` happens in the present step.
+    fn times(&self, period: Duration) -> u128 {
+        (self.now + STEP).as_nanos() / period.as_nanos() - self.now.as_nanos() / period.as_nanos()
+    }
+
+    /// Each second, the type changes and a tablet begins to widen. Gives how many have ended.
+    fn play(&mut self, time: Duration) -> usize {
+        while self.now < time {
+            for _ in 0..self.times(Duration::from_secs(1)) {
+                self.node.add_tree();
+                if let Some(notice) = self.node.recorder.take() {
+                    self.feed.hear(notice, self.now);
+                }
+                self.add_tablet();
+            }
+            for _ in 0..self.times(self.job_time) {
+                if let Some(job) = self.slow_jobs.pop_front() {
+                    job.run();
+                    self.serve();
+                }
+            }
+            for (conn, tablet) in (0..).map(ConnId).zip(&mut self.tablets) {
+                self.ports.heard(conn, self.now);
+                while let Some(request) = tablet.next_request(self.now) {
+                    self.feed.received(conn, request, self.now);
+                }
+            }
+            self.serve();
+            self.now += STEP;
+        }
+        self.tablets.iter().filter(|tablet| tablet.has_ended()).count()
+    }
+
+    fn add_tablet(&mut self) {
+        let conn = ConnId(self.tablets.len() as u64);
+        self.tablets.push(Tablet::new());
+        self.ports.open(&mut self.feed, conn, DeviceId([2; 32]), self.now);
+        let subscription = ToNode::Subscribe {
+            channel: 1,
+            space: SPACE,
+            selection: Selection::from_iter([]),
+            beat_ms: 1000,
+            cursors: Vec::new(),
+            opening: Box::default(),
+        };
+        self.feed.received(conn, subscription, self.now);
+    }
+
+    fn serve(&mut self) {
+        self.feed.tick(self.now);
+        loop {
+            match self.ports.poll(&mut self.feed, self.now) {
+                Some(Action::Send(conn, frame)) => {
+                    self.ports.sent(conn, frame.len());
+                    self.tablets[conn.0 as usize].hear(decode(&frame).unwrap(), self.now);
+                }
+                Some(Action::Job(job)) if job.label() == self.slow_label => self.slow_jobs.push_back(job),
+                Some(Action::Job(job)) => {
+                    job.run();
+                    self.feed.tick(self.now);
+                }
+                Some(_) => panic!("a connection has been closed"),
+                None if self.feed.wants_visit() => self.feed.visit(&mut self.node, self.now),
+                None => return,
+            }
+        }
+    }
+}
+
+#[test]
+fn tablets_share_pages_although_a_pass_over_the_type_takes_longer_than_an_edge_lives() {
+    let mut site = Site::new("build a page", Duration::from_millis(250));
+    let ended = site.play(Duration::from_secs(400));
+    let totals = site.feed.stats().totals;
+    assert!(ended >= 300, "{ended} of 400 have ended, with {totals:?}");
+}
+
+#[test]
+fn a_node_that_is_offered_thrice_the_pulls_that_it_can_read_keeps_ending_widenings() {
+    let mut site = Site::new("read what a device lacks", Duration::from_secs(3) / PAGES as u32);
+    let ended = site.play(Duration::from_secs(400));
+    assert!(ended >= 100, "{ended} have ended, with time for 133");
+}
