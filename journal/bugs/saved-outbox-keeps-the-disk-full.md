@@ -50,13 +50,17 @@ The records now have [files of their own](../room-for-a-backlog.md), a refusal s
 After a kill, a change whose verdict waited in memory is unsaved until it has been offered again.
 
 **Left.** The records of 0.7.0 lie in `meta`, with neither a reserve nor a second copy to give up. They are saved, but their room comes back only in a merge, once the heads of nearly all have fitted.
-Thinning needed room for half of them. `full_disk::a_backlog_of_0_7_0…` and `a_refused_backlog_of_0_8_0…` move a backlog into `meta`, and are expected to fail. Both first check that all is well once space is freed.
+Thinning needed room for half of them. `full_disk::a_backlog_of_0_7_0…` moves a backlog into `meta`, and is expected to fail. It first checks that all is well once space is freed.
+Whatever stands for a saved record must keep at least its ids, and be durable before the run goes. With less free than that, only rewriting the run in place would do, and a power cut could then take unsaved writes that have no second copy.
 
 The records of 0.8.0 lie there too, but have their reserve. Its own command filled a tmpfs of 60 MB with records of 1 kB, and this release then ran for 70 s:
 
 | its writes | outcome |
 |---|---|
 | 17,000, saved | in step, and 15 MB are used |
-| 24,000, refused | 7,500 are listed, and the rest wait for room. Each is copied, and the old ones go only in a merge |
+| 24,000, refused | 7,500 were listed, and the rest waited for room. Each was copied, and the old ones go only in a merge |
+
+**Fifth fix.** The refusal of such a record borrows it where it lies (`store/src/table/borrowed.rs`), and the merge that drops the record writes the refusal out in full.
+The outbox's key is removed as before, so a lost block of the refused list offers nothing again. Moving the records to the outbox's files first was not built: it needs room for two more copies of them.
 
 **Test.** `full_disk::a_backlog_…`, `a_refused_backlog_…` and `writes_between_short_spells_online…` in `crates/replica`; `outbox_files` in `crates/store`; `device_disk/saved_outbox_keeps_its_room` in `checks/bugs`.

@@ -441,7 +441,6 @@ fn a_backlog_of_0_8_0_leaves_a_disk_that_it_has_filled() {
 }
 
 #[test]
-#[should_panic(expected = "refusals wait for disk space")]
 fn a_refused_backlog_of_0_8_0_is_listed_on_a_disk_that_it_has_filled() {
     let (mut world, tablet) = upgrade_on_a_full_disk(Limit::Disk, (4000, 20));
     let written = world.status(tablet).unsaved;
@@ -449,10 +448,15 @@ fn a_refused_backlog_of_0_8_0_is_listed_on_a_disk_that_it_has_filled() {
     world.wait_saved(change);
     world.heal();
     let is_listed = |world: &mut World| world.status(tablet).refused == written;
-    let waited = world.run_until(secs(120), is_listed);
+    world.wait_until("all is listed", secs(120), is_listed);
+    let readable = |world: &World| world.replica(tablet).refused(tablet.space, None, 1000).unwrap().items.len();
+    restart(&mut world, tablet);
+    let before = readable(&world);
+    assert!(is_listed(&mut world) && before > 0);
     world.set_free_bytes(tablet, None);
-    world.wait_until("all is listed once space is freed", secs(120), is_listed);
-    assert!(waited.is_some(), "refusals wait for disk space");
+    restart(&mut world, tablet);
+    world.run_for(secs(10));
+    assert!(is_listed(&mut world) && readable(&world) == before);
 }
 
 #[test]

@@ -45,6 +45,13 @@ pub fn is_outbox_key(key: &[u8]) -> bool {
     matches!(key, [section, start, ..] if *section == Section::Caller as u8 && KEY_STARTS.contains(start))
 }
 
+/// If a `value` ends like a `record`, what it has before that, and how many bytes the record has. Both are few.
+fn differing_starts<'a>(value: &'a [u8], record: &[u8]) -> Option<(&'a [u8], u8)> {
+    let alike = record.iter().rev().zip(value.iter().rev()).take_while(|(a, b)| a == b).count();
+    let (prefix, skipped) = (&value[..value.len() - alike], record.len() - alike);
+    (prefix.len().max(skipped) <= PREFIX_BYTES).then_some((prefix, skipped as u8))
+}
+
 /// Where a record is. A key's value is the few bytes that the metadata has before this, and then the record.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Reference {
@@ -389,21 +396,36 @@ impl Index {
 
     /// Sets such a key to a `value` that may differ only at its start from that of `source`, whose record it then shares.
     pub fn share_outbox_record(&mut self, key: &[u8], value: &[u8], source: &[u8]) -> Result<()> {
-        if self.reference(key)?.is_none()
-            && let Some(shared) = self.reference(source)?.filter(|shared| self.outbox.live.contains(shared))
+        let stored = match (self.reference(key)?, self.reference(source)?) {
+            (Some(_), _) => None,
+            (None, Some(shared)) => self.share_in_file(key, value, source, shared)?,
+            (None, None) => self.share_in_metadata(value, source)?,
+        };
+        let Some(stored) = stored else { return self.put_outbox_record(key, Some(value)) };
+        self.put(TableId::Meta, key, Some(&stored));
+        Ok(())
+    }
+
+    fn share_in_file(&mut self, key: &[u8], value: &[u8], source: &[u8], shared: Reference) -> Result<Option<Vec<u8>>> {
+        if self.outbox.live.contains(&shared)
             && shared.skipped == 0
             && !self.outbox.single.contains(&shared.file())
             && let Some(record) = self.read_outbox_record(source, shared, 2)?
+            && let Some((prefix, skipped)) = differing_starts(value, &record)
         {
-            let alike = record.iter().rev().zip(value.iter().rev()).take_while(|(a, b)| a == b).count();
-            let (prefix, skipped) = (&value[..value.len() - alike], record.len() - alike);
-            if prefix.len().max(skipped) <= PREFIX_BYTES {
-                let reference = self.outbox.add(Reference { skipped: skipped as u8, holder: xxh3_64(key), ..shared });
-                self.put(TableId::Meta, key, Some(&reference.encode(prefix, self.folder.salt)));
-                return Ok(());
-            }
+            let reference = self.outbox.add(Reference { skipped, holder: xxh3_64(key), ..shared });
+            return Ok(Some(reference.encode(prefix, self.folder.salt)));
         }
-        self.put_outbox_record(key, Some(value))
+        Ok(None)
+    }
+
+    /// For a record from before format 6. Only a merge frees that, so a copy might not fit on a disk that such records fill.
+    fn share_in_metadata(&self, value: &[u8], source: &[u8]) -> Result<Option<Vec<u8>>> {
+        let table = self.table(TableId::Meta);
+        match table.get(source, |record| differing_starts(value, record))?.flatten() {
+            Some((prefix, skipped)) => table.borrow(prefix, source, skipped),
+            None => Ok(None),
+        }
     }
 
     fn reference(&self, key: &[u8]) -> Result<Option<Reference>> {
@@ -437,7 +459,7 @@ impl Index {
             Some((prefix, reference)) => {
                 Ok(self.read_outbox_record(key, reference, 1)?.map(|rest| [prefix, &rest].concat()))
             }
-            None => Ok(Some(stored)),
+            None => self.table(TableId::Meta).whole_value(stored),
         }
     }
 

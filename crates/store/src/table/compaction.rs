@@ -11,6 +11,7 @@ use instep_disk::{File, folder_of};
 
 use super::{
     Cursor, GrowingFile, Shape, Table,
+    borrowed::Borrower,
     key::Key,
     run::{Run, RunFile, fence},
     shards::Shards,
@@ -109,7 +110,14 @@ impl Rewrite {
                     continue;
                 }
             }
-            if value.is_some() || !oldest {
+            if let Some(borrower) = value.and_then(|value| Borrower::decode(value, &self.shape)) {
+                match borrower.value(runs.iter().rev())? {
+                    Some(whole) => writer.push(key, Some(&whole))?,
+                    // Damage has taken its source.
+                    None if oldest => {}
+                    None => writer.push(key, value)?,
+                }
+            } else if value.is_some() || !oldest {
                 writer.push(key, value)?;
             }
         }

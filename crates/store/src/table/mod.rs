@@ -3,6 +3,7 @@
 //! A table has no durability of its own. The commit log covers the overlay, and the checkpoint says which runs count.
 
 mod block;
+mod borrowed;
 mod compaction;
 mod cursor;
 mod filter;
@@ -197,8 +198,7 @@ impl Table {
 
     /// Whether a damaged block that has been met may have had a later word on `key` than the one that is read.
     pub fn may_be_outdated(&self, key: &[u8]) -> Result<bool> {
-        let is_recent = |overlay: &Shards| overlay.of(key).first(key).is_some_and(|(found, _)| found == key);
-        if self.holes() == 0 || self.overlays().any(is_recent) {
+        if self.holes() == 0 || self.is_in_overlay(key) {
             return Ok(false);
         }
         for run in &self.runs {
@@ -209,6 +209,10 @@ impl Table {
             }
         }
         Ok(false)
+    }
+
+    fn is_in_overlay(&self, key: &[u8]) -> bool {
+        self.overlays().any(|overlay| overlay.of(key).first(key).is_some_and(|(found, _)| found == key))
     }
 
     fn overlays(&self) -> impl Iterator<Item = &Shards> {

@@ -204,3 +204,68 @@ fn a_mended_record_stays_sound_through_a_power_cut() {
         assert_eq!(verify(disk.shared(), &mut |_, _, _| None).unwrap().problems, [""; 0]);
     }
 }
+
+/// Records in the metadata, where releases up to 0.8.0 kept them.
+fn with_earlier_records(numbers: Range<u32>) -> SimDisk {
+    let disk = with_records(numbers);
+    device(&disk, OVERLAY_BYTES).store_outbox_as_before_format_6().unwrap();
+    disk.snapshot()
+}
+
+fn refusal(number: u32) -> Vec<u8> {
+    [b"a reason", &value(number)[3..]].concat()
+}
+
+fn refuse(store: &mut Store, numbers: Range<u32>) -> instep_store::Result<()> {
+    for number in numbers {
+        store.put_meta_like(&key(b'r', number), &refusal(number), &key(b'o', number))?;
+        store.remove_meta(&key(b'o', number))?;
+    }
+    Ok(())
+}
+
+#[track_caller]
+fn assert_has_refused(store: &Store, numbers: Range<u32>) {
+    let found = Vec::from_iter(store.scan_meta(b"r", b"r").map(Result::unwrap));
+    assert!(found == Vec::from_iter(numbers.map(|number| (key(b'r', number), refusal(number)))));
+}
+
+#[test]
+fn earlier_records_are_refused_with_or_without_room_for_a_merge_and_a_crash_at_any_write_loses_none() {
+    let before = with_earlier_records(0..200);
+    for free_bytes in [80_000, 8 << 20] {
+        for (writes, crash) in (0..).flat_map(|it| [SimDisk::kill, SimDisk::power_loss].map(|crash| (it, crash))) {
+            let disk = before.snapshot();
+            disk.set_capacity(Some(disk.used_bytes() + free_bytes));
+            let mut store = device(&disk, OVERLAY_BYTES);
+            disk.crash_after(writes);
+            let outcome = refuse(&mut store, 0..200).and_then(|()| flush(&mut store));
+            let is_done = !disk.has_crashed();
+            assert!(!is_done || outcome.is_ok(), "{outcome:?}");
+            crash(&disk);
+            drop(store);
+            let store = device(&disk, OVERLAY_BYTES);
+            let refused = if is_done || store.meta(&key(b'r', 0)).unwrap().is_some() { 200 } else { 0 };
+            assert_has_refused(&store, 0..refused);
+            assert_has(&store, refused..200);
+            if is_done {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_refused_earlier_record_outlasts_a_new_use_of_its_key_and_any_merges() {
+    let disk = with_earlier_records(0..200);
+    let mut store = device(&disk, OVERLAY_BYTES);
+    for number in 0..200 {
+        refuse(&mut store, number..number + 1).unwrap();
+        if number % 2 == 0 {
+            store.put_meta(&key(b'o', number), &value(number + 1)).unwrap();
+        }
+        assert_has_refused(&store, 0..number + 1);
+        flush(&mut store).unwrap();
+        assert_has_refused(&store, 0..number + 1);
+    }
+}
