@@ -17,7 +17,9 @@
 A device now locks `device.key` as well, which only its owner can open and nobody takes for stale. A key that is missing or cannot be locked does not keep the folder from opening.
 The test is `a_device_whose_lock_file_was_removed…` in `crates/cli/tests/device`.
 
-**Left.** A node's key is not in its folder, so nodes have only the look. A second node on one folder also needs another address.
+A node's key is not in its folder, so a node locks `ledger-0` (`a_node_whose_lock_file_was_removed…` in `crates/cli/tests/reshaping`).
+
+**Left.** A start that has to make that file anew, after its loss or at the upgrade on btrfs, has only the look until the next start.
 
 **Cost.** One `fstatat` for each write.
 

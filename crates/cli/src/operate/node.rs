@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use instep_disk::{RealDisk, durable};
+use instep_disk::{Disk, RealDisk, durable};
 use instep_model::{ClusterMap, DeviceId};
 use instep_net::{Rerouted, read_cluster, read_key};
 use instep_node::Error;
@@ -133,7 +133,7 @@ fn options(run: &Run) -> Result<Options> {
     if let Some(why) = why_read_only(&run.data) {
         return Err(bad_input(format!("the folder {why}")));
     }
-    let disk = Arc::new(RealDisk::open(&run.data).context("cannot open the data folder")?.keeping_open(files.store));
+    let disk = Arc::new(open_folder(&run.data).context("cannot open the data folder")?.keeping_open(files.store));
 
     let mut options = Options::new(key, map, disk, listener);
     options.http = http;
@@ -159,6 +159,16 @@ fn options(run: &Run) -> Result<Options> {
         options.config.feed.history_bytes = (kib.get() as usize).saturating_mul(1024);
     }
     Ok(options)
+}
+
+/// The ledger is locked too, since somebody may remove `.lock`. So a new folder needs that file from the start.
+fn open_folder(data: &Path) -> io::Result<RealDisk> {
+    let [ledger, _] = instep_node::LEDGER_FILES;
+    let disk = RealDisk::open(data)?.also_locking(ledger);
+    if !data.join("store").exists() {
+        disk.open_or_create(ledger)?;
+    }
+    Ok(disk)
 }
 
 /// The node's address, and the map to start with. One that is leaving is out of the cluster file while it is still needed.

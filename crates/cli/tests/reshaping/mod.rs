@@ -404,3 +404,14 @@ fn a_nodes_key_may_look_at_other_nodes_and_change_nothing_and_a_devices_key_may_
         }
     }
 }
+
+#[test]
+#[cfg(unix)]
+fn a_node_whose_lock_file_was_removed_is_not_started_again() {
+    let shell = Shell::new();
+    let _ports = init(&shell, &[""; 3]);
+    let _nodes = start_all(&shell, 3, "");
+    shell.run("cluster status c --wait 30");
+    fs::remove_file(shell.path("d0/.lock")).unwrap();
+    shell.fails(1, "node run --cluster c/cluster.toml --key c/node-0.key --data d0 --listen 127.0.0.1:0", "in use");
+}

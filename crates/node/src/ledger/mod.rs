@@ -32,7 +32,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::map::{Ending, Lane, Layout, LazyTopology, MapAgreement, Placement, Placements, Topology};
 
-pub(crate) const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
+/// The files of a node's ledger, each of which has all of it.
+pub const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
 const FORMAT: u8 = 5;
 const FORMAT_OF_0_8_0: u8 = 4;
 /// Where a [`frame`] has its format.
