@@ -14,7 +14,9 @@
 
 **Tests.** `uploads::an_album_that_fits_by_its_length_but_not_in_pages…` and `an_album_that_meets_a_quota…`.
 
-**Left.** Another device's photo that meets the quota before the album's files have gone still sets the limit of one photo, for about 50 s (`so_does_another_devices_photo…`, which is expected to fail). Never lowering a limit would have photos sent in vain to a disk that is full for other reasons.
-A file system whose blocks are longer than 4 KiB still has a window of the first kind. Under a quota a batch is still tried again, at 256 KiB/s on average, since only a write shows that the quota was raised.
+**Again.** Another device's photo that met the quota before the album's files had gone still set the limit of one photo, for about 50 s. Never lowering a limit would have photos sent in vain to a disk that is full for other reasons.
+So a failure now counts the files of every batch that has failed in the last 15 s. The test, `so_does_another_devices_photo…`, is of the budget alone.
+
+**Left.** A file system whose blocks are longer than 4 KiB still has a window of the first kind. Under a quota a batch is still tried again, at 256 KiB/s on average, since only a write shows that the quota was raised.
 
 **Cost.** A batch needs up to 4 KiB more room for each payload than before.

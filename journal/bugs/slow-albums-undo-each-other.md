@@ -13,6 +13,15 @@ Never letting a claim lapse while its batch waits would need a message for a bat
 
 **Test.** `dead_ends::of_slow_albums_that_each_fit…`.
 
-**Open,** found by a model testing the fix. Links that fail for 20 s in every 50 still let each claim lapse (`so_does_one_on_links_that_fail…`, which is expected to fail). A longer time only moves that limit, and keeps room for devices that have gone.
+**Again,** found by a model testing the fix. Links that fail for 20 s in every 50 still let each claim lapse.
 
-**Cost.** On a nearly full disk, a slow batch keeps its room for as long as it takes, as one slow payload already did.
+| option | why not, or why |
+|---|---|
+| a longer fixed time | it only moves the limit, and always keeps room for devices that have gone |
+| wait as long as the batch has been moving | fails on a link that is down for longer than it is up |
+| **wait longer once a lapse has done harm** | chosen, and the only one built. A batch that comes back and finds no room shows how long its link was away. For an hour, batches that have begun then keep their room for twice that, up to 10 minutes |
+
+Reading the code showed two more causes. The finished files of a batch whose link was down could be freed as orphans while the rest still had its room.
+And on a tight disk a resumed payload was left out of the new claim, so its progress did not renew that. The three changes were not tried singly. The test is `so_does_one_on_links_that_fail…`.
+
+**Cost.** On a nearly full disk, a slow batch keeps its room for as long as it takes, as one slow payload already did. In such an hour, one that has gone for good keeps it for up to 10 minutes. Links that fail for longer still lose their room.

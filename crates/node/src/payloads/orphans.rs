@@ -173,6 +173,7 @@ impl Payloads {
     ) -> Step {
         let (suspects, until) = (&mut self.orphans.suspects, now + PATIENCE);
         (claims.take_used)(suspects);
+        suspects.retain(|key| !self.fetcher.is_batch_under_way(key));
         let co_owners = |key: &PayloadKey| ledger.place(key.space).co_owners(ledger.me());
         // A word that it is held must not follow the question.
         suspects.retain(|key| {

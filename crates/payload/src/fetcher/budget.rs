@@ -62,8 +62,18 @@ impl Budget {
         self.spare_bytes(files).saturating_sub(self.claims.bytes_beside(keys))
     }
 
-    pub fn claim<'a>(&mut self, keys: impl Iterator<Item = &'a PayloadKey>) {
-        self.claims.add(keys, self.look_at);
+    pub fn claim(&mut self, keys: &[PayloadKey], is_new: impl Fn(&PayloadKey) -> bool) {
+        self.claims.add(keys, is_new, self.look_at);
+    }
+
+    /// Notes that a batch needs so many `bytes`, and has not found them.
+    pub fn turn_away(&mut self, keys: &[PayloadKey], bytes: u64) {
+        self.claims.note_turned_away(keys, self.look_at);
+        self.note_refusal(bytes);
+    }
+
+    pub fn is_under_way(&self, key: &PayloadKey) -> bool {
+        self.claims.is_under_way(key)
     }
 
     pub fn note_arriving(&mut self, key: &PayloadKey) {
@@ -71,7 +81,7 @@ impl Budget {
     }
 
     pub fn end_claim(&mut self, key: &PayloadKey) {
-        self.claims.remove(key, self.look_at);
+        self.claims.remove(key);
     }
 
     /// Notes that a write has found no room after so many `bytes` of one payload. Call it before any room is made.
@@ -92,13 +102,14 @@ impl Budget {
     }
 
     /// Notes that so many `bytes` of payloads have been turned away.
-    pub fn note_refusal(&mut self, bytes: u64) {
+    fn note_refusal(&mut self, bytes: u64) {
         let is_hidden = self.hidden_limit.is_some();
         self.refusal = Some(Refusal { bytes, until: self.look_at + REFUSAL_KEPT, is_hidden });
     }
 
-    pub fn note_published(&mut self, bytes: u64) {
-        self.refusal.take_if(|refusal| refusal.is_hidden && bytes >= refusal.bytes);
+    pub fn note_published(&mut self, key: &PayloadKey) {
+        self.claims.note_here(key, self.look_at);
+        self.refusal.take_if(|refusal| refusal.is_hidden && key.len >= refusal.bytes);
     }
 
     pub fn has_hidden_limit(&self) -> bool {
@@ -188,7 +199,7 @@ mod tests {
             len: 1 << 20,
         }));
         let mut budget = Budget::default();
-        budget.claim(keys[..40].iter());
+        budget.claim(&keys[..40], |_| true);
         for key in &keys[..21] {
             budget.note_arriving(key);
         }
@@ -204,7 +215,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the limit is that of one photo")]
     fn so_does_another_devices_photo_that_meets_it_with_them() {
         let spare_bytes = spare_bytes_after([20, 40]);
         assert!(spare_bytes >= 1 << 20, "the limit is that of one photo");

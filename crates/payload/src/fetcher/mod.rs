@@ -334,11 +334,16 @@ impl Fetcher {
         let short_by = if do_all_fit { 0 } else { bytes(&is_new).saturating_sub(spare) };
         self.remains.want_room(short_by);
         if short_by > 0 {
-            self.budget.note_refusal(spare.saturating_add(short_by));
+            self.budget.turn_away(keys, spare.saturating_add(short_by));
         } else if keys.len() > 1 {
-            self.budget.claim(keys.iter().filter(|key| do_all_fit || is_new(key)));
+            self.budget.claim(keys, |key| do_all_fit || is_new(key));
         }
         short_by == 0
+    }
+
+    /// Whether room is still kept for the rest of this payload's batch, although its device may be out of reach.
+    pub fn is_batch_under_way(&self, key: &PayloadKey) -> bool {
+        self.budget.is_under_way(key)
     }
 
     /// Gives up the room that [`Fetcher::has_room_for`] has kept for a payload.
@@ -569,8 +574,7 @@ impl Fetcher {
     fn finish(&mut self, attempt: Attempt) {
         if let Some(Fetch { key, .. }) = self.remove(attempt) {
             self.remains.forget(&key);
-            self.budget.end_claim(&key);
-            self.budget.note_published(key.len);
+            self.budget.note_published(&key);
             self.outputs.push_back(Output::Fetched(key));
         }
     }

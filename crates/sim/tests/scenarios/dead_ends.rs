@@ -266,7 +266,6 @@ fn of_slow_albums_that_each_fit_one_keeps_its_room_and_is_saved() {
 }
 
 #[test]
-#[should_panic(expected = "the albums undo each other")]
 fn so_does_one_on_links_that_fail_for_20_s_at_a_time() {
     let (mut world, tablets, albums) = begin_slow_albums(1);
     for _ in 0..8 {
