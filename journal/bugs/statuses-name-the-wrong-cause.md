@@ -18,8 +18,9 @@ So the pacts stay. Readiness and the waits go by those that can have a space, an
 
 **Left.** A change of map still goes on without one node at most, whatever the two share. `replace-node` now says that, and not that data is at risk.
 
-**Open.** On full disks, a device with small writes says only that the cluster is not saving.
+**Again.** On full disks, a device with small writes said only that the cluster is not saving.
 One trial had a node that lacks room answer `NoRoom`, and the device show its last verdict. Its scenario still failed, perhaps because a node that has paused answers `Unavailable` first, and the trial was dropped.
 It would also have blamed full disks where co-owners cannot write for another reason, which a `Pong` does not tell apart.
+A node now answers `NoRoom` only for its own disk, also where it turns an offer away before the round or while paused. The device goes round the owners anyway, and names the first that says so (`deletions::a_tablet_names_a_node…` in the simulator).
 
 **Tests.** `health` in `crates/node/tests/cluster`; `zones_and_cuts` and `a_cluster_restored_from_backups…` in `crates/cli/tests`.

@@ -30,6 +30,8 @@ pub enum Problem {
     SlowDevice,
     /// The oldest unsaved change has not been saved for a while.
     NotSaved,
+    /// Changes wait, and the owner at this address has said that its disk is full.
+    OwnerFull(String),
     /// No owner has room for an unsaved payload, or the large payloads of a batch, of so many bytes.
     ClusterFull(u64),
     /// Something is missing, and none of it has come for a while.
@@ -70,6 +72,9 @@ impl fmt::Display for Problem {
             Self::Thrifty => f.write_str("the pace is thrifty, so large payloads wait for a sync or a fetch"),
             Self::SlowDevice => f.write_str("changes come faster than this device can store them"),
             Self::NotSaved => f.write_str("the cluster is not saving this device's changes, which are offered again"),
+            Self::OwnerFull(address) => {
+                write!(f, "the cluster is not saving this device's changes: the node at {address} has a full disk")
+            }
             Self::ClusterFull(bytes) => {
                 write!(f, "the nodes' disks have no room for a payload or batch of {bytes} bytes, which is offered again")
             }

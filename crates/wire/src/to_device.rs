@@ -336,7 +336,8 @@ pub enum Verdict {
     Gone,
     /// Like `Unavailable`, but because more is offered than this node can save. Keep less on its way.
     Crowded,
-    /// Like `Unavailable`, but because this node's disk has no room for its large payloads. Other changes may still fit.
+    /// Like `Unavailable`, but because this node's disk has no room for it, or two disks have none for its large payloads.
+    /// Other changes may still fit.
     NoRoom,
     /// Its sender's role has been edited since the offer's standing. If it is still wanted, offer it again with this one.
     Outdated(crate::Standing),

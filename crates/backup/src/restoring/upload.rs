@@ -196,7 +196,7 @@ impl<'a> Upload<'a> {
                 Verdict::ParentMissing if lane.returned.is_empty() => false,
                 _ => {
                     let complaint = match verdict {
-                        Verdict::NoRoom => Some("two owners have no room for a large payload"),
+                        Verdict::NoRoom => Some("its disk is full, or two owners have no room for a large payload"),
                         Verdict::Unavailable => Some("it is not ready, has no second owner, or has a full disk"),
                         _ => None,
                     };

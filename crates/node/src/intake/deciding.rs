@@ -285,11 +285,11 @@ impl Intake {
             }
         }
         if self.paused {
-            return Ok(Outcome::Now(Verdict::Unavailable));
+            return Ok(Outcome::Now(self.why_not_now().into()));
         } else if cleared.is_crowded(log, ledger, now) {
             return Ok(Outcome::Now(Verdict::Crowded));
         } else if lacks_room && !records().all(is_essential) {
-            return Ok(Outcome::Now(Verdict::Unavailable));
+            return Ok(Outcome::Now(self.why_not_now().into()));
         }
         Ok(Outcome::Log(new))
     }

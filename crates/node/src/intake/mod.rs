@@ -131,6 +131,8 @@ pub(crate) struct Intake {
     pub admitted: usize,
     /// The disk is full, failing or stalled, so nothing new is logged.
     pub paused: bool,
+    /// It has too little space left for ordinary changes, or has met a quota.
+    pub is_disk_full: bool,
     wall_clock: WallClock,
 }
 
@@ -307,7 +309,7 @@ impl Intake {
                             self.naming.close(conn, batch);
                         }
                         self.isolation.note_rebuffed(ledger, replication, space, &offered, now);
-                        self.answers.rebuff_all(conn, space, &offered, Rebuff::Unavailable)
+                        self.answers.rebuff_all(conn, space, &offered, self.why_not_now())
                     }
                 }
             }
@@ -324,6 +326,11 @@ impl Intake {
         for key in dropped.iter().filter(|key| !self.uploads.has(key)) {
             payloads.release(key);
         }
+    }
+
+    /// A full disk is named, so that the device can tell its user.
+    fn why_not_now(&self) -> Rebuff {
+        if self.is_disk_full { Rebuff::NoRoom } else { Rebuff::Unavailable }
     }
 
     fn has_waited_in_vain(

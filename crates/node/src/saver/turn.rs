@@ -50,7 +50,7 @@ pub(super) struct Timers {
     /// Set while the index cannot be written: when to try again.
     index_trouble: Option<Now>,
     /// The last error behind either.
-    disk_error: String,
+    disk_error: Option<instep_store::Error>,
 }
 
 impl Timers {
@@ -66,7 +66,7 @@ impl Timers {
             audit_at: now + audit::PERIOD,
             log_trouble: None,
             index_trouble: None,
-            disk_error: String::new(),
+            disk_error: None,
         }
     }
 
@@ -74,8 +74,8 @@ impl Timers {
         self.log_trouble.is_some() || self.index_trouble.is_some()
     }
 
-    pub fn disk_error(&self) -> Option<&str> {
-        self.is_disk_failing().then_some(&self.disk_error)
+    pub fn disk_error(&self) -> Option<&instep_store::Error> {
+        self.disk_error.as_ref().filter(|_| self.is_disk_failing())
     }
 
     /// When to look at the disk again, while a write holds the outputs.
@@ -209,16 +209,18 @@ impl Saver {
         match log.store.take_job_error() {
             Some(instep_store::Error::Io(error)) if error.kind() == GONE => self.ready.fatal = Some(Error::Gone(error)),
             Some(error) => {
-                self.timers.disk_error = error.to_string();
                 if self.timers.log_trouble.replace((now + DISK_RETRY, log.synced())).is_none() {
                     tracing::error!(%error, "the disk has refused a write; trying again");
                 }
+                self.timers.disk_error = Some(error);
             }
             None => {}
         }
         self.timers.log_trouble.take_if(|(_, synced)| log.synced() > *synced || log.synced() == log.end());
         self.ready.start_all(self.room_watch.advance(log, self.timers.is_disk_failing(), now));
         self.intake.paused = self.timers.is_disk_failing() || self.disk_watch.health() > Health::Sound;
+        self.intake.is_disk_full =
+            log.fullness >= Fullness::Full || matches!(self.timers.disk_error(), Some(instep_store::Error::Full));
     }
 
     pub(super) fn watch_disk(&mut self) {
@@ -268,10 +270,10 @@ impl Saver {
                 self.tell_of_deletions(deletions);
             }
             Err(error) => {
-                self.timers.disk_error = error.to_string();
                 if self.timers.index_trouble.replace(now + DISK_RETRY).is_none() {
                     tracing::error!(%error, "cannot write the index; trying again");
                 }
+                self.timers.disk_error = Some(error);
                 self.end_sessions(shown);
                 self.giving.close_all(&mut self.ready);
             }

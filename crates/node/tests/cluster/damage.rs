@@ -281,7 +281,7 @@ fn a_full_disk_stops_only_its_node_and_only_until_it_is_freed() {
     let record = cluster.client.create(&writer(), space, 10);
     cluster.run(seconds(1));
     assert!(cluster.status(0).storage_full);
-    assert_eq!(cluster.decide(0, space, std::slice::from_ref(&record)), [Verdict::Unavailable]);
+    assert_eq!(cluster.decide(0, space, std::slice::from_ref(&record)), [Verdict::NoRoom]);
 
     disk.set_capacity(None);
     cluster.run(seconds(1));

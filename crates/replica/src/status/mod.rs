@@ -6,7 +6,7 @@ mod lag;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use instep_model::TypeName;
+use instep_model::{NodeIndex, TypeName};
 use instep_wire::{Now, ToDevice};
 
 use self::lag::Lag;
@@ -257,6 +257,7 @@ impl Monitor {
         if core.pace == Pace::Paused {
             return Some(Problem::Paused);
         }
+        let full_owner = || uploader.full_owner().map(|owner| Problem::OwnerFull(address_of(core, owner).into()));
         if stream.connected(core).is_some() {
             if uploader.holds_payloads() || local.trees().downloads().holds_payloads() {
                 return Some(Problem::Thrifty);
@@ -265,19 +266,27 @@ impl Monitor {
             let full = uploader.lacks_room_for().map(Problem::ClusterFull);
             // Asking for it again brings a few bytes each time, which pass for progress.
             let lacked = stream.overdue_payload(core.clock.now).filter(|key| local.trees().pending(core, &key.ty) > 0);
-            return full.or(held).or(self.lag.slowness()).or(lacked.map(|_| Problem::NotArriving));
+            let slowness = match self.lag.slowness() {
+                not_saved @ Some(Problem::NotSaved) => full_owner().or(not_saved),
+                slowness => slowness,
+            };
+            return full.or(held).or(slowness).or(lacked.map(|_| Problem::NotArriving));
         }
         if core.links.is_up() {
             let route = stream.route();
             if route.is_told_closed {
                 return Some(Problem::Closed);
             }
-            return (route.has_tried_all() && route.has_asked_in_vain).then_some(Problem::NotServed);
+            let is_unserved = route.has_tried_all() && route.has_asked_in_vain;
+            return is_unserved.then(|| full_owner().unwrap_or(Problem::NotServed));
         }
         let (node, why) = core.links.failure?;
-        let address = core.config.map.node(node).map_or("", |node| &node.address);
-        Some(Problem::NoLink(format!("no link to the node at {address}: {why}")))
+        Some(Problem::NoLink(format!("no link to the node at {}: {why}", address_of(core, node))))
     }
+}
+
+fn address_of(core: &Core, node: NodeIndex) -> &str {
+    core.config.map.node(node).map_or("", |node| &node.address)
 }
 
 fn total(by_type: &BTreeMap<TypeName, Counts>) -> Counts {

@@ -25,6 +25,7 @@ mod verdicts;
 mod vouching;
 mod window;
 
+use instep_model::NodeIndex;
 use instep_wire::{ConnId, Now, PayloadKey, RequestId, Standing};
 
 use self::{
@@ -77,6 +78,8 @@ pub(crate) struct Uploader {
     /// These two outlast connections, since a cluster that cannot save mostly ends its streams too.
     probing: Probing,
     aside: Aside,
+    /// The first owner that has had no room for a write without large payloads, since any was last decided.
+    full_owner: Option<NodeIndex>,
 
     /// The connection on which the lost membership has been shown newest first, and when.
     vouched: Option<(ConnId, Now)>,
@@ -134,6 +137,11 @@ impl Uploader {
     /// The length of a payload that no owner has room for.
     pub fn lacks_room_for(&self) -> Option<u64> {
         self.aside.lacks_room_for()
+    }
+
+    /// An owner whose full disk is why writes wait.
+    pub fn full_owner(&self) -> Option<NodeIndex> {
+        self.full_owner
     }
 
     /// Whether a change with this payload waits for its verdict on `conn`.
@@ -210,6 +218,7 @@ impl Uploader {
             self.hedging.release();
         }
         self.head_start.take_if(|it| it.last == seq);
+        self.full_owner = None;
         for freed in self.aside.note_decided(seq) {
             self.offer_again(freed);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use instep_model::ChangeId;
+use instep_model::{ChangeId, NodeIndex};
 use instep_rules::OpenOffers;
 use instep_wire::{ConnId, Now, Refusal, RequestId, Verdict};
 
@@ -95,6 +95,10 @@ impl Uploader {
         // If it has gone to another owner since, that one's answer will do.
         let Some(sent) = sent else { return Ok(Outcome::Open) };
         let is_upload = sent.is_upload();
+        let membership_agreed = sent.membership_agreed;
+        if !is_upload && let Some(link) = io.links().open.get(&conn) {
+            self.note_room(link.node, verdict);
+        }
         match verdict {
             Verdict::Unavailable | Verdict::NoRoom if is_upload => {
                 self.note_head_start(io, last);
@@ -116,7 +120,7 @@ impl Uploader {
                 self.put_to_rest(last);
                 return Ok(Outcome::Gone(last));
             }
-            Verdict::Refused(Refusal::NotPermitted) if !sent.membership_agreed => self.put_to_rest(last),
+            Verdict::Refused(Refusal::NotPermitted) if !membership_agreed => self.put_to_rest(last),
             Verdict::Refused(refusal) => {
                 if is_upload {
                     io.links_mut().note_upload_decided();
@@ -138,6 +142,14 @@ impl Uploader {
             self.hedging.note_unavailable(io, answers.conn);
         } else if answers.has_turned_away_upload {
             self.hedging.pass_over(answers.conn, io.now());
+        }
+    }
+
+    fn note_room(&mut self, owner: NodeIndex, verdict: Verdict) {
+        if verdict == Verdict::NoRoom {
+            self.full_owner.get_or_insert(owner);
+        } else {
+            self.full_owner.take_if(|full| *full == owner);
         }
     }
 
@@ -170,6 +182,7 @@ impl Uploader {
             }
             (Verdict::ParentMissing, Some(sent)) => self.probing.note_parent_missing(sent),
             (Verdict::Unavailable, Some(sent)) => self.probing.note_failed(sent),
+            (Verdict::NoRoom, Some(sent)) if !sent.is_upload() => self.probing.note_failed(sent),
             _ => {}
         }
     }

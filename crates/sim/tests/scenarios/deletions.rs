@@ -1,7 +1,7 @@
 //! Deleted spaces and spaces that have moved away: their room comes back, and nothing of them does.
 
 use instep_model::{Change, ChangeId, Extension, Heads, Kind, SecretKey, SpaceId, TreeId};
-use instep_replica::{Error, SaveState, Target};
+use instep_replica::{Error, Problem, SaveState, Target};
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
 use instep_wire::{End, ToDevice};
 
@@ -244,6 +244,35 @@ fn revoke_and_delete_on_full_disks(mut world: World, space: SpaceId, fill_disks:
     world.wait_saved(waiting);
     world.wait_until("all are ready", secs(30), |world| owners.iter().all(|node| world.node(*node).status().ready));
     world.settle();
+}
+
+#[test]
+fn a_tablet_names_a_node_whose_full_disk_holds_up_its_writes() {
+    for is_quota in [false, true] {
+        let (mut world, space, [roomy, full @ ..]) = cluster(Options::large(9));
+        for node in full {
+            match is_quota {
+                true => world.set_quota(node, 4 << 20),
+                false => world.set_free_bytes(node, Some(4 << 20)),
+            }
+        }
+        let tablet = world.join(space, &["order"]);
+        fill_up(&mut world, tablet);
+        let roomy = world.node(roomy).status().index;
+        let roomy_address = world.replica(tablet).map().node(roomy).unwrap().address.clone();
+        for _ in 0..6 {
+            world.run_for(secs(10));
+            let problem = world.status(tablet).problem;
+            let is_named = matches!(&problem, Some(Problem::OwnerFull(address)) if *address != roomy_address);
+            assert!(is_named, "quota: {is_quota}, {problem:?}");
+        }
+        for node in full {
+            world.set_free_bytes(node, None);
+        }
+        world.sync(tablet);
+        world.run_for(secs(5));
+        assert_eq!(world.status(tablet).problem, None);
+    }
 }
 
 /// The smallest disk has long been left behind, and the largest still has room. The space's home has either.
