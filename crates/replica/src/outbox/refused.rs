@@ -173,9 +173,15 @@ impl RefusedList {
         };
         let mut list = Self { missing: MissingParents::load(store, space)?, ..Self::default() };
         let mut unnumbered = Vec::new();
-        for entry in Table::Refused.scan(store, space) {
-            match Self::decode(&entry?.1, space).map(or_foreign) {
-                Ok((ruling, record, Some(place))) => {
+        let mut entries = Table::Refused.scan(store, space).peekable();
+        let unsynced = if entries.peek().is_some() { store.unsynced_meta_keys()? } else { BTreeSet::new() };
+        for entry in entries {
+            let (name, value) = entry?;
+            match Self::decode(&value, space).map(or_foreign) {
+                Ok((mut ruling, record, Some(place))) => {
+                    if unsynced.contains(&Table::Refused.key(space, &name)) {
+                        ruling.commit = store.committed();
+                    }
                     outbox.note_taken(place.last);
                     list.add(space, &record, ruling, place);
                 }

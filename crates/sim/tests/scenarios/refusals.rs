@@ -541,6 +541,26 @@ fn a_refusal_is_final_if_each_offer_was_turned_down_and_stays_so_through_a_retry
 }
 
 #[test]
+fn a_refusal_that_a_power_cut_can_undo_is_not_final_once_the_list_is_read_again() {
+    let (mut world, tablet, _, write) = demoted_unawares(None, |world, tablet| world.create(tablet, "order").change);
+    world.run_for(secs(2));
+    world.set_disk_stalled(tablet, true);
+    world.heal();
+    world.wait_until("it is listed", secs(30), |world| world.status(tablet).refused == 1);
+    world.disk(tablet).fail_syncs(1000);
+    world.set_disk_stalled(tablet, false);
+    world.run_for(secs(1));
+    world.crash(tablet, Crash::Kill);
+    world.isolate(tablet);
+    world.disk(tablet).fail_syncs(1000);
+    world.start(tablet);
+    assert!(!world.is_refused_for_certain(write), "it is called final");
+    assert!(world.is_in_doubt(write));
+    world.disk(tablet).fail_syncs(0);
+    world.wait_until("it is final", secs(5), |world| world.is_refused_for_certain(write));
+}
+
+#[test]
 fn it_is_in_doubt_if_the_owner_that_has_logged_it_is_heard_but_cut_off_from_the_others() {
     let (mut world, tablet, [absent, others @ ..]) = at_the_first_owner();
     world.set_link(absent, Link { delay: ms(20), ..Link::LAN });
