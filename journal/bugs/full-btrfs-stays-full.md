@@ -7,4 +7,6 @@
 The cause has not been traced.
 
 **Tried since.** `file_systems/deleting_a_space_frees_nothing_on_a_full_btrfs` in checks/bugs fills only the node on btrfs, and the other two go on. That node recovers: in 3 s with changes of 10 kB, and in 28 s with 250 bytes, once each.
-Nothing was changed for it, and three full disks have not been tried again.
+Nothing was changed for it.
+
+That case was then played with all three disks full: on btrfs with changes of 1 kB and of 250 bytes, and with one on btrfs beside two on ext4. All nodes recovered, in 5 to 9 s, once each. A tmpfs was not among them.
