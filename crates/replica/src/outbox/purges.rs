@@ -80,10 +80,10 @@ impl Local {
                 self.purges.has_reviewed_all = true;
                 break;
             };
-            // Nobody can have erased an object that no node has had.
-            if self.refused.creation_of(tree).is_some_and(|first| self.refused.changes[&first].ruling.is_final) {
-                continue;
-            } else if self.has_expired_writes(core, tree) {
+            // No node need be asked about an expired object that none has had. But a purge takes only the root.
+            let creation = self.refused.creation_of(tree);
+            let is_never_saved = creation.is_some_and(|first| self.refused.changes[&first].ruling.is_final);
+            if !is_never_saved && self.has_expired_writes(core, tree) {
                 self.purges.add(tree);
             } else {
                 self.maybe_erased.insert(tree);

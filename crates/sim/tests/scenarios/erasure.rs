@@ -552,7 +552,12 @@ fn with_the_erased_head_alone(is_refused: bool) -> (World, Tablet, TreeId, Chang
         refuse_the_write(&mut world, tablet);
         world.isolate(tablet);
     }
-    erase(&mut world, object);
+    send_the_erased_head_alone(&mut world, tablet, object);
+    (world, tablet, object, change)
+}
+
+fn send_the_erased_head_alone(world: &mut World, tablet: Tablet, object: TreeId) {
+    erase(world, object);
     world.intercept(tablet, |message| {
         if let ToDevice::LookedUp { finding, .. } = message {
             *finding = Finding::Unknown;
@@ -562,7 +567,6 @@ fn with_the_erased_head_alone(is_refused: bool) -> (World, Tablet, TreeId, Chang
     world.reconnect(tablet);
     world.wait_until("it has the head", secs(60), |world| is_erased_on(world, tablet, object));
     world.run_for(secs(5));
-    (world, tablet, object, change)
 }
 
 fn refuse_the_write(world: &mut World, tablet: Tablet) {
@@ -596,6 +600,26 @@ fn a_write_that_is_refused_after_a_restart_before_the_purge_is_wiped() {
     world.isolate(tablet);
     world.start(tablet);
     refuse_the_write(&mut world, tablet);
+    world.wait_until_erased();
+}
+
+#[test]
+fn so_is_a_creation_that_was_refused_for_certain() {
+    let (mut world, space, _) = cluster(Options::small(19));
+    let tablet = world.join(space, &["order"]);
+    world.settle();
+    world.isolate(tablet);
+    world.drop_connections(tablet, None);
+    world.run_for(secs(1));
+    let created = world.create(tablet, "order");
+    world.select(tablet, &[]);
+    refuse_the_write(&mut world, tablet);
+    world.settle();
+    assert!(world.is_refused_for_certain(created.change));
+    send_the_erased_head_alone(&mut world, tablet, created.object);
+    world.crash(tablet, Crash::Kill);
+    world.intercept(tablet, |_| {});
+    world.start(tablet);
     world.wait_until_erased();
 }
 
