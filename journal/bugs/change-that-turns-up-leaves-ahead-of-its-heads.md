@@ -13,4 +13,4 @@ Only X shows that Y follows H.
 
 **Cost.** The app is told of the save a round trip later.
 
-**Tests.** `orphans::a_late_verdict_on_a_listed_edit…` and `refusals::a_batch_that_turns_up_in_one_object_keeps…`, each with a planted bug.
+**Tests.** `orphans::a_late_verdict_on_a_listed_edit…`, `nor_does_a_retry_after_that_verdict` and `refusals::a_batch_that_turns_up_in_one_object_keeps…`. The last two have planted bugs.

@@ -325,11 +325,11 @@ fn a_listed_edit_that_turns_up_while_the_device_asks_releases_the_next_only_with
     }
 }
 
-#[test]
-fn a_late_verdict_on_a_listed_edit_does_not_set_the_next_beside_older_heads() {
+/// The parent comes back while the crew asks about it, so that its first edit is listed and then answered as saved.
+fn save_a_listed_edit(keeps_retrying: bool) {
     for delay in (0..1500).step_by(50) {
         let (mut story, _) = lose_edits(false);
-        let Story { world, crew, order, edit, .. } = &mut story;
+        let Story { world, office, crew, order, edit } = &mut story;
         let photo = (Target::Append { object: *order, parents: None }, Some(100_000));
         *edit = world.write_batch(*crew, vec![photo]).unwrap()[0].change;
         world.select(*crew, &[]);
@@ -339,6 +339,21 @@ fn a_late_verdict_on_a_listed_edit_does_not_set_the_next_beside_older_heads() {
         world.set_link(*crew, link(20.0, 200));
         world.start(*crew);
         world.run_for(ms(delay));
+        world.start(*office);
+        for _ in (0..100).filter(|_| keeps_retrying) {
+            world.run_for(ms(30));
+            world.call(*crew, |replica, now| replica.retry_refused(crew.space, now)).unwrap();
+        }
         story.bring_the_parent_back();
     }
+}
+
+#[test]
+fn a_late_verdict_on_a_listed_edit_does_not_set_the_next_beside_older_heads() {
+    save_a_listed_edit(false);
+}
+
+#[test]
+fn nor_does_a_retry_after_that_verdict() {
+    save_a_listed_edit(true);
 }
