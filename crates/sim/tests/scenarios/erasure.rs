@@ -491,6 +491,7 @@ fn the_status_counts_an_object_as_the_list_shows_it_while_its_purge_is_ahead_of_
     fill(&mut world, writer, "order", 200, Some(3000));
     erase(&mut world, object);
     world.wait_until("it is erased", secs(60), |world| is_erased_on(world, tablet, object));
+    assert_eq!(world.heads(tablet, object), Heads::one(object.erased_head()));
     world.check_device(tablet);
 }
 
