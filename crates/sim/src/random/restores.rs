@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use instep_disk::SimDisk;
-use instep_model::{ChangeId, TreeId};
+use instep_model::{ChangeId, SpaceId, TreeId};
 
 use super::Run;
 use crate::{Crash, Host, World, machine::Kind, secs};
@@ -15,7 +15,11 @@ const FURTHER_SPACES: usize = 12;
 struct Backups {
     map: usize,
     nodes: Vec<(Host, SimDisk, Vec<ChangeId>)>,
+    freeing: Freeing,
 }
+
+/// The spaces that each node had begun to free when its folder was copied. Once put back, it may begin on no other.
+type Freeing = BTreeSet<(Host, SpaceId)>;
 
 impl World {
     pub(crate) fn nodes_in_map(&self) -> Vec<Host> {
@@ -26,11 +30,16 @@ impl World {
         self.owners(self.record.changes[&change].author.space).contains(&node) && self.is_durable_on(change, node)
     }
 
+    fn frees(&self, node: Host, space: SpaceId) -> bool {
+        self.try_node(node).and_then(|it| it.store().departure(space)).is_some_and(|it| it.frees)
+    }
+
     /// The trees of which one of these nodes, in freeing a space that has moved away, has left a change whose parent none of them has.
-    fn half_freed_trees(&self, nodes: &[Host]) -> BTreeSet<TreeId> {
+    fn half_freed_trees(&self, nodes: &[Host], freeing: &Freeing) -> BTreeSet<TreeId> {
         let mut trees = BTreeSet::new();
         for (id, written) in &self.record.changes {
-            let frees = |node: Host| self.node(node).store().departure(written.author.space).is_some_and(|it| it.frees);
+            let space = written.author.space;
+            let frees = |node: Host| freeing.contains(&(node, space)) && self.frees(node, space);
             let is_gone = |parent: &ChangeId| {
                 *parent != written.tree.as_change() && !nodes.iter().any(|node| self.has_record(*parent, *node))
             };
@@ -48,7 +57,10 @@ impl World {
             let held = self.record.saved.iter().copied().filter(|change| self.is_owners_copy(*change, node));
             (node, self.disk(node).snapshot(), held.collect())
         };
-        Backups { map: self.maps.len() - 1, nodes: self.nodes_in_map().into_iter().map(back_up).collect() }
+        let nodes = self.nodes_in_map();
+        let pairs = nodes.iter().flat_map(|node| self.spaces.iter().map(|space| (*node, *space)));
+        let freeing = pairs.filter(|(node, space)| self.frees(*node, *space)).collect();
+        Backups { map: self.maps.len() - 1, nodes: nodes.into_iter().map(back_up).collect(), freeing }
     }
 }
 
@@ -80,14 +92,14 @@ impl Run {
         }
         let lost_version = self.world.map().version;
         rounds.truncate(self.pick(&[1, 2, 4, 6, 6]));
-        let (expected, absent) = self.restore_some_of(&rounds);
+        let (expected, absent, freeing) = self.restore_some_of(&rounds);
         self.wait_while_closed();
         let nodes = self.world.nodes_in_map();
         // `cluster open` refuses then.
         if nodes.iter().any(|node| !self.world.node(*node).status().kept_spaces.is_empty()) {
             self.count(format_args!("RebuildFromFolders"));
             let folders = Vec::from_iter(nodes.iter().map(|node| self.world.disk(*node).snapshot()));
-            let half_freed = self.world.half_freed_trees(&nodes);
+            let half_freed = self.world.half_freed_trees(&nodes, &freeing);
             return self.rebuild_from(&Vec::from_iter(&folders), expected, &half_freed, &absent);
         }
         for change in expected {
@@ -124,8 +136,9 @@ impl Run {
     }
 
     /// Restores the nodes of the last round's map: one from that round, and each other from any, or from none. Gives the
-    /// changes that have to come back, and the nodes of later maps, which are out of reach but have their disks.
-    fn restore_some_of(&mut self, rounds: &[Backups]) -> (Vec<ChangeId>, Vec<Host>) {
+    /// changes that have to come back, the nodes of later maps, which are out of reach but have their disks, and what
+    /// the restored folders were freeing.
+    fn restore_some_of(&mut self, rounds: &[Backups]) -> (Vec<ChangeId>, Vec<Host>, Freeing) {
         let last = rounds.last().expect("a round of backups");
         let (world, mut expected) = (&mut self.world, Vec::new());
         let absent =
@@ -137,18 +150,20 @@ impl Run {
         world.maps.push(world.maps[last.map].clone());
         world.record.cluster_restored = true;
         world.record.resubscribed.clear();
+        let mut freeing = Freeing::new();
         let latest = self.pick(&self.world.nodes_in_map());
         for node in self.world.nodes_in_map() {
             let round =
                 if node == latest { last } else { self.pick(&[&rounds[0], &rounds[0], &rounds[rounds.len() / 2]]) };
             let backup = round.nodes.iter().find(|(of, ..)| *of == node);
             expected.extend(backup.into_iter().flat_map(|(.., held)| held));
+            freeing.extend(round.freeing.iter().filter(|(of, _)| *of == node));
             self.world.restore(node, backup.map_or(&SimDisk::new(0), |(_, disk, _)| disk), true);
             let machine = &mut self.world.machines[node.0];
             machine.kind = Kind::Node { first_map: last.map, recover: true };
             machine.retired = false;
         }
-        (expected, absent)
+        (expected, absent, freeing)
     }
 
     /// Starts the nodes at odd times, crashes some, and checks that nothing written meanwhile is saved.
