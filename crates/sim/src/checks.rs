@@ -197,8 +197,9 @@ impl World {
         let is_taken_back = |id: &ChangeId| self.may_take_back(tablet, *id) && self.is_in_doubt(*id);
         let seen =
             app.seen.iter().filter(|(_, seen)| !corrupted && !seen.iter().all(is_taken_back)).map(|(tree, _)| *tree);
+        let may_forget = corrupted || self.machines[tablet.host.0].has_been_limited;
         for tree in expected.chain(seen).filter(|tree| self.is_object_of(tablet, *tree)) {
-            let has_expired = || app.expired.contains(&tree) || self.has_dropped(tablet, tree);
+            let has_expired = || may_forget && app.expired.contains(&tree) || self.has_dropped(tablet, tree);
             assert!(listed.contains(&tree) || has_expired(), "{tree:?} is silently missing on {name}");
         }
         if !corrupted {

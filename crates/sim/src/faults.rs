@@ -131,6 +131,7 @@ impl World {
     pub fn set_free_bytes(&mut self, host: impl Into<Host>, free: Option<u64>) {
         let host = host.into();
         self.trace(host, format_args!("FREE BYTES {free:?}"));
+        self.machines[host.0].has_been_limited |= free.is_some();
         self.disk(host).set_capacity(free.map(|free| self.disk(host).used_bytes() + free));
     }
 
@@ -138,6 +139,7 @@ impl World {
     pub fn set_quota(&mut self, host: impl Into<Host>, free: u64) {
         let host = host.into();
         self.trace(host, format_args!("QUOTA leaves {free} bytes"));
+        self.machines[host.0].has_been_limited = true;
         self.disk(host).set_quota(self.disk(host).used_bytes() + free);
     }
 

@@ -97,6 +97,8 @@ pub(crate) struct Machine {
     pub(crate) has_harmed_copy: bool,
     /// Its disk has failed fsyncs, after which the system may drop what was written.
     pub(crate) fails_syncs: bool,
+    /// Its disk has had a limit, so a commit may have failed.
+    pub(crate) has_been_limited: bool,
     /// It has left the cluster for good.
     pub(crate) retired: bool,
     pub(crate) last_error: Option<String>,
@@ -134,6 +136,7 @@ impl World {
             has_bad_sectors: false,
             has_harmed_copy: false,
             fails_syncs: false,
+            has_been_limited: false,
             retired: false,
             last_error: None,
             last_ledger: LastLedger::default(),
