@@ -36,3 +36,26 @@ Two guesses were wrong. One was that a device must itself know the cutoff of an 
 - **Dead records:** the checks of copies, payloads, packs, backups and restored heads take a deletion for a record only where that node or backup has the deletion. For a backup's parents and batches a saved purge is enough, since the author may have dropped that part.
 - **Restores from folders in place of handovers:** `restore_across_maps`, `closures` and `upgrades` demand the same data back. Of `former_nodes`, little more than the list of tests was compared.
 - **The runner's checker** lets only a device that starts empty show an earlier preloaded head, and only in order.
+
+## A second review, of the later changes
+
+Again the reviewer wrote none of them. The 14 seeds behind the first seven rows were replayed on 82d05aef with only the checks changed, and all pass. Two real faults, 7117 and 10572, still fail there.
+
+| change | verdict |
+|---|---|
+| 714c296d, pieces of offers | Stricter, and nothing was lost. The trace of 26982 has pieces for the same place under two batch names. An acknowledgement before the fsync is still caught, in seed 0. |
+| f486dce8, discards | As strict: what it no longer forbids, it demands. A retry of what a discard has left is still caught, by the check of copies. |
+| 18c1fe48, half-freed trees | **Too loose, and tightened.** It asked the restored node what it was freeing, so a node that wrongly began on a last copy excused itself. Now the freeing must have begun before the folder was copied. See below. |
+| 5e830472, forgotten cutoffs | **Too loose, and tightened.** It excused a device on a sound disk too. Now that takes damage, or a disk that has been full. |
+| 5d68f66c, an object that goes with its last change | Looser, by the rule that heads already had. The object must be dead, and all its changes the device's own and listed as in doubt. |
+| 4191ee14, backups | As strict. The old result hung on the order of ids. |
+| 12fceb88, caches | It excuses only bytes that the fault wrote. |
+| 9e9fa007 and 094a89c6, convergence and progress | Both were looser, and are reverted in full. One row stays in the guarantees: a device that has been turned away for over 10 minutes hears late of a new grant. |
+| 505a9b23, 83f59d30, 48bebd7c | No assertion or limit has changed. Only read. |
+| 82312459, c42cb703 | Stricter. Only read. The import's test still goes by the wall clock. |
+| 69081dd8 and 5cbdc09d, progress | The first removed an excuse. The second takes a thrifty device's word that its large payload is unsaved, and the promise leaves that case out. Only read. |
+| `a_purge_that_comes_in_a_copy…` | As strict. With parity, a sweep removes the records before the story gets to its point. It fails with its planted bug. |
+| `a_fetch_gives_no_old_version…` | Stricter. It fails with its planted bug. |
+
+The first account of 8269 was that no folder had the parent. Searching the disks before and after the nodes started showed otherwise: one folder had the whole tree when it was put back, with the only copy of three changes, and its node then freed one of them.
+That space had been passed on, so no guarantee covers it, but the manual said that such a folder keeps its spaces. It now names the exception.
