@@ -62,5 +62,6 @@ The records of 0.8.0 lie there too, but have their reserve. Its own command fill
 
 **Fifth fix.** The refusal of such a record borrows it where it lies (`store/src/table/borrowed.rs`), and the merge that drops the record writes the refusal out in full.
 The outbox's key is removed as before, so a lost block of the refused list offers nothing again. Moving the records to the outbox's files first was not built: it needs room for two more copies of them.
+On that tmpfs, filled by 0.8.0 again, all of 17,000 refused writes were listed within 45 s. Without the fix, 6,500 of 18,000 were.
 
 **Test.** `full_disk::a_backlog_…`, `a_refused_backlog_…` and `writes_between_short_spells_online…` in `crates/replica`; `outbox_files` in `crates/store`; `device_disk/saved_outbox_keeps_its_room` in `checks/bugs`.
