@@ -1,4 +1,4 @@
-# Four of the simulator's checks failed runs in which nothing was wrong
+# Four of the simulator's checks took deletions for losses
 
 The seeds are those of 6018b555. Each of these looked like a loss or a wrong answer, and the first guess each time was that it was one.
 
@@ -9,4 +9,4 @@ The seeds are those of 6018b555. Each of these looked like a loss or a wrong ans
 | 23264, 23705, 37096, 39840, 45727 | a write is saved that a discard had given up | The app had discarded a write to an expired object. That had left its batch, whose rest is saved. | A write that is listed as expired stands alone. The rest of its batch now has to be saved. |
 | 8269 | sound sources are called incomplete | The sources were folders of different ages. The newest was half way through freeing a space that had moved away, and had two changes whose parent was in none of them. The restore said just that. | It allows that report for such trees alone. |
 
-In 8269 the folder still had that parent when it was put back, and its node went on freeing. Stopping that would not spare the check its exception: a later copy of the same folder was half freed already.
+In 8269 the folder still had that parent when it was put back, and its node went on freeing. That is [a fault of its own](a-folder-that-is-put-back-goes-on-freeing.md). The check needs its exception all the same: a later copy of the same folder was half freed already.

@@ -112,6 +112,12 @@ impl Deletions {
     }
 
     fn covering(&self, change: Subject<'_>) -> impl Iterator<Item = &Listing> {
+        let end = change.end;
+        let departures = self.departures.iter().filter(move |(it, _)| it.frees && end <= it.offset);
+        departures.map(|(_, listing)| listing).chain(self.signed_covering(change))
+    }
+
+    fn signed_covering(&self, change: Subject<'_>) -> impl Iterator<Item = &Listing> {
         let Subject { ty, tree, is_purge, end } = change;
         let cutoffs = self.cutoffs.get(&ty.plain()).map(|cutoffs| cutoffs.range((ty.period_end_ms(), 0)..));
         let cutoffs = cutoffs.into_iter().flatten().map(|(_, listing)| listing);
@@ -120,9 +126,7 @@ impl Deletions {
 
         let came_back_after = self.departures.keys().map(|it| it.offset).rfind(|offset| *offset < end);
         let is_deletable = !ty.is_members();
-        let departures = self.departures.iter().filter(move |(it, _)| it.frees && end <= it.offset);
-        (departures.map(|(_, listing)| listing))
-            .chain(signed.filter(move |listing| is_deletable && Some(listing.end) > came_back_after))
+        signed.filter(move |listing| is_deletable && Some(listing.end) > came_back_after)
     }
 
     /// Whether a deletion covers the change. A replica then counts it as held, wherever it comes from.
@@ -135,6 +139,11 @@ impl Deletions {
     /// Later deletions never change the answer for one mark, so a reader that keeps its mark omits whole histories.
     pub fn omission(&self, change: Subject<'_>, durable: u64) -> Option<Listing> {
         self.covering(change).find(|listing| listing.commit <= durable).copied()
+    }
+
+    /// The same without departures, which rely on other nodes' having the change.
+    pub fn signed_omission(&self, change: Subject<'_>, durable: u64) -> Option<Listing> {
+        self.signed_covering(change).find(|listing| listing.commit <= durable).copied()
     }
 }
 

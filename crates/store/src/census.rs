@@ -75,6 +75,7 @@ impl Due {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 struct Occasion {
     deletions_mark: Option<u64>,
+    spares_departed: bool,
     /// A copy may bring packs.
     extents_end: Offset,
 }
@@ -228,11 +229,14 @@ impl Store {
     /// A job that brings the census up to date, or gives `None` if that takes a further one. Only one such job, or one that
     /// [packs](Store::pack_job) with the same `recent_bytes`, may be out at a time.
     pub fn census_job(&self, recent_bytes: u64) -> (Job, Ticket<Result<Option<Counted>>>) {
-        let (log, folder, census) = (self.durable_log(), self.index.folder.clone(), self.side.census.clone());
+        let (log, folder, census) = (self.log_to_keep(), self.index.folder.clone(), self.side.census.clone());
         self.begin_search_for_erased();
         let erased = self.side.erased.clone();
-        let occasion =
-            Occasion { deletions_mark: self.type_deletions_mark(), extents_end: log.log.segments().extents_end() };
+        let occasion = Occasion {
+            deletions_mark: self.type_deletions_mark(),
+            spares_departed: self.spares_departed(),
+            extents_end: log.log.segments().extents_end(),
+        };
         Job::new("count the log", move || {
             let mut census = locked(&census);
             erased.search(&log, |file| census.note_dead_record(file));

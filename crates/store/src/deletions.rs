@@ -127,6 +127,8 @@ pub struct DeletionList {
     /// Those of the commit that is being made, as they came and by space.
     uncommitted: Vec<Listed>,
     uncommitted_by_space: BySpace,
+    /// See [`Store::spare_departed`].
+    spares_departed: bool,
 }
 
 fn read_list(index: &Index, after: Offset) -> impl Iterator<Item = Result<Listed>> {
@@ -205,6 +207,8 @@ pub struct PurgedTree {
 pub struct Omissions {
     spaces: Option<Arc<RwLock<BySpace>>>,
     durable: u64,
+    /// Whether departures do not count.
+    spares_departed: bool,
 }
 
 impl Omissions {
@@ -223,12 +227,17 @@ impl Omissions {
 
     /// The deletion under which a change's record is omitted.
     pub fn of(&self, logged: &Logged) -> Option<Listing> {
-        self.ask(logged.space, |deletions| deletions.omission(subject(logged), self.durable))?
+        self.of_subject(logged.space, subject(logged))
     }
 
     /// A deletion under which the last records of a type before `end` are all omitted.
     pub fn of_type(&self, space: SpaceId, ty: &TypeName, end: Offset) -> Option<Listing> {
-        self.ask(space, |deletions| deletions.omission(Subject::whole_type(ty, end), self.durable))?
+        self.of_subject(space, Subject::whole_type(ty, end))
+    }
+
+    fn of_subject(&self, space: SpaceId, change: Subject<'_>) -> Option<Listing> {
+        let omission = if self.spares_departed { Deletions::signed_omission } else { Deletions::omission };
+        self.ask(space, |deletions| omission(deletions, change, self.durable))?
     }
 }
 
@@ -367,7 +376,24 @@ impl Store {
     }
 
     pub(crate) fn omissions(&self) -> Omissions {
-        Omissions { spaces: self.side.deletions.committed.clone(), durable: self.synced() }
+        Omissions { spaces: self.side.deletions.committed.clone(), durable: self.synced(), spares_departed: false }
+    }
+
+    /// Has new packs keep the records that only a departure covers, or omit them again. Other readers still omit them.
+    pub fn spare_departed(&mut self, spares: bool) {
+        self.side.deletions.spares_departed = spares;
+    }
+
+    /// Whether they keep those now.
+    pub fn spares_departed(&self) -> bool {
+        self.side.deletions.spares_departed
+    }
+
+    /// The log for the jobs that find dead records and take them off the disk.
+    pub(crate) fn log_to_keep(&self) -> DurableLog {
+        let mut log = self.durable_log();
+        log.omissions.spares_departed = self.spares_departed();
+        log
     }
 
     /// Lists the deletion that an extension makes, if any, and takes what that covers out of the index.

@@ -236,7 +236,7 @@ impl Store {
     ///
     /// Only one job that packs or [sweeps](Store::sweep_job) may be out at a time. Reads and appends go on.
     pub fn pack_job(&self, recent_bytes: u64) -> (Job, Ticket<Result<Packed>>) {
-        let (log, folder, census) = (self.durable_log(), self.index.folder.clone(), self.side.census.clone());
+        let (log, folder, census) = (self.log_to_keep(), self.index.folder.clone(), self.side.census.clone());
         Job::new(PACK_JOB, move || {
             let census = &mut *locked(&census);
             let due = census.deadest(&log).or_else(|| first_due(&log, &folder, recent_bytes));
@@ -251,7 +251,7 @@ impl Store {
 
     /// The same for the closed file that has `offset`, due or not.
     pub fn repack_job(&self, offset: Offset) -> (Job, Ticket<Result<Packed>>) {
-        let (log, folder, census) = (self.durable_log(), self.index.folder.clone(), self.side.census.clone());
+        let (log, folder, census) = (self.log_to_keep(), self.index.folder.clone(), self.side.census.clone());
         Job::new(PACK_JOB, move || pack(&log, &folder, &mut locked(&census), offset))
     }
 

@@ -172,7 +172,7 @@ impl Store {
     /// A job for the durable records that start in `range`. If it `covers`, it renews the parity of each
     /// stripe that it reads from the start. Only one such job, or one that [packs](Store::pack_job), may be out at a time.
     pub fn sweep_job(&self, range: Range<Offset>, covers: bool) -> Option<(Job, Ticket<Result<Swept>>)> {
-        let (log, folder, census) = (self.durable_log(), self.index.folder.clone(), self.side.census.clone());
+        let (log, folder, census) = (self.log_to_keep(), self.index.folder.clone(), self.side.census.clone());
         let durable = covers.then(|| self.noted_parity().unwrap_or(0));
         Some(Job::new("sweep the log", move || {
             // It keeps the folder locked.

@@ -9,7 +9,7 @@ use instep_model::SpaceId;
 use instep_rules::{Cause, Departure};
 use instep_store::{Listed, Result};
 
-use super::Log;
+use super::{Fullness, Log};
 use crate::ledger::Ledger;
 
 impl Ledger {
@@ -52,6 +52,13 @@ impl Log {
             }
         }
         Ok(())
+    }
+
+    /// Breaks off freeing while the new owners may have lost what was passed on to them. Not so on a disk that is short
+    /// of room, without which the node might never recover.
+    pub fn review_freeing(&mut self, ledger: &Ledger, lacks_room: bool) {
+        let is_needed = !ledger.dropped.is_empty() && ledger.losses.may_hold_last_copies();
+        self.store.spare_departed(is_needed && !lacks_room && self.fullness == Fullness::Roomy);
     }
 
     /// Takes a departure that a replay has come to. It frees nothing yet: with a lost ledger, the index may have its records.

@@ -354,7 +354,7 @@ impl Saver {
     }
 
     fn on_beat(&mut self) {
-        if self.timers.is_disk_failing() || self.payloads.fetcher.wants_room() {
+        if self.lacks_room() {
             self.tell(instep_feed::Notice::LacksRoom);
         }
         let now = self.now;
@@ -410,8 +410,13 @@ impl Saver {
         Ok(self.log.store.sync()?)
     }
 
+    fn lacks_room(&self) -> bool {
+        self.timers.is_disk_failing() || self.payloads.fetcher.wants_room()
+    }
+
     /// Scrubs, and acts on whatever damage that or any read has met. Returns whether the index has to be built again.
     fn look_after_store(&mut self) -> bool {
+        self.log.review_freeing(&self.ledger, self.lacks_room());
         self.scrub.step(&mut self.log, &self.ledger, &mut self.ready, &mut self.payloads, self.now);
         // A start beside an absent peer needs a pledge, so that may come first.
         let patience = self.config.pledge_after + 2 * LINKS_UP;

@@ -33,12 +33,17 @@ pub(super) struct Packing {
     has_complained: bool,
     /// When to take a census, if anything has changed since the last.
     count_at: Option<Now>,
-    /// The log's durable length and the store's mark of its deletions, when the last began.
+    /// The log's durable length and the store's [`deletions`], when the last began.
     counted_to: Offset,
-    counted_deletions: Option<u64>,
+    counted_deletions: (Option<u64>, bool),
     /// No pack is made in the middle of one, which would count it twice.
     is_counting: bool,
     pub usage: Usage,
+}
+
+/// What decides which records a pack omits.
+fn deletions(log: &Log) -> (Option<u64>, bool) {
+    (log.store.deletions_mark(), log.store.spares_departed())
 }
 
 impl Packing {
@@ -51,7 +56,7 @@ impl Packing {
             has_complained: false,
             count_at: Some(now + PAUSE),
             counted_to: 0,
-            counted_deletions: None,
+            counted_deletions: (None, false),
             is_counting: false,
             usage: Usage::new(),
         }
@@ -78,7 +83,7 @@ impl Packing {
             let (job, ticket) = log.store.census_job(unpacked_bytes);
             self.job = Some(Running::Count(ticket));
             self.counted_to = log.synced();
-            self.counted_deletions = log.store.deletions_mark();
+            self.counted_deletions = deletions(log);
             ready.start(job);
         } else {
             let (job, ticket) = log.store.pack_job(unpacked_bytes);
@@ -106,7 +111,7 @@ impl Packing {
         if self.closed_end.is_some_and(|end| end != log.store.closed_log_end().min(log.synced())) {
             self.pack_at = self.pack_at.min(now + PAUSE);
         }
-        if self.counted_deletions != log.store.deletions_mark() {
+        if self.counted_deletions != deletions(log) {
             self.count_by(now);
         } else if self.counted_to != log.synced() {
             self.count_by(now + COUNT_EVERY);

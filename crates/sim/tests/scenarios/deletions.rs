@@ -332,6 +332,38 @@ fn a_space_that_has_moved_away_frees_its_room_and_can_come_back() {
 }
 
 #[test]
+fn a_folder_that_is_put_back_stops_freeing_a_space_until_it_has_recovered() {
+    let (mut world, first, _) = cluster(packing(11));
+    let spaces = Vec::from_iter(std::iter::once(first).chain((0..3).map(|_| world.create_space())));
+    let orders = Vec::from_iter(spaces.iter().map(|space| {
+        let tablet = filled(&mut world, *space);
+        world.create(tablet, "order").object
+    }));
+    world.settle();
+    let nodes = world.nodes().to_vec();
+    for node in &nodes {
+        world.hold_jobs(*node, Some(instep_store::PACK_JOB));
+    }
+    let new = world.change_map(true, None).unwrap();
+    world.wait_until("the map is in force", secs(60), World::is_map_in_force);
+    world.run_for(secs(10));
+    let (space, order) = spaces.into_iter().zip(orders).find(|it| world.owners(it.0).contains(&new)).unwrap();
+    let former = nodes.into_iter().find(|node| !world.owners(space).contains(node)).unwrap();
+    assert!(world.node(former).store().departure(space).is_some_and(|departure| departure.frees));
+
+    let copy = world.disk(former).snapshot();
+    world.restore(former, &copy, true);
+    world.hold_jobs(former, None);
+    world.isolate(former);
+    world.start(former);
+    world.run_for(secs(120));
+    assert!(!world.files_with(world.disk(former), &[order]).is_empty(), "it may have had the only copy");
+    world.reconnect(former);
+    world.wait_until_freed(&[former], space);
+    world.settle();
+}
+
+#[test]
 fn changes_of_several_types_that_are_saved_just_after_the_deletion_do_not_stop_the_index() {
     for seed in 0..12 {
         let (mut world, space, owners) = cluster(packing(seed));
