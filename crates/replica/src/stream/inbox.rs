@@ -110,6 +110,11 @@ impl Inbox {
         self.arrivals.is_empty()
     }
 
+    /// When its oldest frame came, unless that waits for the node.
+    pub fn waits_since(&self) -> Option<Now> {
+        self.arrivals.front().filter(|_| !self.places.are_awaited()).map(|arrival| arrival.at)
+    }
+
     /// Whether it has no answer to a request, which may take long however short it is.
     pub fn is_all_feed(&self) -> bool {
         self.arrivals.iter().all(|arrival| matches!(arrival.message, ToDevice::Feed { .. } | ToDevice::Beat { .. }))

@@ -69,6 +69,8 @@ const KEPT_PAUSE: Duration = Duration::from_secs(30);
 const BEHIND_AFTER: Duration = Duration::from_secs(2);
 /// While more than this waits to be applied, it may be the device that sets the pace.
 const HUNGRY_BYTES: usize = 256 << 10;
+/// So it is once a frame has waited this long, as behind a disk that hangs.
+const HUNGRY_WAIT: Duration = Duration::from_millis(500);
 
 /// Something that has happened to the subscription.
 #[derive(Debug, Clone, Copy)]
@@ -447,7 +449,8 @@ impl Stream {
             self.route.stall.end();
             return;
         }
-        let has_room = subscription.inbox.bytes() < HUNGRY_BYTES && !core.is_blocked();
+        let is_late = subscription.inbox.waits_since().is_some_and(|at| core.clock.now >= at + HUNGRY_WAIT);
+        let has_room = subscription.inbox.bytes() < HUNGRY_BYTES && !is_late && !core.is_blocked();
         let Line { node, conn, .. } = subscription.line;
         let debt = match self.following() {
             None => Debt::Start,

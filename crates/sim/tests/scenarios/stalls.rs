@@ -456,3 +456,30 @@ fn a_device_that_reaches_only_a_node_with_a_hung_disk_waits_quietly() {
     assert!(bytes < 200_000, "{bytes} bytes in 100 s");
     world.settle();
 }
+
+/// The end of its round has arrived, and waits in the inbox.
+#[test]
+fn a_tablet_whose_disk_hangs_in_a_catch_up_does_not_take_its_node_for_slow() {
+    for megabits in [5.0, 20.0, 1000.0] {
+        let (mut world, space, _) = cluster(Options::large(1));
+        let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+        world.set_link(reader, crate::link(megabits, 40));
+        let miss = |world: &mut World, orders| {
+            world.settle();
+            world.isolate(reader);
+            world.drop_connections(reader, None);
+            crate::fill(world, writer, "order", orders, Some(8000));
+        };
+        // This catch-up shows the link's rate.
+        miss(&mut world, 300);
+        miss(&mut world, 12);
+        world.set_disk_stalled(reader, true);
+        let before = world.traffic(reader).bytes_down;
+        world.reconnect(reader);
+        world.start_sync(reader).unwrap();
+        world.run_for(secs(30));
+        let received = world.traffic(reader).bytes_down - before;
+        assert!(!world.status(reader).in_step && received < 150_000, "{received} bytes for 96 kB of orders");
+        world.settle();
+    }
+}
