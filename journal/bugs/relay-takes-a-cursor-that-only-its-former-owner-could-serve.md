@@ -12,4 +12,7 @@ A relay that has begun a stream is not one that has failed the device, so the ow
 
 **Fix.** Such a cursor counts as one that the relay cannot place. The device goes to the owner, which keeps it for a while.
 
-**Test.** `relays::old_cursors::a_relay_sends_a_device_to_its_owner_if_only_its_former_owner_could_serve_the_cursor`.
+That alone did not turn the seed. On its thin link the tablet still had such a cursor after the owner's 15 s, was handed on and sent back again, and each move put off its heads.
+So on a thin link those 15 s now begin once the device has caught up.
+
+**Tests.** `relays::old_cursors::a_relay_sends_a_device_to_its_owner_if_only_its_former_owner_could_serve_the_cursor` and `an_owner_keeps_a_device_on_a_thin_link…`.

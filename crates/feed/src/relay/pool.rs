@@ -212,6 +212,15 @@ impl Pool {
         self.kept.insert(device, now + STAY);
     }
 
+    /// Begins the stay anew for those of the `devices` that are being kept.
+    pub fn keep_longer(&mut self, devices: impl Iterator<Item = DeviceId>, now: Now) {
+        if !self.kept.is_empty() {
+            for device in devices {
+                self.kept.entry(device).and_modify(|until| *until = now + STAY);
+            }
+        }
+    }
+
     /// On an owner, decides which of the `candidates` are wanted. Those come best first, in the same order on each owner.
     pub fn plan(&mut self, config: &Config, candidates: &[NodeIndex], started_at: Now, now: Now) {
         self.kept.retain(|_, until| now < *until);

@@ -10,6 +10,7 @@ use crate::{
     connection::Connection,
     feed::Feed,
     origin::Origin,
+    port::THIN_FRAME_BYTES,
     relay::{Duty, Guest, Load, Meter, Mirror, Note, Pool, Waiter, has_time, nodes_needed, widen},
     seam::Source,
     session::Session,
@@ -190,6 +191,11 @@ impl Feed {
     fn hand_on(&mut self, id: SpaceId) {
         let (now, is_swamped) = (self.now, self.is_swamped(id));
         let Some(mut pool) = self.relays.pools.remove(&id) else { return };
+        // A thin link takes longer than a stay to replace all the cursors that a relay could not serve, and costs little.
+        let slow = self
+            .device_sessions(id)
+            .filter(|it| it.session.behind && it.connection.gauge.frame_bytes < THIN_FRAME_BYTES);
+        pool.keep_longer(slow.map(|it| it.connection.device), now);
         let mut handed = Vec::new();
         if let Some(space) = self.spaces.peek(id).filter(|_| pool.spare() > 0 && !pool.wanted().is_empty()) {
             // One that is catching up loses a few round trips by a move, which an owner's crowd is worth.
