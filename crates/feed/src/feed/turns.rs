@@ -15,6 +15,8 @@ use crate::{
 
 /// A turn has at most this many frames. They share a wake-up, and if they are short, a write to the socket.
 const TURN_FRAMES: usize = 16;
+/// With this many connections of one class waiting for a visit, the others wait in line. They mostly need the same run.
+const MOST_VISITORS: usize = 8;
 /// So many connections of one class in line are a crowd.
 const CROWD: usize = 32;
 
@@ -50,7 +52,8 @@ impl Feed {
                 // Nothing tells when the links have taken enough.
                 self.flush_by(now);
             }
-            let (class, conn) = self.scheduler.pop(|class| class <= lowest)?;
+            let (class, conn) =
+                self.scheduler.pop(|class| class <= lowest && self.visitors.len(class) < MOST_VISITORS)?;
             let bytes = self.serve(class, conn, None);
             self.scheduler.charge(class, bytes);
         }
