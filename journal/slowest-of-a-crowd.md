@@ -16,7 +16,18 @@ machine that other work kept full. The runner's timers were at most 19 ms late. 
 | heads that were sent twice | the other one | 0.9 MB, or 0.35 s |
 
 The pause was not traced on the nodes. The code suggests this: a node that writes its ledger hosts no visits, and once eight catch-ups wait for a visit, no other catch-up
-gets a turn (`MOST_VISITORS`). Lifting that limit while the ledger is written has not been tried.
+gets a turn (`MOST_VISITORS`).
+
+**That guess was wrong.** 4496f7cf has no such limit. It ran alternately with the same code that has it, at full size on a quiet machine, with seeds 9601 to 9603:
+
+| | with the limit (e0143873) | without |
+|---|---|---|
+| time to step: median | 5.57, 5.33, 5.12 s | 5.44, 6.07, 5.10 s |
+| p99 | 6.43, 6.09, 5.89 s | 6.99, 7.91, 5.86 s |
+| processors waited for the host's | 35, 44, 37 s | 30, 367, 8 s |
+
+So the limit stays. In all six runs most of the slowest had begun within a second of the kill, and lost their time in many pauses of 0.1 to 0.5 s, not in one.
+Those are the returns that spend all their time on two nodes with the whole crowd. Their threads have not been profiled over just those seconds.
 
 ## Heads that are sent twice
 
@@ -28,7 +39,16 @@ The sizes of that device's frames show what happened. It had gone offline in the
 
 At full size, two of the six slowest of 1,000 received 14.6 MB in place of 11.9, which is 1.1 s. Those were not traced. This may be [the one return in a hundred](slow-returns.md#one-return-in-a-hundred) that takes a second longer.
 
-The first node could ignore a lead of one second in sixty, and start at slice 0. What that gains in a crowd has not been measured.
+A node now ignores a lead of under a sixteenth of the span, and starts at slice 0 (e0143873).
+
+| a simulated return of 210 kB, cut after four fifths | bytes sent |
+|---|---|
+| the tablet had left in the middle of a round, before | 379 kB |
+| the same, now | 276 kB |
+| it had left between two rounds | 270 kB |
+
+The change first seemed to do only half its job, since its test compared it with a return that is never cut. The last row shows that any cut costs 60 kB there.
+In six runs at full size, none of the slowest 2% received over 12.8 MB. The crowd's p99 did not improve, since idle links decide it.
 
 ## Full size, on machines that were short of processors
 
