@@ -56,6 +56,8 @@ Again the reviewer wrote none of them. The 14 seeds behind the first seven rows 
 | 69081dd8 and 5cbdc09d, progress | The first removed an excuse. The second takes a thrifty device's word that its large payload is unsaved, and the promise leaves that case out. Only read. |
 | `a_purge_that_comes_in_a_copy…` | As strict. With parity, a sweep removes the records before the story gets to its point. It fails with its planted bug. |
 | `a_fetch_gives_no_old_version…` | Stricter. It fails with its planted bug. |
+| c8e9e1c5 and 4ca05344, the two tightenings | Stricter: each only adds a condition to an excuse. Only read, by another than their author. |
+| b16f186e, `a_full_disk_stops_only_its_node…` | As strict. It still demands one exact verdict, which now names the full disk. Only read. |
 
 The first account of 8269 was that no folder had the parent. Searching the disks before and after the nodes started showed otherwise: one folder had the whole tree when it was put back, with the only copy of three changes, and its node then freed one of them.
 That space had been passed on, so no guarantee covers it, but the manual said that such a folder keeps its spaces. It now names the exception.
