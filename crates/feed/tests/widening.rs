@@ -273,3 +273,18 @@ fn a_node_that_is_offered_thrice_the_pulls_that_it_can_read_keeps_ending_widenin
     let ended = site.play(Duration::from_secs(400));
     assert!(ended >= 100, "{ended} have ended, with time for 133");
 }
+
+#[test]
+fn bursts_of_pages_keep_no_edge_alive_once_much_of_the_type_has_changed() {
+    const BURST: u64 = 8;
+    let mut site = Site::new("build a page", Duration::from_millis(1));
+    for burst in 1..=40 {
+        site.play(Duration::from_secs(10 * burst));
+        for request in (0..BURST).map(|page| u64::MAX / 2 + BURST * burst + page) {
+            let what = Fetch::Page { first: Prefix(request), last: Prefix(request) };
+            site.feed.received(ConnId(0), ToNode::Fetch { channel: 1, request, ty: parts(), what }, site.now);
+        }
+    }
+    let passes = (site.feed.stats().totals.stored.pages_made - 39 * BURST) / PAGES;
+    assert!(passes >= 3, "{passes} passes, while the type has grown by a fifth");
+}
