@@ -136,3 +136,13 @@ and 0.58 on each of two, at a sixth of this rate. That does not explain why noth
 
 The machines were switched off at a time set beforehand, two minutes before the parts would have given up and handed in their records. That was a mistake: it lost all the nodes' traces and profiles. Fetch those first.
 Next, play the tenth for five minutes at this rate of arrivals, with slowed owners. The hour itself has not been played at 5,000 changes a second; Larkspur has five minutes of it.
+
+## The full widening passes
+
+The run for question 9 had the same seed and as many machines, and took 65 core-hours. All 10,000 widenings ended, at 1.01 times their links' time at the median, and no promise was broken.
+[docs/reference/scale.md](../docs/reference/scale.md#many-tablets-widen) has the figures. A light widening sent 0.41 MB, as a real one did.
+
+No request was put off, so admission control played no part. Relays fetched a whole pass of pages within 10 s, so longer edges can have played little.
+**The first run's stall was therefore most likely [the runner's](bugs/widenings-stall.md).** The guess above had the pulls right and their cause wrong. Larkspur's long tail of widenings may have had the same cause.
+
+In two samples, each owner answered pulls of 25,000 to 37,000 trees a second, and spent 20 to 40% of its time in visits. That is the next limit.

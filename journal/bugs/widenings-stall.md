@@ -2,7 +2,7 @@
 
 **Symptom.** In [the full widening](../full-size.md#the-full-widening-fails), the first 100 s went well. Most widenings that began after 200 s had not ended eight minutes after the last write.
 
-There were three causes, one in the runner and two in the nodes. That run's traces were lost, so the share of each in it is not known.
+There were three causes, one in the runner and two in the nodes. That run's traces were lost, but [the next](../full-size.md#the-full-widening-passes) points to the first.
 
 ## Light devices pulled all that had changed since the run began
 
@@ -38,7 +38,7 @@ Sixteen failed because tablets bunch up behind the first page that is missing, a
 With three times the pulls that a node can read, it did its full work but ended 24 widenings in a time that had room for 133. Newcomers now queue, and it ends 116.
 
 Sharing had a second price, which was read from the code and not measured. A tablet that gets under 300 kB/s races its node, and names a relay that has lost as slow. After three it stays with an owner, which is the bottleneck.
-A tablet that queues does not race, and those that are admitted are too few to be that slow.
+A tablet that queues is owed nothing, and so does not race.
 
 ## Not built
 
