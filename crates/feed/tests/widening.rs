@@ -160,6 +160,7 @@ struct Site {
     slow_label: &'static str,
     job_time: Duration,
     slow_jobs: VecDeque<Job>,
+    writes_until: Now,
     now: Now,
 }
 
@@ -186,6 +187,7 @@ impl Site {
             slow_label,
             job_time,
             slow_jobs: VecDeque::new(),
+            writes_until: Now::MAX,
             now: Now::ZERO,
         }
     }
@@ -199,7 +201,9 @@ impl Site {
     fn play(&mut self, time: Duration) -> usize {
         while self.now < time {
             for _ in 0..self.times(Duration::from_secs(1)) {
-                self.node.add_tree();
+                if self.now < self.writes_until {
+                    self.node.add_tree();
+                }
                 if let Some(notice) = self.node.recorder.take() {
                     self.feed.hear(notice, self.now);
                 }
@@ -287,4 +291,16 @@ fn bursts_of_pages_keep_no_edge_alive_once_much_of_the_type_has_changed() {
     }
     let passes = (site.feed.stats().totals.stored.pages_made - 39 * BURST) / PAGES;
     assert!(passes >= 3, "{passes} passes, while the type has grown by a fifth");
+}
+
+#[test]
+fn an_extended_edge_ends_when_the_writes_do() {
+    let mut site = Site::new("build a page", Duration::from_millis(250));
+    site.writes_until = Duration::from_secs(50);
+    site.play(Duration::from_secs(55));
+    site.job_time = Duration::from_millis(1);
+    let before = site.feed.stats().totals.stored.pages_made;
+    site.play(Duration::from_secs(65));
+    let made = site.feed.stats().totals.stored.pages_made - before;
+    assert!(made >= PAGES, "only {made} pages have the last changes");
 }

@@ -17,7 +17,9 @@ const LIFE: Duration = Duration::from_secs(30);
 const TREES_PER_CHANGE: u64 = 8;
 /// The same for the time that a backlog adds. Beyond this, pulls cost more than a new pass.
 const TREES_PER_CHANGE_IF_EXTENDED: u64 = 16;
-/// With at most one for so many, it serves for good.
+/// That time ends once the type has not changed for so long, since the next edge would then cause no pulls at all.
+const QUIET: Duration = Duration::from_secs(3);
+/// With at most one change for so many, it serves for good.
 const TREES_PER_RARE_CHANGE: u64 = 4096;
 /// So many of a type's edges are remembered, for their stale pages.
 const MOST_EDGES: usize = 64;
@@ -27,13 +29,16 @@ const MOST_EDGES: usize = 64;
 struct Life {
     until: Now,
     extended_until: Now,
+    /// Where the type's last change ends, and when that was first seen here.
+    changed: Offset,
+    changed_at: Now,
 }
 
 impl Life {
     fn trees_per_change(&self, now: Now) -> u64 {
         if now < self.until {
             TREES_PER_CHANGE
-        } else if now < self.extended_until {
+        } else if now < self.extended_until.min(self.changed_at + QUIET) {
             TREES_PER_CHANGE_IF_EXTENDED
         } else {
             TREES_PER_RARE_CHANGE
@@ -59,6 +64,10 @@ impl Edges {
         let trees = history.state_at(limit).map_or(0, |state| state.trees);
         if let Some((&edge, life)) = edges.range_mut(..=limit).next_back().filter(|(edge, _)| **edge >= space.log.base)
         {
+            if life.changed != history.changed {
+                life.changed = history.changed;
+                life.changed_at = now;
+            }
             if has_backlog(edge) {
                 life.extended_until = now + LIFE;
             }
@@ -67,7 +76,7 @@ impl Edges {
                 return edge;
             }
         }
-        edges.insert(limit, Life { until: now + LIFE, extended_until: now });
+        edges.insert(limit, Life { until: now + LIFE, extended_until: now, changed: history.changed, changed_at: now });
         if edges.len() > MOST_EDGES {
             edges.pop_first();
         }
