@@ -5,35 +5,33 @@
 //!
 //! With `-- restarted` the node has 3M trees and has just restarted. The devices were away for 45 to 50 s, the longest last.
 
+#[path = "../tests/lone_node/mod.rs"]
+mod lone_node;
+
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use instep_disk::SimDisk;
-use instep_feed::{Action, Config, Feed, Recorder, Source, Standing, Switchboard};
-use instep_model::{
-    Body, Change, ClusterMap, DeviceId, Heads, Kind, NodeInfo, Payload, Role, Root, SecretKey, Signature, SpaceId,
-    TreeId, TypeName,
-};
-use instep_store::{Offset, Store, Tip};
-use instep_wire::{BootId, ConnId, Cut, End, Now, PayloadKey, PayloadPart, Position, ToDevice, ToNode, decode};
+use instep_feed::{Action, Config, Feed, Recorder, Source, Switchboard};
+use instep_model::{ClusterMap, DeviceId, NodeInfo, Root, SecretKey, TreeId, TypeName};
+use instep_store::Store;
+use instep_wire::{ConnId, Now, ToDevice, ToNode, decode};
+use lone_node::{Node, SPACE};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-const SPACE: SpaceId = SpaceId([1; 32]);
 const DEVICES: usize = 500;
 const STEP: Duration = Duration::from_millis(2);
 const LINK_BYTES_PER_STEP: usize = 5000;
 
-/// A node that saves at once, and lets everyone in.
-struct Node {
-    store: Store,
-    recorder: Recorder,
+/// A node, its sockets and its writers.
+struct Site {
+    node: Node,
     ports: Switchboard,
     types: [(TypeName, Vec<TreeId>); 2],
     rng: StdRng,
     now: Now,
 }
 
-impl Node {
+impl Site {
     /// One change in eight is to the selected type, and one in ten starts a tree.
     fn write(&mut self, creating: bool) {
         let rng = &mut self.rng;
@@ -48,84 +46,18 @@ impl Node {
         trees.extend(root.as_ref().map(Root::id));
         let skewed = || trees[(rng.random::<f64>().powf(2.5) * trees.len() as f64) as usize];
         let tree = root.as_ref().map_or_else(skewed, Root::id);
-        let tip = self.store.stub(SPACE, ty, tree).unwrap().map_or_else(Tip::default, |stub| stub.held);
-        let parents = if root.is_some() { Heads::one(tree.as_change()) } else { tip.heads.clone() };
-        let payload = Payload::Inline(vec![0; rng.random_range(40..400)].into());
-        let body = Body {
-            parents,
-            author,
-            time_ms: 1 << 40,
-            kind: Kind::Opaque,
-            mark: None,
-            payload,
-            signature: Signature([0; 64]),
-        };
-        let logged =
-            self.store.log_change(SPACE, ty, root.as_ref(), &tip, &Change::new(tree, body).unwrap(), 0).unwrap();
-        self.store.log_sync_job().into_iter().for_each(instep_disk::Job::run);
-        self.recorder.showing(&self.store, &logged);
-        self.store.index_change(&logged).unwrap();
+        self.node.save(ty, tree, root.as_ref(), author, rng.random_range(40..400));
     }
 
     fn write_many(&mut self, feed: &mut Feed, changes: usize, creating: bool) {
         for _ in 0..changes {
             self.write(creating);
         }
-        if let Some(notice) = self.recorder.take() {
+        if let Some(notice) = self.node.recorder.take() {
             feed.hear(notice, self.now);
         }
-        self.store.commit().unwrap();
-        self.store.run_jobs();
-    }
-}
-
-impl Source for Node {
-    fn store(&self, _: SpaceId) -> Result<&Store, End> {
-        Ok(&self.store)
-    }
-
-    fn last_changes(&self, space: SpaceId) -> Vec<(TypeName, Offset)> {
-        instep_feed::last_changes(&self.store, space)
-    }
-
-    fn me(&self) -> instep_model::NodeIndex {
-        0
-    }
-
-    fn recorder(&mut self) -> &mut Recorder {
-        &mut self.recorder
-    }
-
-    fn is_closed_to(&mut self, _: SpaceId, _: &DeviceId) -> bool {
-        false
-    }
-
-    fn barrier(&mut self, _: SpaceId) -> u64 {
-        0
-    }
-
-    fn standing(&mut self, _: SpaceId, _: Option<u64>) -> Standing {
-        Standing::Ready
-    }
-
-    fn role(&mut self, _: SpaceId, _: &DeviceId) -> Result<Option<Role>, End> {
-        Ok(Some(Role::Reader))
-    }
-
-    fn frontier(&self, _: SpaceId) -> Offset {
-        self.store.log_end()
-    }
-
-    fn cut(&self, _: SpaceId, offset: Offset) -> Cut {
-        Cut((0..3).map(|node| Position { node, boot: BootId(1), offset }).collect())
-    }
-
-    fn locate(&self, cursor: &Cut) -> Option<Offset> {
-        Some(cursor.position(0)?.offset)
-    }
-
-    fn payload_part(&mut self, _: &PayloadKey, _: PayloadPart) -> Option<Bytes> {
-        None
+        self.node.store.commit().unwrap();
+        self.node.store.run_jobs();
     }
 }
 
@@ -138,22 +70,22 @@ struct Device {
 }
 
 /// Runs one step, and gives the time that the feed took. That of its `jobs` is added up apart.
-fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], jobs: &mut Vec<Duration>, now: Now) -> Duration {
+fn step(site: &mut Site, feed: &mut Feed, devices: &mut [Device], jobs: &mut Vec<Duration>, now: Now) -> Duration {
     let began = Instant::now();
     feed.tick(now);
     for (conn, device) in (0..).map(ConnId).zip(devices.iter_mut()).filter(|(_, device)| device.on_link > 0) {
         let bytes = device.on_link.min(LINK_BYTES_PER_STEP);
         device.on_link -= bytes;
-        node.ports.heard(conn, now);
-        node.ports.sent(conn, bytes);
+        site.ports.heard(conn, now);
+        site.ports.sent(conn, bytes);
     }
     let mut busy = began.elapsed();
     loop {
         let began = Instant::now();
-        let mut output = node.ports.poll(feed, now);
+        let mut output = site.ports.poll(feed, now);
         while output.is_none() && feed.wants_visit() {
-            feed.visit(node, now);
-            output = node.ports.poll(feed, now);
+            feed.visit(&mut site.node, now);
+            output = site.ports.poll(feed, now);
         }
         busy += began.elapsed();
         let (conn, frame) = match output {
@@ -172,7 +104,7 @@ fn step(node: &mut Node, feed: &mut Feed, devices: &mut [Device], jobs: &mut Vec
         match decode(&frame) {
             Ok(ToDevice::Beat { .. }) => device.in_step_at = device.in_step_at.or(Some(now)),
             Ok(ToDevice::Feed { ty, state: Some(state), .. }) if !ty.is_members() => {
-                device.digests[usize::from(ty != node.types[0].0)] = state.digest
+                device.digests[usize::from(ty != site.types[0].0)] = state.digest
             }
             _ => {}
         }
@@ -184,13 +116,15 @@ fn main() {
     let info = |index| NodeInfo {
         index,
         id: DeviceId([index as u8; 32]),
-        address: format!("node:{index}"),
+        address: format!("site:{index}"),
         zone: String::new(),
     };
     let map = ClusterMap::new(&admin, (0..3).map(info).collect()).unwrap();
-    let node = &mut Node {
-        store: Store::open(SimDisk::new(0).shared(), instep_store::Config::node(0)).unwrap(),
-        recorder: Recorder::default(),
+    let site = &mut Site {
+        node: Node {
+            store: Store::open(SimDisk::new(0).shared(), instep_store::Config::node(0)).unwrap(),
+            recorder: Recorder::default(),
+        },
         ports: Switchboard::default(),
         now: Now::ZERO,
         types: ["order", "log"].map(|name| (TypeName::new(name).unwrap(), Vec::new())),
@@ -198,16 +132,16 @@ fn main() {
     };
     let feed = &mut Feed::new(Config::default(), map.clone(), instep_disk::SimDisk::new(0).shared());
     let is_restarted = std::env::args().any(|argument| argument == "restarted");
-    (0..if is_restarted { 600 } else { 200 }).for_each(|_| node.write_many(feed, 5000, true));
+    (0..if is_restarted { 600 } else { 200 }).for_each(|_| site.write_many(feed, 5000, true));
     let mut left_at = Vec::new();
     for _ in 0..DEVICES {
-        left_at.push(node.store.log_end());
-        node.write_many(feed, if is_restarted { 50 } else { 0 }, false);
+        left_at.push(site.node.store.log_end());
+        site.write_many(feed, if is_restarted { 50 } else { 0 }, false);
     }
-    (0..if is_restarted { 45 } else { 60 }).for_each(|_| node.write_many(feed, 5000, false));
+    (0..if is_restarted { 45 } else { 60 }).for_each(|_| site.write_many(feed, 5000, false));
     if is_restarted {
         *feed = Feed::new(Config::default(), map, instep_disk::SimDisk::new(0).shared());
-        node.recorder = Recorder::default();
+        site.node.recorder = Recorder::default();
     }
 
     let (mut jobs, mut at_first) = (Vec::new(), Duration::ZERO);
@@ -215,14 +149,14 @@ fn main() {
     let (mut busy, mut longest, mut bytes) = ([Duration::ZERO; 2], Duration::ZERO, 0);
     for tick in 0..14_000 {
         let now = STEP * tick;
-        node.now = now;
+        site.now = now;
         if let Some(conn) =
             (tick % 5 == 0).then_some(ConnId(u64::from(tick) / 5)).filter(|conn| conn.0 < DEVICES as u64)
         {
-            let selection = [node.types[0].0.clone()].into_iter().collect();
-            let cut = node.cut(SPACE, left_at.pop().unwrap());
-            let cursors = node.types.iter().map(|(ty, _)| (ty.clone(), cut.clone().into())).collect();
-            node.ports.open(feed, conn, DeviceId::default(), now);
+            let selection = [site.types[0].0.clone()].into_iter().collect();
+            let cut = site.node.cut(SPACE, left_at.pop().unwrap());
+            let cursors = site.types.iter().map(|(ty, _)| (ty.clone(), cut.clone().into())).collect();
+            site.ports.open(feed, conn, DeviceId::default(), now);
             feed.received(
                 conn,
                 ToNode::Subscribe {
@@ -236,8 +170,8 @@ fn main() {
                 now,
             );
         }
-        node.write_many(feed, if tick < 13_000 { 10 } else { 0 }, false);
-        let took = step(node, feed, &mut devices, &mut jobs, now);
+        site.write_many(feed, if tick < 13_000 { 10 } else { 0 }, false);
+        let took = step(site, feed, &mut devices, &mut jobs, now);
         at_first += if tick < 5 { took } else { Duration::ZERO };
         longest = longest.max(took);
         match tick {
@@ -249,7 +183,7 @@ fn main() {
             bytes = devices[0].bytes;
         }
     }
-    let digests = node.types.each_ref().map(|(ty, _)| node.store.digest(SPACE, ty));
+    let digests = site.types.each_ref().map(|(ty, _)| site.node.store.digest(SPACE, ty));
     assert!(devices.iter().all(|device| device.digests == digests && device.in_step_at < Some(STEP * 8000)));
     println!("first device: in step after {:.2?}, {bytes} bytes in 16 s", devices[0].in_step_at.unwrap());
     println!("the crowd's 16 s: {:.2?} of the thread; longest step {longest:.2?}", busy[0]);

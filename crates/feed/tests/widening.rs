@@ -1,23 +1,19 @@
 //! Tablets begin to widen faster than a node's jobs can serve them. Those take simulated time.
 
+mod lone_node;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
-use bytes::Bytes;
 use instep_disk::{Job, SimDisk};
-use instep_feed::{Action, Config, Feed, Recorder, Source, Standing, Switchboard};
-use instep_model::{
-    Body, Change, ClusterMap, DeviceId, Heads, Kind, NodeInfo, Payload, Prefix, Role, Root, SecretKey, Selection,
-    Signature, SpaceId, TypeName,
-};
-use instep_store::{Offset, Store, Tip};
-use instep_wire::{
-    BootId, ConnId, Cut, End, Fetch, Now, PayloadKey, PayloadPart, Position, RequestId, ToDevice, ToNode, decode,
-};
+use instep_feed::{Action, Config, Feed, Recorder, Switchboard};
+use instep_model::{ClusterMap, DeviceId, NodeInfo, Prefix, Root, SecretKey, Selection, TypeName};
+use instep_store::Store;
+use instep_wire::{ConnId, Fetch, Now, RequestId, ToDevice, ToNode, decode};
+use lone_node::{Node, SPACE};
 
-const SPACE: SpaceId = SpaceId([1; 32]);
 const STEP: Duration = Duration::from_millis(20);
 const WINDOW: usize = 4;
 /// The type has far fewer trees than these pages are meant for, which keeps the test quick.
@@ -28,82 +24,11 @@ fn parts() -> TypeName {
     "part".parse().unwrap()
 }
 
-/// A node that saves at once, and lets everyone in.
-struct Node {
-    store: Store,
-    recorder: Recorder,
-}
-
 impl Node {
     fn add_tree(&mut self) {
         let (author, unique) = (DeviceId([1; 32]), self.store.log_end().to_le_bytes());
         let root = Root { space: SPACE, ty: parts(), author, nonce: std::array::from_fn(|at| unique[at % 8]) };
-        let body = Body {
-            parents: Heads::one(root.id().as_change()),
-            author,
-            time_ms: 1 << 40,
-            kind: Kind::Opaque,
-            mark: None,
-            payload: Payload::Inline(Bytes::new()),
-            signature: Signature([0; 64]),
-        };
-        let change = Change::new(root.id(), body).unwrap();
-        let logged = self.store.log_change(SPACE, &root.ty, Some(&root), &Tip::default(), &change, 0).unwrap();
-        if let Some(job) = self.store.log_sync_job() {
-            job.run();
-        }
-        self.recorder.showing(&self.store, &logged);
-        self.store.index_change(&logged).unwrap();
-    }
-}
-
-impl Source for Node {
-    fn store(&self, _: SpaceId) -> Result<&Store, End> {
-        Ok(&self.store)
-    }
-
-    fn last_changes(&self, space: SpaceId) -> Vec<(TypeName, Offset)> {
-        instep_feed::last_changes(&self.store, space)
-    }
-
-    fn me(&self) -> instep_model::NodeIndex {
-        0
-    }
-
-    fn recorder(&mut self) -> &mut Recorder {
-        &mut self.recorder
-    }
-
-    fn is_closed_to(&mut self, _: SpaceId, _: &DeviceId) -> bool {
-        false
-    }
-
-    fn barrier(&mut self, _: SpaceId) -> u64 {
-        0
-    }
-
-    fn standing(&mut self, _: SpaceId, _: Option<u64>) -> Standing {
-        Standing::Ready
-    }
-
-    fn role(&mut self, _: SpaceId, _: &DeviceId) -> Result<Option<Role>, End> {
-        Ok(Some(Role::Reader))
-    }
-
-    fn frontier(&self, _: SpaceId) -> Offset {
-        self.store.log_end()
-    }
-
-    fn cut(&self, _: SpaceId, offset: Offset) -> Cut {
-        Cut((0..3).map(|node| Position { node, boot: BootId(1), offset }).collect())
-    }
-
-    fn locate(&self, cursor: &Cut) -> Option<Offset> {
-        Some(cursor.position(0)?.offset)
-    }
-
-    fn payload_part(&mut self, _: &PayloadKey, _: PayloadPart) -> Option<Bytes> {
-        None
+        self.save(&root.ty, root.id(), Some(&root), author, 0);
     }
 }
 

@@ -1,0 +1,86 @@
+//! A node with one space, which saves at once and lets everyone in.
+
+use bytes::Bytes;
+use instep_feed::{Recorder, Source, Standing};
+use instep_model::{Body, Change, DeviceId, Heads, Kind, Payload, Role, Root, Signature, SpaceId, TreeId, TypeName};
+use instep_store::{Offset, Store, Tip};
+use instep_wire::{BootId, Cut, End, PayloadKey, PayloadPart, Position};
+
+pub const SPACE: SpaceId = SpaceId([1; 32]);
+
+pub struct Node {
+    pub store: Store,
+    pub recorder: Recorder,
+}
+
+impl Node {
+    /// Saves a change with so many `bytes` of payload. It starts its tree if there is a `root`.
+    pub fn save(&mut self, ty: &TypeName, tree: TreeId, root: Option<&Root>, author: DeviceId, bytes: usize) {
+        let tip = self.store.stub(SPACE, ty, tree).unwrap().map_or_else(Tip::default, |stub| stub.held);
+        let body = Body {
+            parents: if root.is_some() { Heads::one(tree.as_change()) } else { tip.heads.clone() },
+            author,
+            time_ms: 1 << 40,
+            kind: Kind::Opaque,
+            mark: None,
+            payload: Payload::Inline(vec![0; bytes].into()),
+            signature: Signature([0; 64]),
+        };
+        let logged = self.store.log_change(SPACE, ty, root, &tip, &Change::new(tree, body).unwrap(), 0).unwrap();
+        if let Some(job) = self.store.log_sync_job() {
+            job.run();
+        }
+        self.recorder.showing(&self.store, &logged);
+        self.store.index_change(&logged).unwrap();
+    }
+}
+
+impl Source for Node {
+    fn store(&self, _: SpaceId) -> Result<&Store, End> {
+        Ok(&self.store)
+    }
+
+    fn last_changes(&self, space: SpaceId) -> Vec<(TypeName, Offset)> {
+        instep_feed::last_changes(&self.store, space)
+    }
+
+    fn me(&self) -> instep_model::NodeIndex {
+        0
+    }
+
+    fn recorder(&mut self) -> &mut Recorder {
+        &mut self.recorder
+    }
+
+    fn is_closed_to(&mut self, _: SpaceId, _: &DeviceId) -> bool {
+        false
+    }
+
+    fn barrier(&mut self, _: SpaceId) -> u64 {
+        0
+    }
+
+    fn standing(&mut self, _: SpaceId, _: Option<u64>) -> Standing {
+        Standing::Ready
+    }
+
+    fn role(&mut self, _: SpaceId, _: &DeviceId) -> Result<Option<Role>, End> {
+        Ok(Some(Role::Reader))
+    }
+
+    fn frontier(&self, _: SpaceId) -> Offset {
+        self.store.log_end()
+    }
+
+    fn cut(&self, _: SpaceId, offset: Offset) -> Cut {
+        Cut((0..3).map(|node| Position { node, boot: BootId(1), offset }).collect())
+    }
+
+    fn locate(&self, cursor: &Cut) -> Option<Offset> {
+        Some(cursor.position(0)?.offset)
+    }
+
+    fn payload_part(&mut self, _: &PayloadKey, _: PayloadPart) -> Option<Bytes> {
+        None
+    }
+}
