@@ -85,7 +85,6 @@ struct Site {
     slow_label: &'static str,
     job_time: Duration,
     slow_jobs: VecDeque<Job>,
-    writes_until: Now,
     now: Now,
 }
 
@@ -112,7 +111,6 @@ impl Site {
             slow_label,
             job_time,
             slow_jobs: VecDeque::new(),
-            writes_until: Now::MAX,
             now: Now::ZERO,
         }
     }
@@ -126,9 +124,7 @@ impl Site {
     fn play(&mut self, time: Duration) -> usize {
         while self.now < time {
             for _ in 0..self.times(Duration::from_secs(1)) {
-                if self.now < self.writes_until {
-                    self.node.add_tree();
-                }
+                self.node.add_tree();
                 if let Some(notice) = self.node.recorder.take() {
                     self.feed.hear(notice, self.now);
                 }
@@ -201,31 +197,4 @@ fn a_node_that_is_offered_thrice_the_pulls_that_it_can_read_keeps_ending_widenin
     let mut site = Site::new("read what a device lacks", Duration::from_secs(3) / PAGES as u32);
     let ended = site.play(Duration::from_secs(400));
     assert!(ended >= 100, "{ended} have ended, with time for 133");
-}
-
-#[test]
-fn bursts_of_pages_keep_no_edge_alive_once_much_of_the_type_has_changed() {
-    const BURST: u64 = 8;
-    let mut site = Site::new("build a page", Duration::from_millis(1));
-    for burst in 1..=40 {
-        site.play(Duration::from_secs(10 * burst));
-        for request in (0..BURST).map(|page| u64::MAX / 2 + BURST * burst + page) {
-            let what = Fetch::Page { first: Prefix(request), last: Prefix(request) };
-            site.feed.received(ConnId(0), ToNode::Fetch { channel: 1, request, ty: parts(), what }, site.now);
-        }
-    }
-    let passes = (site.feed.stats().totals.stored.pages_made - 39 * BURST) / PAGES;
-    assert!(passes >= 3, "{passes} passes, while the type has grown by a fifth");
-}
-
-#[test]
-fn an_extended_edge_ends_when_the_writes_do() {
-    let mut site = Site::new("build a page", Duration::from_millis(250));
-    site.writes_until = Duration::from_secs(50);
-    site.play(Duration::from_secs(55));
-    site.job_time = Duration::from_millis(1);
-    let before = site.feed.stats().totals.stored.pages_made;
-    site.play(Duration::from_secs(65));
-    let made = site.feed.stats().totals.stored.pages_made - before;
-    assert!(made >= PAGES, "only {made} pages have the last changes");
 }

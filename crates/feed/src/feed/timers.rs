@@ -49,7 +49,6 @@ impl Feed {
     pub(super) fn tidy(&mut self) {
         // Their runs go too, since those name types by places that a new start of the history would give out again.
         self.reset(self.spaces.abandoned(self.now).into_iter().map(|space| (space, End::Unavailable)));
-        self.relays.read_cache.tidy(self.now);
         let Self { config, spaces, runs, .. } = self;
         runs.tidy(config.run_cache_bytes, self.now);
         runs.stored.tidy(config, self.now);

@@ -10,7 +10,6 @@ use super::{
     mirror::{Forwarded, Mirror},
     note::{Asked, Note, Outbox},
     pool::Pool,
-    read_cache::ReadCache,
     supply::Supply,
 };
 
@@ -19,7 +18,6 @@ use super::{
 pub(crate) struct Relays {
     pub pools: BTreeMap<SpaceId, Pool>,
     pub supplies: BTreeMap<(SpaceId, NodeIndex), Supply>,
-    pub read_cache: ReadCache,
     pub mirrors: BTreeMap<SpaceId, Mirror>,
     pub outbox: Outbox,
     /// How many devices each space had here at the last measurement.
@@ -51,6 +49,11 @@ impl Relays {
     /// The space of each stream to a relay.
     pub fn supplied(&self) -> impl Iterator<Item = SpaceId> {
         self.supplies.keys().map(|(space, _)| *space)
+    }
+
+    /// Any one of the streams of `space`.
+    pub fn any_supply(&self, space: SpaceId) -> Option<&Supply> {
+        self.supplies.range((space, 0)..=(space, NodeIndex::MAX)).map(|(_, supply)| supply).next()
     }
 
     pub fn next_wake(&self) -> Option<Now> {

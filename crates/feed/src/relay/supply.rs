@@ -2,7 +2,11 @@
 //!
 //! Like a session, it has a cursor for each type and no queue.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, PoisonError},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use instep_model::{Selection, SpaceId};
@@ -52,6 +56,8 @@ pub(crate) struct Supply {
     reached: Offset,
     is_due: bool,
     pub inquiries: Inquiries,
+    /// All streams of the space have the same, so it ends with the last of them.
+    read_cache: Arc<Mutex<ReadCache>>,
     notes: u64,
     sent_bytes: u64,
     pub read_bytes: u64,
@@ -60,7 +66,14 @@ pub(crate) struct Supply {
 }
 
 impl Supply {
-    pub fn new(stream: StreamId, (after, content): (Option<Cut>, Selection), barrier: u64, now: Now) -> Self {
+    /// `sibling` is any other stream of the same space.
+    pub fn new(
+        stream: StreamId,
+        (after, content): (Option<Cut>, Selection),
+        barrier: u64,
+        sibling: Option<&Self>,
+        now: Now,
+    ) -> Self {
         let (token, made, cursors, goal, reached, inquiries, notes, sent_bytes, read_bytes) = Default::default();
         let (opening, barrier, is_due, sent_at, heard_at) = (Some(after), Some((barrier, 0)), true, now, now);
         Self {
@@ -77,12 +90,18 @@ impl Supply {
             reached,
             is_due,
             inquiries,
+            read_cache: sibling.map(|it| it.read_cache.clone()).unwrap_or_default(),
             notes,
             sent_bytes,
             read_bytes,
             sent_at,
             heard_at,
         }
+    }
+
+    /// Forgets the changes that the space's streams have read.
+    pub fn drop_content(&self) {
+        *self.read_cache.lock().unwrap_or_else(PoisonError::into_inner) = ReadCache::default();
     }
 
     pub fn is_started(&self) -> bool {
@@ -179,13 +198,7 @@ impl Supply {
     }
 
     /// The next note that is no answer, if one is due.
-    pub fn next_entries(
-        &mut self,
-        source: &dyn Source,
-        space: &mut Space,
-        read_cache: &mut ReadCache,
-        now: Now,
-    ) -> Result<Option<Down>, End> {
+    pub fn next_entries(&mut self, source: &dyn Source, space: &mut Space, now: Now) -> Result<Option<Down>, End> {
         if !self.has_entries_due() || !self.has_room(2) {
             return Ok(None);
         }
@@ -210,7 +223,7 @@ impl Supply {
                 self.goal = Some((goal, token, place));
                 return Ok(Some(Down::Stretch(parts, None)));
             } else {
-                let part = self.part(source, (history, place), goal.offset, room_bytes, read_cache, now)?;
+                let part = self.part(source, (history, place), goal.offset, room_bytes, now)?;
                 room_bytes = room_bytes.saturating_sub(part.entries.len());
                 parts.push(part);
             }
@@ -226,7 +239,6 @@ impl Supply {
         (history, place): (&History, usize),
         goal: Offset,
         room_bytes: usize,
-        read_cache: &mut ReadCache,
         now: Now,
     ) -> Result<Part, End> {
         let (cursor, store) = (self.cursors[place].0, source.store(history.space)?);
@@ -238,6 +250,7 @@ impl Supply {
         let has_content = self.content.contains(&history.ty) && history.reaches(from, Detail::Content);
         let (mut entries, mut through) = (Vec::new(), from);
         let excerpt = history.excerpt(from, history.content_end(from, goal).max(from));
+        let mut read_cache = self.read_cache.lock().unwrap_or_else(PoisonError::into_inner);
         for entry in excerpt.iter() {
             let start = entry.start.filter(|_| has_content);
             let read = |start| {
@@ -246,11 +259,7 @@ impl Supply {
                 stored.change.encode(&mut encoded);
                 Some(encoded)
             };
-            copy_out(
-                entry,
-                start.and_then(|start| read_cache.get(history.space, start, now, || read(start))),
-                &mut entries,
-            );
+            copy_out(entry, start.and_then(|start| read_cache.get(start, now, || read(start))), &mut entries);
             through = entry.end;
             if entries.len() >= room_bytes {
                 break;

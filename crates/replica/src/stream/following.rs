@@ -173,6 +173,11 @@ impl Following {
         self.beat.is_none_or(|beat| beat.covered < self.subscription.token()) || self.awaits_content()
     }
 
+    /// [`Requests::is_queued`].
+    pub(super) fn is_queued(&self, now: Now) -> bool {
+        self.requests.is_queued(now)
+    }
+
     /// Whether a change of node would interrupt nothing.
     pub(super) fn is_at_rest(&self) -> bool {
         self.covers(self.subscription.token()) && self.requests.is_empty()

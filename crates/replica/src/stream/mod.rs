@@ -457,7 +457,9 @@ impl Stream {
             Some(following) if following.beat().is_none() => Debt::Round,
             Some(_) => Debt::Answers,
         };
-        let debtor = Debtor { node, conn, space: self.space, debt: (is_flowing && has_room).then_some(debt) };
+        let is_queued = self.following().is_some_and(|following| following.is_queued(core.clock.now));
+        let debt = (is_flowing && has_room && !is_queued).then_some(debt);
+        let debtor = Debtor { node, conn, space: self.space, debt };
         let others = self.route.alternatives(node);
         let next = match core.net().watch_for_stall(&mut self.route.stall, debtor, &others) {
             Stall::Stay => return,

@@ -41,6 +41,8 @@ pub(super) struct Requests {
     /// The node has asked for no comparison, and no fetch of content, before these times.
     compare_at: Now,
     fill_at: Now,
+    /// The end of the pause after a page was put off.
+    queued_until: Now,
     /// How many fetches of content have been answered during that pause and not replaced. The node has room for those.
     freed: usize,
 }
@@ -48,7 +50,14 @@ pub(super) struct Requests {
 impl Default for Requests {
     fn default() -> Self {
         let window = Window::new(WINDOW_BYTES);
-        Self { open: BTreeMap::new(), window, compare_at: Now::ZERO, fill_at: Now::ZERO, freed: 0 }
+        Self {
+            open: BTreeMap::new(),
+            window,
+            compare_at: Now::ZERO,
+            fill_at: Now::ZERO,
+            queued_until: Now::ZERO,
+            freed: 0,
+        }
     }
 }
 
@@ -68,6 +77,11 @@ impl Requests {
     /// Whether a fetch of content has yet to be answered.
     pub fn await_content(&self) -> bool {
         self.open.values().any(|request| request.flight.is_some())
+    }
+
+    /// Whether the node has the device wait for its turn to widen. At another node it would only queue again.
+    pub fn is_queued(&self, now: Now) -> bool {
+        now < self.queued_until
     }
 
     /// How much content is on its way.
@@ -145,7 +159,11 @@ impl Requests {
         let at = now + Duration::from_millis(after_ms.clamp(10, 30_000).into());
         match request.asked {
             Asked::Compare(_) => self.compare_at = at,
-            Asked::Page { .. } | Asked::Pull(_) => self.fill_at = at,
+            Asked::Pull(_) => self.fill_at = at,
+            Asked::Page { .. } => {
+                self.fill_at = at;
+                self.queued_until = at;
+            }
         }
         Some(request)
     }

@@ -92,7 +92,6 @@ impl Feed {
     /// Ends all relaying of a space, in either role. The caller ends its sessions.
     pub(crate) fn forget_relaying(&mut self, space: SpaceId) {
         self.relays.pools.remove(&space);
-        self.relays.read_cache.forget(space);
         let supplied: Vec<_> = self.relays.supplies.keys().filter(|(of, _)| *of == space).copied().collect();
         for key in supplied {
             self.end_supply(key);

@@ -25,7 +25,8 @@ impl Feed {
         match (up, supply) {
             (Up::Follow(..), Some(_)) => {}
             (Up::Follow(after, content), _) if !self.relays.mirrors.contains_key(&space) => {
-                let supply = Supply::new(stream, (after, content), source.barrier(space), self.now);
+                let sibling = self.relays.any_supply(space);
+                let supply = Supply::new(stream, (after, content), source.barrier(space), sibling, self.now);
                 self.relays.supplies.insert(key, supply);
             }
             (Up::Leave, supply) => _ = supply.is_some().then(|| self.relays.supplies.remove(&key)),
@@ -116,7 +117,7 @@ impl Feed {
     fn next_down(&mut self, source: &mut impl Source, key @ (id, _): Key) -> Result<Option<Down>, End> {
         let (supply, space) = self.relays.supplies.get_mut(&key).zip(self.spaces.get(id)).ok_or(End::Unavailable)?;
         let (request, asked) = match supply.next_inquiry(space) {
-            None => return supply.next_entries(source, space, &mut self.relays.read_cache, self.now),
+            None => return supply.next_entries(source, space, self.now),
             Some(Inquiry::Send(answer)) => return Ok(Some(Down::Answer(answer.into()))),
             Some(Inquiry::Begin(request, asked)) => (request, asked),
         };

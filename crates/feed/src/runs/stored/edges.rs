@@ -2,7 +2,7 @@
 //!
 //! Each tree that has changed since that edge costs each device a pull, and a new edge costs the owner all pages again.
 //! Devices share a page only while its edge lasts. If edges moved on faster than all pages can be made, each device would wait for
-//! pages of its own. So an edge's life is extended while the node is behind with it.
+//! pages of its own. So an edge's life begins only once the node has caught up with it.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,11 +15,9 @@ use crate::space::Space;
 /// An edge serves for this long, unless the type has had more than one change for so many trees.
 const LIFE: Duration = Duration::from_secs(30);
 const TREES_PER_CHANGE: u64 = 8;
-/// The same for the time that a backlog adds. Beyond this, pulls cost more than a new pass.
-const TREES_PER_CHANGE_IF_EXTENDED: u64 = 16;
-/// That time ends once the type has not changed for so long, since the next edge would then cause no pulls at all.
-const QUIET: Duration = Duration::from_secs(3);
-/// With at most one change for so many, it serves for good.
+/// The same for one whose pages have been slow to come.
+const TREES_PER_CHANGE_IF_DEAR: u64 = 2;
+/// With at most one for so many, it serves for good.
 const TREES_PER_RARE_CHANGE: u64 = 4096;
 /// So many of a type's edges are remembered, for their stale pages.
 const MOST_EDGES: usize = 64;
@@ -28,22 +26,7 @@ const MOST_EDGES: usize = 64;
 #[derive(Debug)]
 struct Life {
     until: Now,
-    extended_until: Now,
-    /// Where the type's last change ends, and when that was first seen here.
-    changed: Offset,
-    changed_at: Now,
-}
-
-impl Life {
-    fn trees_per_change(&self, now: Now) -> u64 {
-        if now < self.until {
-            TREES_PER_CHANGE
-        } else if now < self.extended_until.min(self.changed_at + QUIET) {
-            TREES_PER_CHANGE_IF_EXTENDED
-        } else {
-            TREES_PER_RARE_CHANGE
-        }
-    }
+    trees_per_change: u64,
 }
 
 /// By space and place of the type.
@@ -64,19 +47,15 @@ impl Edges {
         let trees = history.state_at(limit).map_or(0, |state| state.trees);
         if let Some((&edge, life)) = edges.range_mut(..=limit).next_back().filter(|(edge, _)| **edge >= space.log.base)
         {
-            if life.changed != history.changed {
-                life.changed = history.changed;
-                life.changed_at = now;
-            }
             if has_backlog(edge) {
-                life.extended_until = now + LIFE;
+                *life = Life { until: now + LIFE, trees_per_change: TREES_PER_CHANGE_IF_DEAR };
             }
-            if !history.has_changed(edge, limit) || history.estimate(edge, limit) <= trees / life.trees_per_change(now)
-            {
+            let trees_per_change = if now < life.until { life.trees_per_change } else { TREES_PER_RARE_CHANGE };
+            if !history.has_changed(edge, limit) || history.estimate(edge, limit) <= trees / trees_per_change {
                 return edge;
             }
         }
-        edges.insert(limit, Life { until: now + LIFE, extended_until: now, changed: history.changed, changed_at: now });
+        edges.insert(limit, Life { until: now + LIFE, trees_per_change: TREES_PER_CHANGE });
         if edges.len() > MOST_EDGES {
             edges.pop_first();
         }
