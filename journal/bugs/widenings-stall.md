@@ -40,6 +40,29 @@ With three times the pulls that a node can read, it did its full work but ended 
 Sharing had a second price, which was read from the code and not measured. A tablet that gets under 300 kB/s races its node, and names a relay that has lost as slow. After three it stays with an owner, which is the bottleneck.
 A tablet that queues is owed nothing, and so does not race.
 
+## Starved nodes still collapse
+
+Six nodes shared one core, on a machine with a load of 40 to 180. 900 tablets each widened by 275,000 trees within 150 s, at 200 changes a second to that type. Writes stopped at 170 s, and the run gave up at 290 s.
+Rows were not all run side by side, and the last run of the first row shared the busiest spell with the last row.
+
+| nodes | millions of trees served in the first 150 s | in all, of about 257 | runs in which all ended |
+|---|---|---|---|
+| before both changes | 51, 60, 31 | 257, 256, 203 | 2 of 3 |
+| **as released** | 66 | 258 | 1 of 1 |
+| no longer life for an edge while more pulls wait than pages | 54 | 145 | 0 of 1 |
+| a longer life only until a sixteenth of the type has changed | 67 | 181 | 0 of 1 |
+| that, and only while the type keeps changing | 45, 48 | 158, 181 | 0 of 2 |
+
+**So these runs show no gain from the two changes to the nodes, and perhaps a loss.** The test has pages or pulls to spare, and these nodes had neither.
+Runs that gave up with real tablets unfinished also report `wrong_content`. The checker compares the content of pending trees too, which would explain that, but it was not looked into.
+
+- An old edge causes pulls, which have four jobs where pages have one. So the pass takes longer, and the edge grows older, even after writes have stopped.
+- A relay keeps a quiet type's pages for good, even if its owner made them for an older edge. This was read from the code.
+- A relay's six requests wait behind all the pages that its owner's own devices want. Relays fetched under one page a second for a minute.
+- A wait for pages is no backlog, so everybody is admitted during one.
+
+The last two rows came too late for the release. Try them next, with relays' pages first in line, and pages ahead of pulls.
+
 ## Not built
 
 | idea | why not |
