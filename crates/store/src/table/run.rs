@@ -531,7 +531,7 @@ impl Run {
         read: impl FnOnce([&[u8]; 2], Option<&[u8]>) -> T,
     ) -> io::Result<Probe<T>> {
         let Some(at) = self.group_of(start) else { return Ok(Probe::Absent) };
-        let Some(group) = self.group(at)? else { return Ok(Probe::Unsure) };
+        let Some(group) = self.group(at)?.filter(|group| group.len() > 0) else { return Ok(Probe::Unsure) };
         if !filter::may_have(group.extra(), hash) {
             return Ok(Probe::Absent);
         }
