@@ -20,6 +20,8 @@ A second run of the large space, under more load, took up to 2.7 times as long t
 
 HTTP and the command include the time that Python takes to parse their JSON.
 
+One later run at 300,000 gave these for Python, HTTP and the command: a query 0.11, 0.33 and 8.3 ms; conflicts 77, 74 and 87; listing all 1,755, 954 and 1,556. Making the table took 9.7 s.
+
 ## The gaps that were closed
 
 | gap, at 300,000 | cause | now |

@@ -26,3 +26,15 @@ and on a loaded machine the device had been quicker than the command. The stack 
 
 `fetching::a_sync_ends_although_something_is_always_pending` failed after a change to the messages. It wanted more than five photos pending 100 ms after the `sync`, which depends on how soon the writer's next ones are saved.
 A review ran 16 seeds at both commits: that held for 6 before the change and 8 after it, so the product had got no worse. The test now runs all 16. Each has the old limit for the `sync`, and must have those photos pending within 0.5 s, and one within 100 ms.
+
+## One real device against four light ones
+
+`light_devices_take_what_real_ones_do_past_the_history` failed once, at a load of over 100. After 5 s away its one real device took 0.39 MB, and the light ones 0.27.
+The first guess was a race's burst, but the return was too short for one. The second was the old connection's last bytes, but shorter absences showed those to be 26 kB at most.
+In 12 further runs both kinds took 0.25 to 0.29 MB. With 14 runs on six cores, the real one took 0.13 to 0.44 MB, all on one connection, and one run failed in the same way.
+So the load probably decides how far behind each is when its link goes. The test is unchanged, and CI now gives the workloads the machine to themselves.
+
+## The fuzzer's inputs move with the code
+
+Its seed is fixed, but coverage steers it. After unrelated changes it found a panic in a look-up, on a group's index with no entry. That takes damage with a right checksum.
+The look-up now leaves such a group to a cursor, and the input is in `fuzz/regressions`.
