@@ -76,7 +76,7 @@ class Deleting(Moves):
         name = f"doomed-{len(self.rig.entries)}"
         space, where = self._create(name)
         files = self.rig.folder / f"{name}.files"
-        markers, write = self._fill(files, where), ("put", "--type", "order", files / "0", *where)
+        markers, write = self._fill(files, where), ("put", "--type", "order", files / "0", "--as=bytes", *where)
         with self._devices_offline():
             self.rig.must(*write)
         owners = self._copy_an_owner(space, markers[0])
@@ -111,7 +111,7 @@ class Deleting(Moves):
         back_up = ("cluster", "backup", self.cluster.folder, backup, "--undo-days", 0)
         self.rig.must(*back_up)
         with self._devices_offline():
-            self.rig.must("put", self.rig.folder / f"{name}.files" / "3", "--object", objects[0], *where)
+            self.rig.must("put", self.rig.folder / f"{name}.files" / "3", "--as=bytes", "--object", objects[0], *where)
         shutil.copytree(tablet, old)
         owners = self._copy_an_owner(space, markers[0])
 
