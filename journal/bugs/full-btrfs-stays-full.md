@@ -10,3 +10,6 @@ The cause has not been traced.
 Nothing was changed for it.
 
 That case was then played with all three disks full: on btrfs with changes of 1 kB and of 250 bytes, and with one on btrfs beside two on ext4. All nodes recovered, in 5 to 9 s, once each. A tmpfs was not among them.
+
+**Seen again.** That case then failed in a run of CI, with only the one node full. It was far behind and taking heads, and from 26 s after it had filled it logged "cannot pack the log" for want of room.
+So the other owners play no part, and it is a race. Whether btrfs gives freed room back too late, or other writes take it first, is not known. Nothing was fixed: the case is unchanged, and now listed as expected to fail.
