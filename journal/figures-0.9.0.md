@@ -18,6 +18,23 @@
 
 There is no gain for a minute away. The crowd adds the same in both, so the further 8% of CPU is spent on the steady load. It was not profiled here.
 
+The same comparison was made again at 3eea11bc, with seeds 9701 to 9703. The manual gives these runs. All six counted, and none had a violation.
+
+| | 05f3fbe2 | 3eea11bc |
+|---|---|---|
+| time to step at p99 | 7.10, 5.84, 5.80 s | 5.59, 5.80, 6.38 s |
+| the median | 6.04, 5.04, 5.15 s | 5.07, 5.12, 5.54 s |
+| the slowest | 7.58, 6.44, 6.59 s | 5.69, 6.05, 6.91 s |
+| the slower of two tablets without a cursor | 6.44, 5.53, 5.64 s | 5.26, 5.47, 5.83 s |
+| saves: median; p99 | 17, 16, 16; 599, 92, 161 ms | 18, 21, 21; 225, 214, 258 ms |
+| the nodes' core-seconds | 201, 191, 194 | 195, 217, 216 |
+| a node's peak memory | 1,463, 1,328, 1,368 MB | 1,675, 1,595, 1,533 MB |
+| what the crowd added, in ms for each MB | 3.0, 2.7, 2.8 | 2.9, 2.6, 3.0 |
+| the runner was late by | 479, 44, 52 ms | 43, 67, 97 ms |
+| processors waited for the host's | 19, 18, 16 s | 6, 2, 20 s |
+
+These show no gain either. The two faster runs of 3eea11bc had the quietest host, and in the slowest run of 05f3fbe2 the runner itself was late.
+
 ## Against the first working version
 
 `workloads/targets/scaled.toml`, three alternations:
