@@ -66,3 +66,7 @@ The last may be no bug. Its scenario counts the runs that a node makes from its 
 | 10 at 150 kbit/s, 2 s apart | 433 | 259 |
 
 These are small spaces, and runs differ in cost. Measure `session/renewing.rs` at full size, and remove the move if it gains nothing there either.
+
+## The last sweep
+
+At 233561f6, 2 of the seeds from 64,000 to 68,999 failed. 67202 is the batch that waits on a full disk, and 64069 is [a new wrong answer](bugs/saved-batch-is-refused-to-a-revoked-tablet.md).

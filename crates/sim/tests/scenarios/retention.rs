@@ -529,3 +529,48 @@ fn discarding_an_expired_write_gives_up_none_of_its_batch() {
     world.call(tablet, |replica, now| replica.retry_refused(space, now)).unwrap();
     world.wait_saved(written[0].change);
 }
+
+/// Has a tablet write an order and edit a photo in one batch. It is cut off between the verdict and the feed's echo.
+fn cut_off_once_saved(world: &mut World, tablet: Tablet, photo: instep_model::TreeId) {
+    world.sync(tablet);
+    let writes = [Target::Create("order".parse().unwrap()), Target::Append { object: photo, parents: None }];
+    world.write_batch(tablet, writes.map(|target| (target, None)).into()).unwrap();
+    while world.status(tablet).unsaved > 0 {
+        world.run_for(std::time::Duration::from_micros(20));
+    }
+    world.isolate(tablet);
+    world.drop_connections(tablet, None);
+}
+
+/// An open bug: the node refuses the whole of the repeated offer.
+#[test]
+#[should_panic(expected = "saved writes are refused")]
+fn a_saved_batch_is_not_refused_after_a_part_has_expired_and_its_author_is_revoked() {
+    let (mut world, writer, _) = depot(Options::small(22));
+    let tablet = world.join(writer.space, &["photo", "order"]);
+    let photo = fill(&mut world, writer, "photo", 1, None)[0];
+    cut_off_once_saved(&mut world, tablet, photo);
+    expire_all(&mut world, writer.space);
+    world.grant(&[tablet], None);
+    world.run_for(secs(5));
+    world.reconnect(tablet);
+    world.run_for(secs(60));
+    assert_eq!(world.status(tablet).refused, 0, "saved writes are refused");
+}
+
+#[test]
+fn a_saved_batch_that_a_restore_has_lost_is_refused_if_its_author_is_revoked() {
+    let (mut world, writer, _) = depot(Options::small(22));
+    let tablet = world.join(writer.space, &["photo", "order"]);
+    let photo = fill(&mut world, writer, "photo", 1, None)[0];
+    world.settle();
+    let backups = Vec::from_iter(world.nodes().iter().map(|node| world.disk(*node).snapshot()));
+    cut_off_once_saved(&mut world, tablet, photo);
+    world.isolate(writer);
+    world.restore_cluster(&backups);
+    world.grant(&[tablet], None);
+    world.run_for(secs(30));
+    world.reconnect(tablet);
+    world.run_for(secs(90));
+    assert_eq!(world.status(tablet).refused, 2);
+}
