@@ -20,6 +20,8 @@ def show_logs(rig: Rig) -> None:
 
 def play(name: str, program: Path, folder: Path, verdict: Path, is_control: bool) -> None:
     shell("ip", "link", "set", "lo", "up")
+    # faketime names files there for its process id, and ids repeat among the cases' namespaces.
+    shell("mount", "-t", "tmpfs", "shm", "/dev/shm")
     case = all_cases()[name]
     if not case.is_on_disk:
         # In memory, no case waits for the fsyncs of another.
