@@ -50,13 +50,14 @@ def _is_left_out(office: Device, ran: Ran, status: str) -> Seen:
     orders = [_named(office, f"W{number}") for number in range(ORDERS)]
     stale = sum(order["value"]["status"] != status for order in orders)
     conflicts = sum(bool(order["conflicts"]) for order in orders)
-    seen = f"exit {ran.code}, {ran.out!r}, notes {ran.error!r}; {stale} of {ORDERS} rows are not in, {conflicts} in conflict"
+    seen = f"exit {ran.code}, {ran.out!r}, notes {ran.error!r}; "
+    seen += f"{stale} of {ORDERS} rows are not in, {conflicts} in conflict"
     return ran.code == 0 and stale > 0, seen
 
 
 @case(20)
 def named_import_just_after_an_outage_drops_its_rows(rig: Rig) -> Seen:
-    """Orders go from open to held and back. The laptop misses the middle file, and its network is back before its import.
+    """Orders go from open to held and back. The laptop misses the middle file, and is online before its import.
 
     In the control it has dialled again by then."""
     rig.start()
@@ -106,7 +107,9 @@ def query_after_a_sync_connects_and_shows_half_a_batch(rig: Rig) -> Seen:
 
 @case(20)
 def round_trips_of_a_folder_export_old_records_and_use_up_types(rig: Rig) -> Seen:
-    """A folder is exported, a manual in it is edited, and it is imported again, twice. The control exports only the manuals."""
+    """A folder is exported, a manual in it is edited, and it is imported again, twice.
+
+    The control exports only the manuals."""
     rig.start()
     office, copy = rig.device("office"), rig.folder / "copy"
     here, only = ("--device", office.data), ("--type", "md") * rig.is_control
@@ -224,7 +227,7 @@ def search_misses_the_word_after_a_line_break_in_a_list(rig: Rig) -> Seen:
 
 @case(90)
 def import_on_a_full_disk_never_ends(rig: Rig) -> Seen:
-    """The laptop's disk has no room for the latest heads, and the space is then idle. In the control the disk has room."""
+    """The laptop's disk has no room for the latest heads, and the space is then idle. The control's has room."""
     rig.start()
     disk, manuals = rig.disk(Disk, 128), rig.folder / "manuals"
     office, laptop = rig.device("office"), rig.device("laptop", disk=disk)

@@ -216,7 +216,7 @@ def table_needs_room_outside_the_devices_folder(rig: Rig) -> Seen:
     rig.start()
     os.environ["TMPDIR"] = str(rig.disk(Disk, 200 if rig.is_control else 1).path)
     tablet = rig.device("tablet")
-    for part in range(8):
+    for _ in range(8):
         tablet.batch([{"type": "order", "patch": {"customer": os.urandom(60).hex()}} for _ in range(5000)])
     status, reply = tablet.call("PUT", f"{tablet.base}/tables/order", {"indexes": [["customer"]], "search": []})
     free = shutil.disk_usage(tablet.data).free >> 20

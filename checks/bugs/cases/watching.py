@@ -21,7 +21,7 @@ SERVICE_USER = 64_000
 
 def _listed(rig: Rig, device: Device) -> Json:
     (row,) = [it for it in json.loads(rig.instep("cluster", "devices", rig.cluster, "--json")) if it["id"] == device.id]
-    return row
+    return dict(row)
 
 
 def _clock_ms() -> int:
@@ -134,7 +134,10 @@ def _far_operator(rig: Rig) -> tuple[int, Device]:
         handle.flush()
     office.stop()
     stolen = rig.device("stolen")
-    listed = lambda: json.loads(rig.instep("space", "list", "--json", *rig.admin))  # noqa: E731
+
+    def listed() -> Any:
+        return json.loads(rig.instep("space", "list", "--json", *rig.admin))
+
     until(lambda: all(len(it["bytes_by_type"]) >= 12 for it in listed()), "the sizes are known", 60, 1)
     time.sleep(6)
     need(rig.is_healthy(30), "the cluster is healthy")
@@ -236,14 +239,20 @@ def stolen_tablet_is_served_while_the_revocation_waits_for_other_spaces(rig: Rig
     nodes = rig.start(6)
     side_by_side(lambda number: rig.new_space(f"depot{number}"), range(500), 4)
     spaces = json.loads(rig.instep("space", "list", "--json", *rig.admin))
-    stopped = lambda pair: [it["id"] for it in spaces if set(pair) <= set(it["owners"])]  # noqa: E731
+
+    def stopped(pair: tuple[int, int]) -> list[str]:
+        return [it["id"] for it in spaces if set(pair) <= set(it["owners"])]
+
     pair = max(itertools.combinations(range(6), 2), key=lambda pair: len(stopped(pair)))
     rig.space = next(it["id"] for it in spaces if not set(pair) & set(it["owners"]))
     office, stolen = rig.device("office"), rig.device("stolen")
     dead, other = (nodes[index] for index in pair)
     dead.kill()
     other.kill() if rig.is_control else rig.firewall.part(other, nodes)
-    status = lambda: json.loads(rig.instep("cluster", "status", rig.cluster, "--json"))  # noqa: E731
+
+    def status() -> Any:
+        return json.loads(rig.instep("cluster", "status", rig.cluster, "--json"))
+
     until(lambda: len(status()["spaces_unavailable"]) == len(stopped(pair)), "status knows what cannot save")
     aside(rig.attempt, "cluster", "revoke", rig.cluster, stolen.id)
     time.sleep(30)
@@ -278,7 +287,10 @@ def free_disk_space_is_not_measured_again_after_the_disk_has_stalled(rig: Rig) -
     need(rig.is_healthy(30), "the cluster is healthy again")
     (disk.path / "filler").write_bytes(b"x" * (disk.free() - (24 << 20)))
     need(disk.free() < 28 << 20, "under a tenth is free")
-    row = lambda: json.loads(rig.instep("cluster", "status", rig.cluster, "--json"))["nodes"][0]  # noqa: E731
+
+    def row() -> Any:
+        return json.loads(rig.instep("cluster", "status", rig.cluster, "--json"))["nodes"][0]
+
     took = waited(lambda: "low on disk space" in row()["state"], 60, 1)
     told = int(node.metric("disk_free_bytes")) >> 20
     return took > 60, f"with {disk.free() >> 20} MiB free, the metric has {told}, and status warns {after(took)}"
