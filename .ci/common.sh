@@ -2,6 +2,7 @@
 # What the steps share. Each sources this first. It moves to the checkout, and makes $work, which goes when the step ends.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
+checkout=$PWD
 target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
 mkdir -p "$target"
 work=$(mktemp -d)
@@ -30,7 +31,7 @@ use_quick_releases() {
 
 # Cargo lets one build at a time into a target folder. Beside other steps, this gives the step's further builds their own.
 build_apart() {
-  [ -z "${SIDE_BY_SIDE:-}" ] || export CARGO_TARGET_DIR=$target/steps/${0##*/}
+  [ -z "${SIDE_BY_SIDE:-}" ] || export CARGO_TARGET_DIR=$target/steps/${build_name:-${0##*/}}
 }
 
 # The same for a step that builds the bindings. The first time, it starts from a copy of what all such steps need.
@@ -42,6 +43,26 @@ build_bindings_apart() {
   CARGO_TARGET_DIR=$shared PROFILE=dev flock "$shared" \
     sh -c '[ -x "$0/debug/uniffi-bindgen" ] || bindings/generate swift "$1"' "$shared" "$work/unused"
   cp -a "$shared" "$CARGO_TARGET_DIR"
+}
+
+# Builds the Python package, and installs it for this step. It needs maturin.
+install_wheel() (
+  build_name=wheel build_bindings_apart
+  cd bindings/python
+  maturin build --quiet --profile dev --out "$work"
+  pip install --quiet --disable-pip-version-check "$work"/instep-*.whl
+)
+
+# Builds the earlier releases, as $releases/instep-VERSION. It needs the git history.
+build_earlier_releases() {
+  local release
+  releases=$target/steps/earlier
+  for release in 0.8.0:ccdbf577 0.9.0:ad17d811; do
+    [ ! -x "$releases/instep-${release%:*}" ] || continue
+    git archive --prefix "${release#*:}/" "${release#*:}" | tar -xC "$work"
+    (cd "$work/${release#*:}" && CARGO_TARGET_DIR=$releases CARGO_INCREMENTAL=0 nice cargo build --quiet -p instep)
+    cp "$releases/debug/instep" "$releases/instep-${release%:*}"
+  done
 }
 
 # Runs a command while no other step installs packages.
@@ -62,5 +83,5 @@ need() {
 need_python() {
   python3 -m venv "$work/venv"
   PATH=$work/venv/bin:$PATH
-  pip install --quiet --disable-pip-version-check "$@"
+  pip install --quiet --disable-pip-version-check --constraint "$checkout/.ci/python-tools.txt" "$@"
 }
