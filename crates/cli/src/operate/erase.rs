@@ -18,7 +18,7 @@ use crate::transfer::open_input;
 
 #[derive(Args)]
 pub struct Erase {
-    /// The space's name, id or id prefix
+    /// The space's name, or its whole id
     space: String,
     /// The objects' whole ids, as `instep ls` prints them
     #[arg(value_name = "OBJECT", required_unless_present = "from")]
@@ -39,7 +39,7 @@ pub struct Erase {
 impl Erase {
     pub async fn run(self) -> Result<()> {
         let client = self.access.client()?;
-        let space = space_id(&client, &self.space).await?;
+        let space = space_id(&client, &self.space);
         let given = self.read_objects(space)?;
         let members = client.members_among(space, &[client.id()]).await.map_err(in_space(&self.space))?;
         ensure!(

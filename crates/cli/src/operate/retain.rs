@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::cluster::expire::note_before_rule;
 use super::journal::JournalFolder;
-use super::space::{Access, in_space, space_id};
+use super::space::{Access, in_space, space_id, space_to_read};
 use super::survey::{Depth, Survey};
 use crate::exit::bad_input;
 use crate::output::{Format, count, is_answered_yes, note, plain};
@@ -29,7 +29,7 @@ const USUAL_OBJECTS: u64 = 3_000_000;
 
 #[derive(Args)]
 pub struct Retain {
-    /// The space's name, id or id prefix
+    /// The space's name or id. To show its rules, a prefix of the id will do
     space: String,
     /// The type. Without it, the space's rules are shown
     #[arg(long = "type", value_name = "TYPE", requires = "keep")]
@@ -81,7 +81,7 @@ pub fn date(time_ms: u64) -> String {
 
 pub async fn run(Retain { space: given, ty, keep, even_if_edited, yes, access, format }: Retain) -> Result<()> {
     let client = access.client()?;
-    let space = space_id(&client, &given).await?;
+    let space = if keep.is_some() { space_id(&client, &given) } else { space_to_read(&client, &given).await? };
     let mut periods = client.periods(space).await.map_err(in_space(&given))?;
     if let Some((ty, Keep(keep_ms))) = ty.zip(keep) {
         let rules = periods.members.retentions();

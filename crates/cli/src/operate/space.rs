@@ -74,7 +74,7 @@ pub enum Command {
                       Example:\n  instep space delete north --cluster cluster.toml --admin admin.key"
     )]
     Delete {
-        /// The space's name, id or id prefix
+        /// The space's name, or its whole id
         space: String,
         /// Do not ask first
         #[arg(long)]
@@ -95,7 +95,7 @@ pub enum Command {
     /// Move a space to other nodes while it goes on saving; takes the cluster's admin key
     #[command(after_help = "Example:\n  instep space move north --cluster cluster.toml --admin admin.key")]
     Move {
-        /// The space's name, id or id prefix
+        /// The space's name, or its whole id
         space: String,
         /// Its three new owners, the home first [default: the group with the fewest bytes and devices]
         #[arg(long, value_name = "N,N,N", value_parser = space_move::parse_owners)]
@@ -139,7 +139,7 @@ pub struct Access {
 
 #[derive(Args)]
 pub struct Whom {
-    /// The space's name, id or id prefix
+    /// The space's name, or its whole id
     space: String,
     #[command(flatten)]
     devices: Devices,
@@ -175,7 +175,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Retain(retain) => super::retain::run(retain).await,
         Command::Move { space, to, access } => {
             let client = access.client()?;
-            let id = space_id(&client, &space).await?;
+            let id = space_id(&client, &space);
             client.members_among(id, &[]).await.map_err(in_space(&space))?;
             space_move::run(&client, &access.admin, &access.cluster, id, to).await
         }
@@ -204,13 +204,16 @@ fn parse_name(name: &str) -> Result<String> {
     Ok(name.into())
 }
 
-/// The space with this id or name or, failing that, the one whose id starts so. Only the cluster's admin can list
-/// spaces, so for other keys a prefix is just a name.
-pub(super) async fn space_id(client: &Client, given: &str) -> Result<SpaceId> {
-    if let Ok(id) = given.parse() {
-        return Ok(id);
-    }
-    let named = SpaceId::named(&client.map().admin, given);
+/// The space with this name or whole id. A command that writes takes no prefix, since a mistyped name such as 4711 may be
+/// how the id of another space starts.
+pub(super) fn space_id(client: &Client, given: &str) -> SpaceId {
+    given.parse().unwrap_or_else(|_| SpaceId::named(&client.map().admin, given))
+}
+
+/// [`space_id`] or, if there is no such space, the one whose id starts so. Only the cluster's admin can list spaces, so for
+/// other keys a prefix is just a name.
+pub(super) async fn space_to_read(client: &Client, given: &str) -> Result<SpaceId> {
+    let named = space_id(client, given);
     let may_be_prefix = given.len() >= SHORTEST_SPACE_PREFIX && given.chars().all(|c| c.is_ascii_hexdigit());
     if !may_be_prefix || !matches!(client.members_among(named, &[]).await, Err(ClientError::NoSuchSpace)) {
         return Ok(named);
@@ -226,9 +229,10 @@ pub(super) async fn space_id(client: &Client, given: &str) -> Result<SpaceId> {
 
 pub(super) fn in_space(space: &str) -> impl Fn(ClientError) -> anyhow::Error {
     move |error| match error {
-        ClientError::NoSuchSpace => {
-            failure(Code::NotFound, format!("space {space:?}: {error}; `instep space list` shows the spaces"))
-        }
+        ClientError::NoSuchSpace => failure(
+            Code::NotFound,
+            format!("space {space:?}: {error}; `instep space list` shows their names and whole ids"),
+        ),
         ClientError::Revoked(devices) => bad_input(format!(
             "nothing was changed: space {space:?} has revoked {}; leave those out, or give --reinstate to let them in again",
             name_some(&devices)
@@ -265,7 +269,7 @@ async fn set_grant(access: &Access, whom: Whom, grant: Option<&Grant>, reinstate
     let client = &access.client()?;
     let map = client.map();
     let DeviceList { devices, labels } = whom.devices.read(&map)?;
-    let space = space_id(client, &whom.space).await?;
+    let space = space_id(client, &whom.space);
     let asked = device_list::to_look_up(&devices);
     let mut members = client.members_among(space, &asked).await;
     // Devices will bring back a space that the backups lack, with the members that they last saw.
@@ -334,7 +338,7 @@ async fn is_closed(client: &Client, space: SpaceId) -> bool {
 async fn delete_space(access: &Access, given: &str, yes: bool) -> Result<()> {
     let client = access.client()?;
     read_admin_key(&access.admin, &client.map()).context("only the cluster's admin deletes spaces")?;
-    let space = space_id(&client, given).await?;
+    let space = space_id(&client, given);
     let members = match client.members_among(space, &[]).await {
         Err(ClientError::Deleted(_)) => None,
         members => Some(members.map_err(in_space(given))?),
@@ -387,7 +391,7 @@ async fn list_spaces(access: &Access, deleted: bool, format: Format) -> Result<(
 }
 
 async fn list_members(client: &Client, space: &str, format: Format) -> Result<()> {
-    let id = space_id(client, space).await?;
+    let id = space_to_read(client, space).await?;
     let members = client.members(id).await.map_err(in_space(space))?;
     let mut out = BufWriter::new(io::stdout().lock());
     let grants = members.iter().filter_map(|(device, _)| Some((device, members.grant(&device)?)));
