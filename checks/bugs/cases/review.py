@@ -138,7 +138,7 @@ def backup_gives_up_its_only_copy_after_disks_were_rolled_back(rig: Rig) -> Seen
     addresses = [node.address for node in nodes]
     for node in nodes:
         node.wipe()
-    rig.instep("cluster", "rebuild", rig.cluster, *addresses)
+    rig.instep("cluster", "rebuild", rig.cluster, *addresses, "--yes")
     for _ in addresses:
         rig.new_node().start()
     rig.ready()

@@ -6,6 +6,7 @@ mod fleet;
 mod reshaping;
 mod restoring;
 mod retention;
+mod slips;
 mod zones_and_cuts;
 
 use std::fs;
@@ -371,7 +372,7 @@ fn devices_are_enrolled_from_a_file_or_not_at_all() {
     assert_eq!(members(), format!("{a} writer\n{b} writer\n"));
     let from_powershell = format!("\u{feff}{a}\r\n").encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>();
     fs::write(shell.path("list"), from_powershell).unwrap();
-    shell.run(&format!("space revoke {} --from list {ACCESS}", &id[..8]));
+    shell.run(&format!("space revoke {} --from list {ACCESS}", id.trim()));
     assert_eq!(
         shell.json(&format!("space members north {ACCESS}"))["members"],
         json!([{"device": b, "role": "writer"}])

@@ -190,7 +190,7 @@ impl ClusterMap {
     /// The same map, for a cluster that takes the place of a `lost` one.
     pub fn superseding(self, admin: &SecretKey, lost: &Self) -> Result<Self, MapError> {
         let superseded = lost.nodes.iter().chain(&lost.superseded).take(limits::NODES).cloned().collect();
-        Self { superseded, ..self }.signed(admin)
+        Self { superseded, fork: lost.fork, ..self }.signed(admin)
     }
 
     /// The same map, for a second cluster beside the one that it was copied from.

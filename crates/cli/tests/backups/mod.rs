@@ -33,7 +33,7 @@ fn members(shell: &Shell, space: &str) -> String {
 
 /// Rebuilds the cluster at these addresses, and starts its nodes.
 pub fn rebuild(shell: &Shell, addresses: &[String], start: impl Fn(usize) -> Running) -> Vec<Running> {
-    shell.run(&format!("cluster rebuild c {}", addresses.join(" ")));
+    shell.run(&format!("cluster rebuild c --yes {}", addresses.join(" ")));
     let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
     map.nodes.iter().map(|node| start(node.index.into())).collect()
 }
@@ -250,7 +250,7 @@ fn a_space_that_was_deleted_after_the_backup_stays_so_except_in_a_separate_clust
     assert_eq!(shell.run("verify later"), verified, "the old deletion has pruned a live space");
 
     drop(up);
-    shell.run(&format!("cluster rebuild c {}", addresses(&shell).join(" ")));
+    shell.run(&format!("cluster rebuild c --yes {}", addresses(&shell).join(" ")));
     let _up = shell.start("cluster up c", "ready");
     shell.run("cluster restore c b --yes");
     once_recovered(&shell, "c");
@@ -264,7 +264,7 @@ fn a_local_cluster_that_is_rebuilt_at_other_addresses_starts_none_of_its_old_nod
     let up = shell.start("cluster up c", "ready");
     let ports = [(); 3].map(|()| reserve_port());
     drop(up);
-    shell.run(&format!("cluster rebuild c {} {} {}", ports[0].1, ports[1].1, ports[2].1));
+    shell.run(&format!("cluster rebuild c --yes {} {} {}", ports[0].1, ports[1].1, ports[2].1));
     assert_eq!(shell.start("cluster up c", "ready").nodes.len(), 3);
 }
 

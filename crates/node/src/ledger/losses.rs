@@ -50,6 +50,11 @@ impl Closure {
         self.nodes.keys().chain(self.spaces.keys()).copied()
     }
 
+    /// Those of [`Closure::losses`] in which a node has lost data.
+    pub fn losses_of_nodes(&self) -> impl Iterator<Item = LossId> {
+        self.nodes.keys().copied()
+    }
+
     /// The nodes that have lost data.
     pub fn nodes(&self) -> BTreeSet<NodeIndex> {
         self.nodes.values().copied().collect()

@@ -8,13 +8,12 @@ use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS};
 use instep_net::{Client, ClusterFolder, Stopwatch, read_cluster, read_key, write_cluster};
 use instep_node::{AdminReply, AdminRequest, Status};
 
-use super::admin_client;
 use super::listing::Listing;
 use super::proposing::{LOOK_EVERY, propose};
 use super::rebuild::era_clock;
-use super::restore::Unfinished;
 use super::retirement::{Retirement, numbers_in};
 use super::watching::watch;
+use super::{admin_client, unfinished};
 use crate::operate::journal;
 use crate::operate::survey::{Depth, Survey, ask_each};
 use crate::output::note;
@@ -25,14 +24,10 @@ const SETTLING: Duration = Duration::from_secs(10);
 pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     let client = admin_client(folder)?;
     Survey::take(&client, Depth::Nodes).await.require_newest()?;
-    ensure!(
-        accept_loss || !Unfinished::is_marked(folder),
-        "nothing was opened: no restore has ended since the cluster was rebuilt, or since one was begun; run \
-         `instep cluster restore`, or give --accept-loss to go on with what the cluster has"
-    );
     let listed = Listing::shown(folder);
     let survey = settled(&client).await?;
     if !accept_loss {
+        ensure_all_is_restored(folder, &survey)?;
         ensure_no_space_is_left_behind(&survey)?;
     }
     let (closure, closed) = (survey.closure(), Vec::from_iter(survey.closed_spaces()));
@@ -63,8 +58,18 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
             note(format_args!("Node {} had been removed, and the restore has brought it back.", node.index));
         }
     }
-    Unfinished::clear(folder)?;
+    unfinished::forget(folder)?;
     Ok(writeln!(io::stdout(), "the cluster is open to devices; spaces that were closed: {}", closed.len())?)
+}
+
+fn ensure_all_is_restored(folder: &ClusterFolder, survey: &Survey) -> Result<()> {
+    if let Some(left) = unfinished::left_to_do(folder, &survey.closure())? {
+        bail!(
+            "nothing was opened: {left}; run `instep cluster restore`, or give --accept-loss to go on with what the \
+             cluster has"
+        );
+    }
+    Ok(())
 }
 
 /// Nodes that were added after the backups know nothing of the restore. Cut off from it, they go on saving under their

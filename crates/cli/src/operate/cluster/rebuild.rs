@@ -1,16 +1,13 @@
 //! `instep cluster rebuild`: a lost cluster's next map, of a new era and with none of its nodes.
 
-use std::io::{IsTerminal, stdin};
-
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use instep_model::NodeIndex;
 use instep_net::{clock_ms, read_cluster, read_key, write_cluster, write_key};
 
 use super::proposing::take_turn;
-use super::restore::Unfinished;
 use super::retirement::{Retirement, numbers_in, unused_index};
-use super::{Folder, admin_client, first_map};
+use super::{Folder, admin_client, first_map, unfinished};
 use crate::exit::bad_input;
 use crate::operate::survey::{Depth, Survey};
 use crate::output::{is_answered_yes, note, print};
@@ -25,7 +22,7 @@ pub struct Rebuild {
     /// Make a second cluster from a copy of the folder, as for a drill, and leave the old nodes and their devices alone
     #[arg(long)]
     separate: bool,
-    /// Do not ask first, as it otherwise does on a terminal
+    /// Do not ask whether the cluster is really lost
     #[arg(long)]
     yes: bool,
 }
@@ -53,7 +50,7 @@ pub async fn run(Rebuild { folder, nodes, separate, yes }: Rebuild) -> Result<()
         );
     }
     // A cluster that is out of reach looks like a lost one.
-    if !separate && !yes && stdin().is_terminal() {
+    if !separate && !yes {
         note(
             "No node answers from here. Any that still run will leave for good, and their devices will go to the new \
              nodes. A drill needs --separate. Is the cluster really lost? [y/N]",
@@ -69,7 +66,7 @@ pub async fn run(Rebuild { folder, nodes, separate, yes }: Rebuild) -> Result<()
     for index in old {
         Retirement::Lost.note(&folder, index)?;
     }
-    Unfinished::mark(&folder)?;
+    unfinished::await_a_restore(&folder)?;
     write_cluster(&folder.cluster_file(), &map)?;
     for node in &map.nodes {
         note(format_args!(

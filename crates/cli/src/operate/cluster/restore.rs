@@ -10,18 +10,20 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_backup::{Intent, Journal, Plan, Restored, Source};
-use instep_disk::{ShadowDisk, durable};
+use instep_disk::ShadowDisk;
 use instep_model::{Deletion, DeviceId, Members, SpaceId};
 use instep_net::{Client, ClusterFolder};
 use instep_wire::Record;
 
 use super::listing::Listing;
 use super::open::{settled, started};
+use super::unfinished::Undertaking;
 use super::{Folder, admin_client};
 use crate::exit::bad_input;
 use crate::operate::connections::with_connections;
 use crate::operate::journal::{self, JournalFolder, Membership, SPACES_AT_ONCE};
 use crate::operate::retain::span;
+use crate::operate::survey::{Depth, Survey};
 use crate::output::{count, is_answered_yes, note, print, spinner};
 
 /// So many objects are named of those that are incomplete.
@@ -49,33 +51,6 @@ fn parse_time(text: &str) -> Result<u64> {
     Ok(humantime::parse_rfc3339_weak(text)?.duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?)
 }
 
-/// A file in the cluster's folder, from a rebuild or the start of a restore until a restore has ended. `cluster open` waits for that.
-pub struct Unfinished;
-
-impl Unfinished {
-    fn path(folder: &ClusterFolder) -> PathBuf {
-        folder.0.join("restore-unfinished")
-    }
-
-    pub fn mark(folder: &ClusterFolder) -> Result<()> {
-        let path = Self::path(folder);
-        durable::draft_of(&path)
-            .and_then(|it| durable::keep(it, &path))
-            .with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    pub fn is_marked(folder: &ClusterFolder) -> bool {
-        Self::path(folder).exists()
-    }
-
-    pub fn clear(folder: &ClusterFolder) -> Result<()> {
-        if Self::is_marked(folder) {
-            fs::remove_file(Self::path(folder))?;
-        }
-        Ok(())
-    }
-}
-
 pub async fn run(restore: Restore) -> Result<()> {
     let folder = restore.folder.files();
     let client = admin_client(&folder)?;
@@ -88,7 +63,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     let bar = spinner("reading the sources");
     let mut plan = Plan::read(sources, client.id()).context("cannot read the sources")?;
     drop(bar);
-    choose_spaces(&mut plan, &restore.spaces, client.id())?;
+    let others = choose_spaces(&mut plan, &restore.spaces, client.id())?;
     let deleted = show_plan(&client, &plan, &journal).await?;
     plan.spaces.retain(|space, _| !deleted.contains(space));
     let spaces = BTreeSet::from_iter(plan.spaces.keys().copied());
@@ -106,7 +81,12 @@ pub async fn run(restore: Restore) -> Result<()> {
         ensure!(is_answered_yes()?, bad_input("nothing was restored: answer y, or give --yes"));
     }
 
-    Unfinished::mark(&folder)?;
+    let undertaking = Undertaking {
+        sources: restore.sources.iter().map(canonical).collect::<Result<_>>()?,
+        chosen: plan.spaces.iter().map(|(id, edits)| (*id, label(*id, &members_from(*id, edits, &client)))).collect(),
+        left_out: left_out(&others, &client, &journal),
+    };
+    undertaking.begin(&folder).await?;
     let restored = with_connections(&client, move |network| {
         let bar = spinner("restoring");
         Ok(plan.restore(network, &mut |changes| bar.set_message(count(changes, "change")))?)
@@ -117,9 +97,10 @@ pub async fn run(restore: Restore) -> Result<()> {
         undo_later_erasures(&folder, &client, &journal, &spaces, until_ms).await?;
     }
     journal::replay(&folder, &client, |space| spaces.contains(space)).await?;
-    Unfinished::clear(&folder)?;
+    let survey = settled(&client).await;
+    undertaking.end(&folder, &Survey::take(&client, Depth::Nodes).await.closure()).await?;
     // What was shown above counts as their listing, once two owners serve each.
-    if let Ok(survey) = settled(&client).await {
+    if let Ok(survey) = survey {
         Listing::of(&survey).keep_only(&spaces, &folder);
     }
     report(&restored, spaces.len())
@@ -140,7 +121,12 @@ fn open_source(path: &PathBuf, admin: DeviceId, until_ms: Option<u64>) -> Result
     Ok(source)
 }
 
-fn choose_spaces(plan: &mut Plan, given: &[String], admin: DeviceId) -> Result<()> {
+fn canonical(source: &PathBuf) -> Result<String> {
+    Ok(fs::canonicalize(source)?.display().to_string())
+}
+
+/// Takes the spaces that are not `given` out of the plan, and returns them. With none given, all stay.
+fn choose_spaces(plan: &mut Plan, given: &[String], admin: DeviceId) -> Result<BTreeMap<SpaceId, Vec<Record>>> {
     let mut chosen = BTreeSet::new();
     for given in given {
         let space = given.parse().unwrap_or_else(|_| SpaceId::named(&admin, given));
@@ -150,9 +136,37 @@ fn choose_spaces(plan: &mut Plan, given: &[String], admin: DeviceId) -> Result<(
         );
         chosen.insert(space);
     }
-    plan.spaces.retain(|space, _| chosen.is_empty() || chosen.contains(space));
+    let others = plan.spaces.extract_if(.., |space, _| !chosen.is_empty() && !chosen.contains(space)).collect();
     ensure!(!plan.spaces.is_empty(), bad_input("nothing was restored: the sources have no changes"));
-    Ok(())
+    Ok(others)
+}
+
+/// Those of the sources' `others` that would open empty if they were lost. A separate cluster need not have any.
+fn left_out(others: &BTreeMap<SpaceId, Vec<Record>>, client: &Client, journal: &Journal) -> BTreeMap<SpaceId, String> {
+    let map = client.map();
+    let mut labels = BTreeMap::new();
+    if map.fork.is_some() && map.superseded.is_empty() {
+        return labels;
+    }
+    for (&space, edits) in others {
+        let members = members_from(space, edits, client);
+        if !members.is_deleted() && !journal.lacking(space, &members, &BTreeSet::new()).contains(&Intent::DeleteSpace) {
+            labels.insert(space, label(space, &members));
+        }
+    }
+    labels
+}
+
+fn members_from(space: SpaceId, edits: &[Record], client: &Client) -> Members {
+    let mut members = Members::new(space, client.id());
+    for edit in edits {
+        members.apply(&edit.change);
+    }
+    members
+}
+
+fn label(space: SpaceId, members: &Members) -> String {
+    members.name().map_or(space.to_string(), |name| format!("{name:?}"))
 }
 
 /// Shows what each space would gain, and gives those that the cluster has deleted.
@@ -213,7 +227,7 @@ fn describe(
             lines.push(format!("grants {device} {grant}"));
         }
     }
-    let title = format!("space {}", members.name().map_or(space.to_string(), |name| format!("{name:?}")));
+    let title = format!("space {}", label(space, &members));
     Vec::from_iter([title].into_iter().chain(lines)).join("\n  ")
 }
 

@@ -1,0 +1,95 @@
+//! An operator's slips, which must cost no data.
+
+use std::fs;
+
+use instep_net::{generate_key, read_cluster};
+use serde_json::json;
+
+use crate::backups::{addresses, rebuild};
+use crate::restoring::in_shell;
+use crate::{ACCESS, Shell, once_recovered, three_nodes};
+
+#[test]
+fn no_command_that_writes_takes_a_name_for_the_start_of_an_id() {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c", "ready");
+    let id = shell.run(&format!("space create north {ACCESS}"));
+    let (name, device) = (&id[..4], generate_key().id());
+    for line in [
+        format!("grant {name} {device} --role admin"),
+        format!("revoke {name} {device}"),
+        format!("retain {name} --type note --keep 1s --yes"),
+        format!("erase {name} one --named note --yes"),
+        format!("move {name}"),
+        format!("delete {name} --yes"),
+    ] {
+        shell.fails(3, &format!("space {line} {ACCESS}"), "does not exist");
+    }
+    assert_eq!(shell.json(&format!("space members {name} {ACCESS}"))["name"], "north");
+    assert_eq!(shell.json(&format!("space retain {name} {ACCESS}")), json!([]));
+}
+
+#[test]
+fn a_script_has_to_say_whether_a_rebuild_is_a_drill() {
+    let shell = Shell::new();
+    let (_start, _ports) = three_nodes(&shell);
+    shell.fails(2, &format!("cluster rebuild c {}", addresses(&shell).join(" ")), "--separate");
+    assert_eq!(read_cluster(&shell.path("c/cluster.toml")).unwrap().version, 1);
+}
+
+#[test]
+fn a_separate_cluster_that_is_rebuilt_succeeds_itself_and_not_the_real_one() {
+    let shell = Shell::new();
+    let (_start, _ports) = three_nodes(&shell);
+    let map = || read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    let real = map();
+    let [separate, rebuilt] = ["--separate", "--yes"].map(|option| {
+        shell.run(&format!("cluster rebuild c {option} {}", addresses(&shell).join(" ")));
+        map()
+    });
+    assert!(rebuilt.supersedes(&separate));
+    assert!(!rebuilt.updates(&real));
+}
+
+#[test]
+fn a_lost_space_that_a_restore_has_left_out_is_not_opened_empty() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    for space in ["north", "south", "gone"] {
+        shell.run(&format!("space create {space} {ACCESS}"));
+    }
+    shell.run("cluster backup c b");
+    shell.run(&format!("space delete gone --yes {ACCESS}"));
+    drop(nodes);
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.run("cluster restore c b --space north --yes");
+    once_recovered(&shell, "c");
+    shell.fails(1, "cluster open c", "\"south\" is in the sources");
+    shell.run("cluster restore c b --space south --yes");
+    shell.run("cluster open c");
+}
+
+#[test]
+fn a_restore_that_has_stopped_is_not_ended_by_one_of_another_space_or_source() {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c", "ready");
+    for space in ["north", "south"] {
+        shell.run(&format!("space create {space} {ACCESS}"));
+    }
+    shell.run("cluster backup c b");
+    in_shell(&shell, "cp -a b other");
+    // This is what a restore leaves that is killed.
+    shell.run("cluster restore c b --space north --yes");
+    let progress = fs::read_to_string(shell.path("c/restores.json")).unwrap();
+    let begun = format!("\"begun_from\": {}", json!([shell.path("b").canonicalize().unwrap()]));
+    fs::write(shell.path("c/restores.json"), progress.replace("\"begun_from\": []", &begun)).unwrap();
+
+    for other in ["b --space south", "other --space north"] {
+        shell.run(&format!("cluster restore c {other} --yes"));
+        shell.fails(1, "cluster open c", "the restore of \"north\" from");
+    }
+    shell.run("cluster restore c ./b/ --space north --yes");
+    shell.run("cluster open c");
+}
