@@ -343,6 +343,8 @@ pub enum AdminRequest {
         /// The last member of the first that is known already.
         after: Option<DeviceId>,
     },
+    /// Answered by [`AdminReply::Clock`]. Any key may ask it, since a space's own admins set retention too.
+    Clock,
 }
 
 /// The answer, in `ToDevice::Admin`.
@@ -360,6 +362,8 @@ pub enum AdminReply {
     LastSeen(Vec<LastSeen>),
     /// Some members.
     Roster(Roster),
+    /// The node's time of day, in milliseconds since 1970.
+    Clock(u64),
 }
 
 impl AdminRequest {

@@ -4,12 +4,14 @@
 //! do that with the admin key, and a node does it with its own key for its status page.
 
 mod asking;
+mod clock;
 mod condition;
 mod devices;
 mod health;
 mod survey;
 
 pub use asking::{ask, ask_each};
+pub use clock::{ClockError, ClusterClock};
 pub use condition::condition;
 pub use devices::{DeviceSummary, Devices, Membership, Seen, Types};
 pub use health::{Health, NodeRow, ZoneRow};

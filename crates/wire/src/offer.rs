@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use instep_model::{
-    ChangeId, Prefix, SpaceId, TreeId, TypeName,
+    ChangeId, Payload, Prefix, SpaceId, TreeId, TypeName,
     codec::{Malformed, Reader, put_varint},
 };
 use serde::{Deserialize, Serialize};
@@ -91,6 +91,15 @@ impl Offered {
             offered.close_batch(start);
         }
         Ok(offered)
+    }
+
+    /// Whether a record may be offered in a batch of so many `changes`, whatever the space holds.
+    ///
+    /// A purge stands alone, since it overtakes the rest of its log, which would tear a batch. So does an edit of the
+    /// members, so that all of a batch is judged by the same ones.
+    pub fn is_in_shape(Record { ty, change, .. }: &Record, changes: usize) -> bool {
+        let stands_alone = change.is_purge() || ty.is_members();
+        !stands_alone || changes == 1 && matches!(change.payload, Payload::Inline(_))
     }
 
     /// Adds a batch, or a change that stands alone.

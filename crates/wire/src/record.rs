@@ -1,7 +1,7 @@
 //! A change that stands alone, with all that a node needs to place it.
 
 use instep_model::{
-    Body, Change, Heads, Nonce, Payload, Root, SpaceId, TreeId, TypeName,
+    Body, Change, ChangeId, Heads, Nonce, Payload, Root, SpaceId, TreeId, TypeName,
     codec::{Malformed, Reader},
 };
 
@@ -29,6 +29,14 @@ impl Record {
     pub fn large_payload(&self, space: SpaceId) -> Option<PayloadKey> {
         let Payload::Large { len, hash } = self.change.payload else { return None };
         Some(PayloadKey { space, ty: self.ty.clone(), tree: self.change.tree(), hash, len })
+    }
+
+    /// The part of its encoded size that can be large.
+    pub fn bulk(&self) -> usize {
+        let inline = if let Payload::Inline(bytes) = &self.change.payload { bytes.len() } else { 0 };
+        // A first change has its root in place of its parent.
+        let parents = if self.nonce.is_some() { 0 } else { self.change.parents.len() };
+        inline + parents * size_of::<ChangeId>()
     }
 
     /// Appends the record. Records can simply follow each other.

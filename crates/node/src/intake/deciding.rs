@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use instep_model::{
-    Deletion, DeviceId, Extension, Kind, NeededRights, OWNERS, Payload, Right, Role, SpaceId, limits::TYPES_PER_SPACE,
+    Deletion, DeviceId, Extension, Kind, NeededRights, OWNERS, Right, Role, SpaceId, limits::TYPES_PER_SPACE,
 };
 use instep_rules::Contest;
 use instep_store::Result;
@@ -233,16 +233,8 @@ impl Intake {
             if !members.is_valid(purge, ty) || !is_admin(purge.author) && !sender.is_some_and(is_admin) {
                 return refuse(Refusal::NotPermitted);
             }
-            // It overtakes the rest of its log, which would tear a batch.
-            if new.len() > 1 {
-                return refuse(Refusal::Invalid);
-            }
         }
-        // A change of the members stands alone, so that all of a batch is judged by the same members.
-        let is_misplaced = |Record { change, .. }: &Record| {
-            change.tree() != members.tree() || matches!(change.payload, Payload::Large { .. }) || new.len() > 1
-        };
-        if records().any(|record| record.ty.is_members() && is_misplaced(record)) {
+        if records().any(|record| record.ty.is_members() && record.change.tree() != members.tree()) {
             return refuse(Refusal::Invalid);
         }
         if records().any(|record| is_unsupported(space, record)) {

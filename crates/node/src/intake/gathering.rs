@@ -12,7 +12,7 @@ use instep_model::{
 use instep_wire::{BatchName, Now, Offered, Record, Verdict, limits};
 
 use super::weight;
-use crate::protocol::incoming::{Part, RecordPiece};
+use crate::protocol::incoming::{Part, RecordPiece, are_valid};
 
 /// The memory for all batches. Each has its room set aside from its first part on, so none can crowd out one that has begun.
 const ROOM_BYTES: usize = 512 << 20;
@@ -34,7 +34,7 @@ pub(super) enum Gathered {
     All(Arc<Offered>),
     /// It has been saved.
     Saved,
-    /// It is not what its name says, or not signed.
+    /// It is not what its name says, out of shape, or not signed.
     Invalid,
     NoRoom,
 }
@@ -66,9 +66,9 @@ pub(super) struct Gathering {
 
 impl Gathering {
     pub fn add(&mut self, sender: DeviceId, is_member: bool, part: Part, now: Now) -> Gathered {
-        let Part { space, batch: name, after, records: mut new, is_signed, piece, .. } = part;
+        let Part { space, batch: name, after, records: mut new, is_valid, piece, .. } = part;
         let (key, changes, size) = ((space, name, sender), name.changes as usize, name.bytes as usize);
-        if !is_signed || changes > limits::BATCH_CHANGES || size > limits::BATCH_BYTES {
+        if !is_valid || changes > limits::BATCH_CHANGES || size > limits::BATCH_BYTES {
             return Gathered::Invalid;
         }
         if !self.batches.contains_key(&key) {
@@ -94,14 +94,14 @@ impl Gathering {
             Stage::Whole(batch) => return Gathered::All(batch.clone()),
             Stage::Saved => return Gathered::Saved,
         };
-        let joined = piece.filter(|_| after as usize == records.len()).map(|it| join(pieces, &it, space, size));
+        let joined = piece.filter(|_| after as usize == records.len()).map(|it| join(pieces, &it, space, name));
         if let Some(Err(Unsound)) = joined {
             return self.reject(&key);
         }
         new.extend(joined.and_then(Result::ok).flatten());
         if let Some(repeated) = records.len().checked_sub(after as usize) {
             for record in new.into_iter().skip(repeated) {
-                *bytes += super::bulk_of(&record);
+                *bytes += record.bulk();
                 records.push(record);
                 *pieces = Vec::new();
             }
@@ -153,22 +153,22 @@ impl Gathering {
     }
 }
 
-/// Pieces that make no signed record.
+/// Pieces that make no valid record.
 struct Unsound;
 
-/// Adds a piece to those of a record in a batch of `batch_bytes`, and gives the record once it is whole.
+/// Adds a piece to those of a record in this `batch`, and gives the record once it is whole.
 ///
 /// Only thin links bring pieces, so their signatures are few, and can be checked on this thread.
 fn join(
     pieces: &mut Vec<u8>,
     piece: &RecordPiece,
     space: SpaceId,
-    batch_bytes: usize,
+    batch: BatchName,
 ) -> Result<Option<Record>, Unsound> {
     let Some(new) = pieces.len().checked_sub(piece.from).and_then(|repeated| piece.bytes.get(repeated..)) else {
         return Ok(None);
     };
-    if pieces.len() + new.len() > batch_bytes.min(RECORD_BYTES) {
+    if pieces.len() + new.len() > RECORD_BYTES.min(batch.bytes as usize) {
         return Err(Unsound);
     }
     pieces.extend_from_slice(new);
@@ -176,5 +176,6 @@ fn join(
         return Ok(None);
     }
     let whole = Offered::decode(&bytes::Bytes::copy_from_slice(pieces), space, 1).ok();
-    whole.and_then(|mut it| it.records.pop()).filter(|record| record.change.is_signed()).map(Some).ok_or(Unsound)
+    let valid = whole.filter(|whole| are_valid(&whole.records, batch.changes as usize));
+    valid.and_then(|mut it| it.records.pop()).map(Some).ok_or(Unsound)
 }

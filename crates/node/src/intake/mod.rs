@@ -37,7 +37,7 @@ use std::{
 use answers::Answers;
 use deciding::Admitted;
 use gathering::{Gathered, Gathering};
-use instep_model::{ChangeId, DeviceId, Payload, Role, SpaceId};
+use instep_model::{ChangeId, DeviceId, Role, SpaceId};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
 use naming::Naming;
@@ -133,7 +133,7 @@ pub(crate) struct Intake {
     pub paused: bool,
     /// It has too little space left for ordinary changes, or has met a quota.
     pub is_disk_full: bool,
-    wall_clock: WallClock,
+    pub wall_clock: WallClock,
 }
 
 impl Intake {
@@ -150,9 +150,9 @@ impl Intake {
         offer: Offer,
         now: Now,
     ) {
-        let Offer { space, standing, signed, forged, bytes } = offer;
-        self.answers.offered += (signed.records.len() + forged.records.len()) as u64;
-        self.answers.rebuff_all(from.conn, space, &forged, Rebuff::Invalid);
+        let Offer { space, standing, signed, invalid, bytes } = offer;
+        self.answers.offered += (signed.records.len() + invalid.records.len()) as u64;
+        self.answers.rebuff_all(from.conn, space, &invalid, Rebuff::Invalid);
         if signed.records.iter().any(|record| record.ty.is_members())
             && let Ok(members) = log.members(space)
         {
@@ -387,12 +387,6 @@ fn look_ahead(log: &mut Log, space: SpaceId, queue: &mut VecDeque<Waiting>, shar
 /// The memory that so many waiting `changes` take, if their records have this many `bytes`.
 fn weight(bytes: usize, changes: usize) -> usize {
     bytes + changes * WAITING_OVERHEAD_BYTES
-}
-
-/// The part of a record's encoded size that can be large.
-fn bulk_of(record: &Record) -> usize {
-    let inline = if let Payload::Inline(bytes) = &record.change.payload { bytes.len() } else { 0 };
-    inline + size_of_val(&record.change.parents[1..])
 }
 
 fn last_id(batch: &[Record]) -> ChangeId {

@@ -115,7 +115,7 @@ impl Uploads {
         } else if store.fetcher.is_resting() {
             return Err(Rebuff::Unavailable);
         }
-        let bytes = super::weight(batch.iter().map(super::bulk_of).sum(), batch.len());
+        let bytes = super::weight(batch.iter().map(Record::bulk).sum(), batch.len());
         let at_a_time = if 2 * self.total.payloads < PAYLOADS { BATCH_PAYLOADS } else { PAYLOADS_IN_A_CROWD };
         let (load, own) =
             (Load { payloads: payloads.len().min(at_a_time), bytes }, self.loads.entry(conn).or_default());

@@ -1,4 +1,4 @@
-//! The pure step before the node: parsing, hashing and signature checks, which drivers run on many threads.
+//! The pure step before the node: parsing, hashing, and the checks of shapes and signatures, which drivers run on many threads.
 
 use std::fmt;
 
@@ -89,8 +89,8 @@ pub(crate) struct Offer {
     pub space: SpaceId,
     pub standing: Option<Standing>,
     pub signed: Offered,
-    /// The batches in which some signature is wrong.
-    pub forged: Offered,
+    /// The batches in which some record is not [valid](are_valid).
+    pub invalid: Offered,
     pub bytes: usize,
 }
 
@@ -101,7 +101,7 @@ pub(crate) struct Part {
     pub batch: BatchName,
     pub after: u32,
     pub records: Vec<Record>,
-    pub is_signed: bool,
+    pub is_valid: bool,
     /// In place of records.
     pub piece: Option<RecordPiece>,
 }
@@ -158,11 +158,12 @@ fn decode_from_device(frame: &[u8]) -> Result<Frame, Malformed> {
         ToNode::Offer { space, standing, records } => Frame::Offer(verify_offer(space, standing, &records)?),
         ToNode::OfferPart { space, standing, batch, after, records } => {
             let records = Offered::decode(&records, space, limits::OFFER_CHANGES)?.records;
-            Frame::Part(Part { space, standing, batch, after, is_signed: are_signed(&records), records, piece: None })
+            let is_valid = are_valid(&records, batch.changes as usize);
+            Frame::Part(Part { space, standing, batch, after, is_valid, records, piece: None })
         }
         ToNode::OfferPiece { space, standing, batch, after, from, bytes, is_last } => {
             let piece = Some(RecordPiece { from: from as usize, bytes, is_last });
-            Frame::Part(Part { space, standing, batch, after, is_signed: true, records: Vec::new(), piece })
+            Frame::Part(Part { space, standing, batch, after, is_valid: true, records: Vec::new(), piece })
         }
         ToNode::Recall { changes, .. }
             if changes.iter().map(|(_, names)| names.len().max(1)).sum::<usize>() > limits::OFFER_CHANGES =>
@@ -177,13 +178,22 @@ fn are_signed(records: &[Record]) -> bool {
     verify_changes(records.iter().map(|record| &record.change))
 }
 
+fn are_in_shape(records: &[Record], changes: usize) -> bool {
+    records.iter().all(|record| Offered::is_in_shape(record, changes))
+}
+
+/// Whether records are signed, and may be in a batch of so many `changes`. Intake meets no others.
+pub(crate) fn are_valid(records: &[Record], changes: usize) -> bool {
+    are_in_shape(records, changes) && are_signed(records)
+}
+
 fn verify_offer(space: SpaceId, standing: Option<Standing>, bytes: &Bytes) -> Result<Offer, Malformed> {
-    let (mut signed, mut forged) = (Offered::decode(bytes, space, limits::OFFER_CHANGES)?, Offered::default());
-    if !are_signed(&signed.records) {
+    let (mut signed, mut invalid) = (Offered::decode(bytes, space, limits::OFFER_CHANGES)?, Offered::default());
+    if !signed.batches().all(|batch| are_in_shape(batch, batch.len())) || !are_signed(&signed.records) {
         for batch in std::mem::take(&mut signed).batches() {
-            let is_signed = batch.iter().all(|record| record.change.is_signed());
-            if is_signed { &mut signed } else { &mut forged }.push(batch.iter().cloned());
+            let sorted = if are_valid(batch, batch.len()) { &mut signed } else { &mut invalid };
+            sorted.push(batch.iter().cloned());
         }
     }
-    Ok(Offer { space, standing, signed, forged, bytes: bytes.len() })
+    Ok(Offer { space, standing, signed, invalid, bytes: bytes.len() })
 }

@@ -293,6 +293,7 @@ impl Saver {
         let layout = &self.ledger.layout;
         let may_ask = id == layout.map.admin || only_looks && layout.index_of(&id).is_some();
         let outcome = match request {
+            Ok(AdminRequest::Clock) => Ok(AdminReply::Clock(self.intake.wall_clock.time_ms(self.now))),
             _ if !may_ask => Err("this takes the cluster's admin key".into()),
             Err(why) => Err(why),
             Ok(AdminRequest::Status) => Ok(status(self)),

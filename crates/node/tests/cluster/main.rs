@@ -18,6 +18,7 @@ mod local_changes;
 mod maps;
 mod misreads;
 mod network;
+mod nonsense;
 mod operators;
 mod parity;
 mod pledges;

@@ -23,3 +23,13 @@ fn a_node_lets_a_device_in_between_its_answers_to_a_crowd_of_operators() {
     };
     assert_eq!(connections(&conns[299]), connections(&conns[0]) + 1);
 }
+
+#[test]
+fn a_node_tells_any_key_its_time_and_nothing_else() {
+    let mut cluster = Cluster::new(3);
+    cluster.run(seconds(2));
+    let before_ms = cluster.now.as_millis() as u64;
+    let AdminReply::Clock(time_ms) = cluster.ask(0, &key(77), &AdminRequest::Clock) else { panic!("no time") };
+    assert!((before_ms..=cluster.now.as_millis() as u64).contains(&time_ms));
+    assert!(matches!(cluster.ask(0, &key(77), &AdminRequest::Status), AdminReply::Refused(_)));
+}

@@ -1,0 +1,101 @@
+//! The time of day by a cluster's nodes. A command that deletes by age goes by it, so that one wrong clock deletes nothing.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use instep_net::{Client, clock_ms};
+use instep_node::{AdminReply, AdminRequest};
+use tokio::time::Instant;
+
+use crate::ask;
+
+/// How far this machine's clock may be from the nodes'.
+const TOLERANCE_MS: u64 = 60_000;
+/// Once most nodes are this close to this machine's clock, so is their median, and the others are not waited for.
+const CLOSE_MS: u64 = 1000;
+
+/// Why the time is not known.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum ClockError {
+    /// Fewer than two nodes have told it.
+    #[error("cannot check this machine's clock: fewer than two nodes answer")]
+    Untold,
+    /// This machine's clock is so much later than the nodes'.
+    #[error("this machine's clock is {} s ahead of that of half of the nodes or more; set the clocks right", .0.as_secs())]
+    Ahead(Duration),
+    /// It is so much earlier.
+    #[error("this machine's clock is {} s behind that of half of the nodes or more; set the clocks right", .0.as_secs())]
+    Behind(Duration),
+}
+
+/// The median of the nodes' clocks. It keeps running, whatever this machine's clock is set to afterwards.
+#[derive(Debug, Clone, Copy)]
+pub struct ClusterClock {
+    start: Instant,
+    start_ms: u64,
+}
+
+impl ClusterClock {
+    /// Asks the nodes, with any key. It fails unless two answer, and this machine's clock is within a minute of their median.
+    pub async fn read(client: &Client) -> Result<Self, ClockError> {
+        let map = client.map();
+        let own = Self { start: Instant::now(), start_ms: clock_ms() };
+        let questions = map.nodes.iter().map(|node| ask(client, node, &AdminRequest::Clock));
+        let mut replies = FuturesUnordered::from_iter(questions);
+        let mut starts_ms = Vec::new();
+        let mut answers = 0;
+        while let Some(reply) = replies.next().await {
+            answers += usize::from(reply.is_ok());
+            let Ok(AdminReply::Clock(time_ms)) = reply else { continue };
+            starts_ms.push(time_ms.saturating_sub(own.elapsed_ms()));
+            let close = starts_ms.iter().filter(|start_ms| start_ms.abs_diff(own.start_ms) <= CLOSE_MS);
+            if 2 * close.count() > map.nodes.len() {
+                break;
+            }
+        }
+        // Nodes of 0.9.0 do not tell the time. Until two are upgraded, this machine's clock stands in for theirs.
+        while starts_ms.len() < answers.min(2) {
+            starts_ms.push(own.start_ms);
+        }
+        Ok(Self { start_ms: checked_median(starts_ms, own.start_ms)?, ..own })
+    }
+
+    /// The time, in milliseconds since 1970.
+    pub fn now_ms(&self) -> u64 {
+        self.start_ms + self.elapsed_ms()
+    }
+
+    fn elapsed_ms(&self) -> u64 {
+        self.start.elapsed().as_millis() as u64
+    }
+}
+
+/// Of two clocks in the middle, either may be the wrong one. So `own_ms` has to be near both, and the earlier counts.
+fn checked_median(mut times_ms: Vec<u64>, own_ms: u64) -> Result<u64, ClockError> {
+    if times_ms.len() < 2 {
+        return Err(ClockError::Untold);
+    }
+    times_ms.sort_unstable();
+    let earlier_ms = times_ms[(times_ms.len() - 1) / 2];
+    let later_ms = times_ms[times_ms.len() / 2];
+    if own_ms.saturating_sub(earlier_ms) > TOLERANCE_MS {
+        Err(ClockError::Ahead(Duration::from_millis(own_ms - earlier_ms)))
+    } else if later_ms.saturating_sub(own_ms) > TOLERANCE_MS {
+        Err(ClockError::Behind(Duration::from_millis(later_ms - own_ms)))
+    } else {
+        Ok(earlier_ms)
+    }
+}
+
+#[test]
+fn no_one_machine_decides_the_time_even_if_it_runs_a_node_too() {
+    const HOUR: Duration = Duration::from_secs(3600);
+    let [slow, right, fast] = [3_600_000, 7_200_000, 10_800_000];
+    assert_eq!(checked_median(vec![fast, right, right], right + 50_000), Ok(right));
+    assert_eq!(checked_median(vec![right, slow, right], right), Ok(right));
+    assert_eq!(checked_median(vec![right + 9, right], right + 9), Ok(right));
+    assert_eq!(checked_median(vec![fast, right, right], fast), Err(ClockError::Ahead(HOUR)));
+    assert_eq!(checked_median(vec![fast, right], fast), Err(ClockError::Ahead(HOUR)));
+    assert_eq!(checked_median(vec![slow, right], slow), Err(ClockError::Behind(HOUR)));
+    assert_eq!(checked_median(vec![fast], fast), Err(ClockError::Untold));
+}
