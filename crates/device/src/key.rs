@@ -63,7 +63,7 @@ impl StoredKey {
 pub(crate) fn write(dir: &Path, name: &str, key: &SecretKey) -> io::Result<()> {
     let check = if name == SPARE_KEY_FILE { format!("{}\n", key.id()) } else { String::new() };
     let path = dir.join(name);
-    let mut draft = durable::draft_of(&path)?;
+    let mut draft = durable::draft_of_secret(&path)?;
     draft.write_all(format!("{}\n{check}", key.reveal()).as_bytes())?;
     durable::keep(draft, &path)
 }

@@ -5,7 +5,16 @@ use std::{fs, io, path::Path};
 use tempfile::NamedTempFile;
 
 /// An empty file beside `path`, with mode 0600, to fill and then [`keep`].
+///
+/// If root makes it, it belongs to the folder's owner, whose own commands could not read it otherwise.
 pub fn draft_of(path: &Path) -> io::Result<NamedTempFile> {
+    let draft = draft_of_secret(path)?;
+    crate::sys::hand_over(draft.as_file(), parent_of(path))?;
+    Ok(draft)
+}
+
+/// [`draft_of`] for a key or token, which stays its maker's in any folder.
+pub fn draft_of_secret(path: &Path) -> io::Result<NamedTempFile> {
     NamedTempFile::new_in(parent_of(path))
 }
 
@@ -38,6 +47,15 @@ pub fn make_folder(path: &Path) -> io::Result<()> {
     let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
     fs::create_dir_all(&path)?;
     path.ancestors().take(missing).try_for_each(sync_name)
+}
+
+/// Makes a folder, if it is missing, in one that exists. It is durable, and has the owner that a [draft](draft_of) would.
+pub fn make_subfolder(path: &Path) -> io::Result<()> {
+    match fs::create_dir(path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+        made => made.and_then(|()| crate::sys::hand_over_folder(path, parent_of(path)))?,
+    }
+    sync_name(path)
 }
 
 /// Makes the name of a file or folder durable.

@@ -77,8 +77,12 @@ pub fn write_token(path: &Path) -> Result<(), FileError> {
 }
 
 fn write_secret(path: &Path, text: &str) -> Result<(), FileError> {
-    let written = draft(path, text).and_then(|draft| durable::keep_new(draft, path));
-    written.map_err(|error| FileError::Write(path.into(), error))
+    let write = || {
+        let mut file = durable::draft_of_secret(path)?;
+        file.write_all(text.as_bytes())?;
+        durable::keep_new(file, path)
+    };
+    write().map_err(|error| FileError::Write(path.into(), error))
 }
 
 /// Whether this is a key file or a device's token. Those of 0.5.0 look like ids, and only their names give them away.
@@ -112,7 +116,8 @@ pub fn read_cluster(path: &Path) -> Result<ClusterMap, FileError> {
 /// Writes or replaces a cluster file, atomically and durably.
 pub fn write_cluster(path: &Path, map: &ClusterMap) -> Result<(), FileError> {
     let write = || {
-        let file = draft(path, &map.to_toml())?;
+        let mut file = durable::draft_of(path)?;
+        file.write_all(map.to_toml().as_bytes())?;
         #[cfg(unix)]
         file.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
         durable::keep(file, path)
@@ -162,10 +167,4 @@ fn read_text(path: &Path) -> Result<String, FileError> {
         .map_err(|error| FileError::Read(path.into(), error))?;
     let text = str::from_utf8(&bytes).map_err(|_| FileError::NotText(path.into()))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
-}
-
-fn draft(path: &Path, text: &str) -> io::Result<tempfile::NamedTempFile> {
-    let mut file = durable::draft_of(path)?;
-    file.write_all(text.as_bytes())?;
-    Ok(file)
 }

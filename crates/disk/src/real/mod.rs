@@ -36,6 +36,7 @@ pub struct RealDisk {
     descriptors: Arc<Descriptors>,
     claim: Arc<Claim>,
     also_locked: Option<&'static str>,
+    hands_over: bool,
 }
 
 /// The lock's file, while the lock is held. If its path leads elsewhere, the directory is gone or is another's.
@@ -81,6 +82,7 @@ impl RealDisk {
             descriptors: Descriptors::new(true, USUAL_OPEN_FILES),
             claim,
             also_locked: None,
+            hands_over: false,
         })
     }
 
@@ -101,6 +103,39 @@ impl RealDisk {
     /// Keeps up to this many files open, in place of 128. Others are opened again when they are used.
     pub fn keeping_open(self, files: usize) -> RealDisk {
         RealDisk { descriptors: Descriptors::new(true, files.max(1)), ..self }
+    }
+
+    /// Gives the files that root makes here to the owner of their folder, who could not read them otherwise.
+    pub fn for_its_owner(self) -> RealDisk {
+        RealDisk { hands_over: true, ..self }
+    }
+
+    /// Makes the file at `path` and its folders, if they are missing and are to be handed over. Only what is made here
+    /// changes hands, never what a link leads to.
+    fn make_for_owner(&self, path: &str) -> io::Result<()> {
+        if !self.hands_over {
+            return Ok(());
+        }
+        self.make_folders_for_owner(path)?;
+        let place = self.place(path)?;
+        match sys::private_options().write(true).create_new(true).open(&place) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+            made => made.and_then(|file| sys::hand_over(&file, durable::parent_of(&place))),
+        }
+        .map_err(|error| naming(&place, error))
+    }
+
+    fn make_folders_for_owner(&self, path: &str) -> io::Result<()> {
+        if !self.hands_over {
+            return Ok(());
+        }
+        for (end, _) in path.match_indices('/') {
+            let folder = self.place(&path[..end])?;
+            if !folder.is_dir() {
+                durable::make_subfolder(&folder).map_err(|error| naming(&folder, error))?;
+            }
+        }
+        Ok(())
     }
 
     /// The directory.
@@ -207,10 +242,12 @@ impl Disk for RealDisk {
     }
 
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.make_for_owner(path)?;
         self.in_folder(path, |place| self.open_file(place, true))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.make_folders_for_owner(to)?;
         self.in_folder(to, |place| self.descriptors.rename(&self.root.join(from), place))
     }
 
@@ -273,6 +310,7 @@ impl Disk for RealDisk {
     fn lock(&self) -> io::Result<Lock> {
         // It comes first, so that a holder whose lock file was removed does not find a new one.
         let second_lock = self.take_second_lock()?;
+        self.make_for_owner(lock::FILE)?;
         // A quota can refuse to truncate even an empty file.
         let file = sys::open_to_lock(options(true).truncate(false), &self.root.join(lock::FILE))
             .map_err(|error| naming(&self.root, error))?;

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File, OpenOptions},
     io,
-    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, fchown},
     path::Path,
 };
 
@@ -35,6 +35,25 @@ pub(crate) fn taken_bytes(file: &File) -> io::Result<u64> {
 /// Options that make a file readable by its owner alone.
 pub(crate) fn private_options() -> OpenOptions {
     File::options().mode(0o600).clone()
+}
+
+/// Gives a file that root has just made to the owner of its folder.
+pub(crate) fn hand_over(file: &File, folder: &Path) -> io::Result<()> {
+    let folder = fs::metadata(folder)?;
+    if folder.uid() == 0 || file.metadata()?.uid() != 0 {
+        return Ok(());
+    }
+    match fchown(file, Some(folder.uid()), Some(folder.gid())) {
+        // Root without its capabilities, as in a container, is a user like any other.
+        Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::PERM | Errno::INVAL)) => Ok(()),
+        changed => changed,
+    }
+}
+
+/// The same for a new folder. The owner of its parent may have put a link in its place.
+pub(crate) fn hand_over_folder(path: &Path, parent: &Path) -> io::Result<()> {
+    let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    hand_over(&rustix::fs::open(path, flags, Mode::empty())?.into(), parent)
 }
 
 /// Opens a file or folder so that it can be fsynced.

@@ -107,3 +107,12 @@ pub(crate) fn room(folder: &Path) -> Option<Room> {
     let system = fs4::statvfs(folder).ok()?;
     Some(Room { free_bytes: system.available_space(), total_bytes: system.total_space() })
 }
+
+/// A new file has its folder's rights already.
+pub(crate) fn hand_over(_: &File, _: &Path) -> io::Result<()> {
+    Ok(())
+}
+
+pub(crate) fn hand_over_folder(_: &Path, _: &Path) -> io::Result<()> {
+    Ok(())
+}

@@ -51,7 +51,7 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
     let live = Vec::from_iter(spaces.iter().filter(|space| !space.deleted).map(|space| space.id));
     let (runtime, asker) = (Handle::current(), client.clone());
     let working = with_connections(&client, move |network| {
-        let mut archive = Archive::open_or_create(Arc::new(RealDisk::open(path)?), admin)?;
+        let mut archive = Archive::open_or_create(Arc::new(RealDisk::open(path)?.for_its_owner()), admin)?;
         let bar = spinner("backing up");
         // The backup's deletion would take all that such a space has, and all that it gets.
         let undeleted = runtime.block_on(undeleted(&asker, &archive, live));
