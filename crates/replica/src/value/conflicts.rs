@@ -174,8 +174,8 @@ fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]
     let places = HashMap::from_iter(order.iter().enumerate().map(|(at, item)| (item.id, at)));
     let parents_of = |item: &&Item| Vec::from_iter(item.parents.iter().filter_map(|id| places.get(id).copied()));
     let parents = Vec::from_iter(order.iter().map(parents_of));
-    let (mut open, mut fork, mut fork_start) = (base.open, Fork::default(), 0);
-    let named_starts = order.iter().take_while(|item| item.has_name).count();
+    let first_puts = order.iter().take_while(|item| item.has_name).count();
+    let (mut open, mut fork, mut fork_start) = (base.open, Fork::starting_with(first_puts), 0);
     let operation_of = |item: &Item| item.operation.map(|operation| operation.id);
     let last_twins = HashMap::from_iter(order.iter().enumerate().filter_map(|(at, it)| Some((operation_of(it)?, at))));
     let (mut operations, mut twins_end) = (base.operations, 0);
@@ -199,11 +199,7 @@ fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]
                 known.thin_out(depth);
             }
         } else {
-            let mut parents = Vec::from_iter(parents[at].iter().filter_map(|parent| parent.checked_sub(fork_start)));
-            // Whatever follows one first change of a named object is replayed after all, and in conflict with none.
-            if named_starts > 1 && parents.iter().any(|parent| parent + fork_start < named_starts) {
-                parents.extend(0..named_starts);
-            }
+            let parents = Vec::from_iter(parents[at].iter().filter_map(|parent| parent.checked_sub(fork_start)));
             fork.add(&parents, operation, patch);
         }
     }
@@ -212,6 +208,6 @@ fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]
 }
 
 fn read_patch(history: &History<'_>, item: &Item) -> Result<Option<Patch>> {
-    let Step::Patch { bytes, author, time_ms } = history.step(item, false)? else { return Ok(None) };
-    Ok(parse_patch(&bytes).ok().map(|json| Patch { origin: Origin { change: item.id, author, time_ms }, json }))
+    let Step::Patch { bytes, author, time_ms, call } = history.step(item, false)? else { return Ok(None) };
+    Ok(parse_patch(&bytes).ok().map(|json| Patch { origin: Origin { change: item.id, author, time_ms }, call, json }))
 }

@@ -1,47 +1,16 @@
 //! Which fields the patches of one *fork* leave in conflict. A fork is a stretch of history with concurrent changes.
 //!
-//! Each field keeps the writes that no later write of it follows. To tell what follows what, the changes are laid out in
-//! *chains*, in which each follows the last, and each change knows how far along every chain it has seen.
-//!
-//! A repeat of a keyed write writes nothing. Whoever has seen it has seen the original's writes, but not what those follow.
+//! Each field keeps the writes that no later write of it has [seen](clock).
 
+mod clock;
 mod sides;
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
+use std::{collections::BTreeMap, rc::Rc};
 
-use foldhash::HashMap;
-use instep_model::{ChangeId, DeviceId, Json, OperationId};
+use instep_model::{ChangeId, DeviceId, Json, OperationId, PayloadHash};
 
+use self::clock::{Clock, Clocks, EqualPuts, Shared, joint_reach};
 use crate::{Conflict, Side};
-
-/// For some chains, a change's place in the fork.
-type Places = BTreeMap<usize, usize>;
-
-/// What one change has seen, itself included.
-#[derive(Clone)]
-struct Clock {
-    chain: usize,
-    place: usize,
-    others: Rc<Places>,
-    has_seen_repeat: bool,
-    /// For a change of a keyed write, the first of its repeats on each chain, as far as the fork has come.
-    repeats: Option<Rc<RefCell<Places>>>,
-}
-
-impl Clock {
-    fn sees(&self, other: &Self) -> bool {
-        let sees = |(chain, place): (usize, usize)| {
-            if chain == self.chain { place <= self.place } else { self.others.get(&chain) >= Some(&place) }
-        };
-        other.places().any(sees)
-    }
-
-    /// The chain and place of the change, and of its repeats.
-    fn places(&self) -> impl Iterator<Item = (usize, usize)> {
-        let repeats = self.repeats.iter().flat_map(|repeats| repeats.borrow().clone());
-        [(self.chain, self.place)].into_iter().chain(repeats)
-    }
-}
 
 /// Who made a change, and when.
 #[derive(Clone, Copy)]
@@ -53,7 +22,16 @@ pub(super) struct Origin {
 
 pub(super) struct Patch {
     pub origin: Origin,
+    pub call: Call,
     pub json: Json,
+}
+
+/// What has made a patch.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Call {
+    FirstPut,
+    LaterPut,
+    Edit,
 }
 
 impl Patch {
@@ -72,50 +50,120 @@ struct Write {
     value: Option<Box<Json>>,
 }
 
+impl Write {
+    /// A first put only makes the objects that it merges into, so there is nothing to miss in that.
+    fn is_seen_by(&self, clock: &Clock) -> bool {
+        let is_of_first_put = self.clock.place < clock.first_puts;
+        (is_of_first_put && self.value.is_none()) || clock.sees(&self.clock)
+    }
+}
+
+struct Replacement {
+    clock: Clock,
+    /// The last change on each chain that follows it and merges into its field.
+    merges: BTreeMap<usize, Clock>,
+}
+
 #[derive(Default)]
 struct Field {
-    /// The writes that no other follows, by chain.
+    /// The writes that no other has seen, by chain.
     writes: BTreeMap<usize, Write>,
     /// Where it was last replaced on each chain. That wipes out what others have merged into it, whatever comes after.
     replaced: BTreeMap<usize, Clock>,
+    /// The last of those, unless a field above has been replaced since.
+    last_replacement: Option<Box<Replacement>>,
+    /// For each plain value that a first put has given it, the puts of that value.
+    first_values: BTreeMap<PayloadHash, Shared<EqualPuts>>,
     below: BTreeMap<String, Field>,
 }
 
 impl Field {
-    fn write(&mut self, part: Json, origin: &Rc<Origin>, clock: &Clock) {
-        let value = if let Json::Object(parts) = part {
+    fn write(&mut self, part: Json, origin: &Rc<Origin>, call: Call, clock: &Clock) {
+        let mut write = Write { clock: clock.clone(), origin: origin.clone(), value: None };
+        if let Json::Object(parts) = part {
             self.drop_seen(clock);
             for (name, part) in parts {
-                self.below.entry(name).or_default().write(part, origin, clock);
+                self.below.entry(name).or_default().write(part, origin, call, clock);
             }
-            None
+            if let Some(replacement) = &mut self.last_replacement
+                && clock.follows(replacement.clock.chain, replacement.clock.place)
+            {
+                replacement.merges.insert(clock.chain, clock.clone());
+            }
         } else {
             self.drop_all_seen(clock);
-            self.replaced.insert(clock.chain, clock.clone());
-            Some(Box::new(part))
-        };
-        self.writes.insert(clock.chain, Write { clock: clock.clone(), origin: origin.clone(), value });
+            if let Some(equals) = self.equal_puts(call, &part) {
+                equals.borrow_mut().add(clock);
+                write.clock.equals = (call == Call::FirstPut).then_some(equals);
+            }
+            self.replaced.insert(clock.chain, write.clock.clone());
+            self.last_replacement = Some(Box::new(Replacement { clock: clock.clone(), merges: BTreeMap::new() }));
+            write.value = Some(Box::new(part));
+        }
+        self.writes.insert(clock.chain, write);
+    }
+
+    /// The puts that this write of a plain `value` is to be counted among, if a first put has that value.
+    fn equal_puts(&mut self, call: Call, value: &Json) -> Option<Shared<EqualPuts>> {
+        match call {
+            Call::FirstPut => Some(self.first_values.entry(value.value_hash()).or_default().clone()),
+            Call::LaterPut if !self.first_values.is_empty() => self.first_values.get(&value.value_hash()).cloned(),
+            Call::LaterPut | Call::Edit => None,
+        }
     }
 
     /// It goes through whichever is shorter, so that thousands of concurrent writes do not each look at all the others.
     fn drop_seen(&mut self, clock: &Clock) {
-        let is_seen = |write: &Write| clock.sees(&write.clock);
-        if self.writes.len() <= clock.others.len() || clock.has_seen_repeat {
-            return self.writes.retain(|_, write| !is_seen(write));
+        if self.writes.len() <= clock.others.len() + clock.first_puts || clock.has_seen_repeat {
+            return self.writes.retain(|_, write| !write.is_seen_by(clock));
         }
-        for chain in clock.others.keys().chain([&clock.chain]) {
-            if self.writes.get(chain).is_some_and(is_seen) {
-                self.writes.remove(chain);
+        for chain in clock.others.keys().copied().chain([clock.chain]).chain(0..clock.first_puts) {
+            if self.writes.get(&chain).is_some_and(|write| write.is_seen_by(clock)) {
+                self.writes.remove(&chain);
             }
         }
     }
 
     fn drop_all_seen(&mut self, clock: &Clock) {
         self.drop_seen(clock);
+        self.last_replacement = None;
         self.below.retain(|_, field| {
             field.drop_all_seen(clock);
             !field.writes.is_empty() || !field.below.is_empty()
         });
+    }
+
+    /// The plain values below it that its last replacement has wiped out unseen, each with its path from here.
+    ///
+    /// Only a write of this field that truly follows both settles that. One that has seen the value by an equal write has
+    /// seen it in place, and cannot know that it is gone.
+    fn wiped(&self) -> Vec<(Vec<&str>, &Write)> {
+        let Some(replacement) = &self.last_replacement else { return Vec::new() };
+        let settled = joint_reach(replacement.merges.values());
+        let is_wiped = |Write { clock, .. }: &Write| {
+            clock.place < replacement.clock.place
+                && settled.get(&clock.chain).is_none_or(|reached| *reached < clock.place)
+        };
+        let mut wiped = Vec::new();
+        self.each_value_below(&mut Vec::new(), &mut |path, write| {
+            if is_wiped(write) {
+                wiped.push((path.to_vec(), write));
+            }
+        });
+        wiped
+    }
+
+    /// Visits the last write of each field below this one, if that has left a plain value there.
+    fn each_value_below<'a>(&'a self, path: &mut Vec<&'a str>, visit: &mut dyn FnMut(&[&'a str], &'a Write)) {
+        for (name, field) in &self.below {
+            path.push(name);
+            match field.writes.values().max_by_key(|write| write.clock.place) {
+                Some(Write { value: Some(value), .. }) if matches!(**value, Json::Null) => {}
+                Some(write @ Write { value: Some(_), .. }) => visit(path, write),
+                _ => field.each_value_below(path, visit),
+            }
+            path.pop();
+        }
     }
 
     /// Whether one of its writes can undo another. Whether they differ is left to the caller if all are merged.
@@ -146,51 +194,23 @@ impl Open {
 
 #[derive(Default)]
 pub(super) struct Fork {
-    /// By place.
-    clocks: Vec<Clock>,
-    /// The place of each chain's last change.
-    tails: Vec<usize>,
-    /// The [`Clock::repeats`] of each keyed change in it.
-    repeats: HashMap<OperationId, Rc<RefCell<Places>>>,
+    clocks: Clocks,
     value: Field,
 }
 
 impl Fork {
+    /// The fork at the start of an object that has so many `first_puts`.
+    pub fn starting_with(first_puts: usize) -> Self {
+        Self { clocks: Clocks::starting_with(first_puts), value: Field::default() }
+    }
+
     /// Adds the next change in replay order, given the places of those of its parents that are in the fork.
     /// A repeat has no `patch`.
     pub fn add(&mut self, parents: &[usize], operation: Option<OperationId>, patch: Option<Patch>) {
-        let place = self.clocks.len();
-        let mut clock = match *parents {
-            [parent] if self.tails[self.clocks[parent].chain] == parent => {
-                Clock { place, repeats: None, ..self.clocks[parent].clone() }
-            }
-            _ => {
-                let mut others = Places::new();
-                for parent in parents.iter().map(|parent| &self.clocks[*parent]) {
-                    for (chain, at) in parent.others.iter().chain([(&parent.chain, &parent.place)]) {
-                        others.entry(*chain).and_modify(|seen| *seen = *at.max(seen)).or_insert(*at);
-                    }
-                }
-                let seen_whole = others.iter().find(|(chain, at)| self.tails[**chain] == **at);
-                let chain = seen_whole.map_or(self.tails.len(), |(chain, _)| *chain);
-                let has_seen_repeat = parents.iter().any(|parent| self.clocks[*parent].has_seen_repeat);
-                Clock { chain, place, others: others.into(), has_seen_repeat, repeats: None }
-            }
-        };
-        if let Some(operation) = operation {
-            if let Some(repeats) = self.repeats.get(&operation) {
-                repeats.borrow_mut().entry(clock.chain).or_insert(place);
-                clock.has_seen_repeat = true;
-            } else {
-                clock.repeats = Some(self.repeats.entry(operation).or_default().clone());
-            }
+        let clock = self.clocks.add(parents, operation);
+        if let Some(Patch { origin, call, json }) = patch {
+            self.value.write(json, &Rc::new(origin), call, clock);
         }
-        self.tails.resize(self.tails.len().max(clock.chain + 1), place);
-        self.tails[clock.chain] = place;
-        if let Some(Patch { origin, json }) = patch {
-            self.value.write(json, &Rc::new(origin), &clock);
-        }
-        self.clocks.push(clock);
     }
 
     pub fn into_conflicts(self) -> Vec<Open> {

@@ -8,7 +8,7 @@ use instep_model::{
 };
 use instep_store::{Offset, StoredChange, Tip};
 
-use super::{Checkpoints, Waists};
+use super::{Checkpoints, Waists, fields::Call};
 use crate::{
     Entry, Error, Result,
     core::Core,
@@ -69,7 +69,7 @@ enum Source {
 
 /// What a change does to a value.
 pub(super) enum Step {
-    Patch { bytes: Bytes, author: DeviceId, time_ms: u64 },
+    Patch { bytes: Bytes, author: DeviceId, time_ms: u64, call: Call },
     Opaque,
     Tombstone,
 }
@@ -228,7 +228,12 @@ impl<'a> History<'a> {
     /// Reads a change. A patch that `is_void` comes as an empty one.
     pub fn step(&self, item: &Item, is_void: bool) -> Result<Step> {
         let change = &*self.change(item)?;
-        let patch = |bytes| Step::Patch { bytes, author: change.author, time_ms: change.time_ms };
+        let call = match change.mark {
+            Some(Mark::Name(_)) => Call::FirstPut,
+            Some(Mark::Put(_)) => Call::LaterPut,
+            _ => Call::Edit,
+        };
+        let patch = |bytes| Step::Patch { bytes, author: change.author, time_ms: change.time_ms, call };
         Ok(match (change.kind, &change.payload) {
             _ if change.id() != item.id => return Err(Error::Damaged),
             (Kind::Tombstone, _) => Step::Tombstone,

@@ -1,5 +1,7 @@
 //! Named objects: several importers put the same rows, on and offline, while a crew edits them.
 
+mod promises;
+
 use std::collections::BTreeMap;
 
 use instep_sim::{Crash, Options, World, ms};

@@ -1,7 +1,8 @@
 //! Listing a fork's conflicts, each with what its sides have written.
 //!
 //! A side is the last write of a field on some branch. If it merges into an object, its value also has the earlier edits
-//! of that object which it has seen, since they win or lose with it.
+//! of that object which it has seen, since they win or lose with it. A value that a replacement has wiped out unseen is always
+//! in a side: in one of its own, if no other shows that it has lost.
 //!
 //! Such a list repeats things: a long name is in the path of every conflict below it, and an edit is in every side that
 //! has seen it. So each top-level field has an allowance, in proportion to what was written there. Past it the field has
@@ -9,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::Json;
+use instep_model::{Json, merge_patch};
 
 use super::{Field, Open, Origin, Write};
 use crate::Side;
@@ -23,14 +24,11 @@ const ITEM_BYTES: usize = 64;
 
 /// The conflicts in and below the whole value, in order of path.
 pub(super) fn conflicts(whole: &Field) -> Vec<Open> {
-    let mut found = Vec::new();
-    if whole.may_clash() {
-        let mut list = List::for_field(whole);
-        if list.add_own(whole).is_none() {
-            return vec![by_change(whole, Vec::new())];
-        }
-        found = list.found;
+    let mut list = List::for_field(whole);
+    if list.add_own(whole).is_none() {
+        return vec![by_change(whole, Vec::new())];
     }
+    let mut found = list.found;
     for (name, field) in &whole.below {
         let mut list = List::for_field(field);
         list.room_bytes += GROWTH * name.len();
@@ -57,6 +55,11 @@ fn side(Origin { change, author, time_ms }: Origin, value: Json) -> Side {
     Side { value, change, author, time_ms }
 }
 
+/// The patch that writes `value` at `path`.
+fn nested(path: &[&str], value: Json) -> Json {
+    path.iter().rev().fold(value, |inner, name| Json::Object([(name.to_string(), inner)].into()))
+}
+
 /// Each method gives `None` once the allowance is used up.
 #[derive(Default)]
 struct List<'a> {
@@ -76,15 +79,18 @@ impl<'a> List<'a> {
 
     fn add_all(&mut self, name: &'a str, field: &'a Field) -> Option<()> {
         self.path.push(name);
-        if field.may_clash() {
-            self.add_own(field)?;
-        }
+        self.add_own(field)?;
         field.below.iter().try_for_each(|(name, below)| self.add_all(name, below))?;
         self.path.pop().map(drop)
     }
 
-    /// Adds the conflict on a field whose writes may clash, unless its sides agree.
+    /// Adds the conflict on a field itself, if it has one.
     fn add_own(&mut self, field: &Field) -> Option<()> {
+        let mut wiped = field.wiped();
+        let may_clash = field.may_clash();
+        if !may_clash && wiped.is_empty() {
+            return Some(());
+        }
         let lasts = BTreeMap::from_iter(field.writes.values().map(|write| (write.clock.place, write)));
         // For each chain, how far along it each side has seen. Thousands of sides thus do not each look at every write.
         let mut sights = BTreeMap::<usize, Vec<(usize, usize)>>::new();
@@ -97,18 +103,30 @@ impl<'a> List<'a> {
         for sights in sights.values_mut() {
             sights.sort_unstable();
         }
-        let values = self.values(field, &mut |write| {
-            let seen_by = write.clock.places().flat_map(|(chain, place)| {
+        let mut sides_of = |write: &Write| {
+            let seen_by = write.clock.places().into_iter().flat_map(|(chain, place)| {
                 let sights = sights.get(&chain).map_or(&[][..], Vec::as_slice);
                 &sights[sights.partition_point(|(at, _)| *at < place)..]
             });
-            seen_by.map(|(_, side)| *side).collect()
-        })?;
-        let sides = Vec::from_iter(values.into_iter().map(|(place, value)| side(*lasts[&place].origin, value)));
-        if sides.iter().any(|side| side.value != sides[0].value) {
-            self.spend(self.path.iter().map(|name| name.len()).sum())?;
-            self.found.push(Open { path: self.path.iter().map(|name| name.to_string()).collect(), sides });
+            Vec::from_iter(seen_by.map(|(_, side)| *side))
+        };
+        let values = self.values(field, &mut sides_of)?;
+        let do_clash = may_clash && values.values().any(|value| Some(value) != values.values().next());
+        if do_clash {
+            wiped.retain(|(_, write)| sides_of(write).is_empty());
+        } else if wiped.is_empty() {
+            return Some(());
         }
+        let mut sides =
+            BTreeMap::from_iter(values.into_iter().map(|(place, value)| (place, side(*lasts[&place].origin, value))));
+        for (path, write) in wiped {
+            self.spend(write_bytes(write) + path.iter().map(|name| ITEM_BYTES + name.len()).sum::<usize>())?;
+            let own = sides.entry(write.clock.place).or_insert_with(|| side(*write.origin, Json::Null));
+            merge_patch(&mut own.value, nested(&path, write.value.as_deref().cloned().unwrap_or_default()));
+        }
+        self.spend(self.path.iter().map(|name| name.len()).sum())?;
+        let path = self.path.iter().map(|name| name.to_string()).collect();
+        self.found.push(Open { path, sides: sides.into_values().collect() });
         Some(())
     }
 

@@ -1,0 +1,346 @@
+//! Three devices put rows under the same names and edit them, and sync at random. What each reads is checked against what
+//! puts promise, which is defined here from every change's whole ancestry.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::{ChangeId, OperationId, TreeId};
+use instep_replica::Conflict;
+use instep_sim::{Options, Tablet, World, ms};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use serde_json::{Value, json};
+
+use crate::cluster;
+
+type Path = Vec<String>;
+
+#[derive(Clone, Debug)]
+enum Call {
+    Put(Value),
+    Edit(Value),
+}
+
+/// Each set makes some kind of clash likely.
+fn sets_of_calls() -> Vec<Vec<Call>> {
+    let set = |rows: &[Value], patches: &[Value]| {
+        Vec::from_iter(rows.iter().cloned().map(Call::Put).chain(patches.iter().cloned().map(Call::Edit)))
+    };
+    let state = |state: &str| json!({"state": state});
+    let crew = |crew: Value| json!({"crew": crew});
+    let lead = |lead: Value| crew(json!({"lead": lead}));
+    let (no_crew, van) = (crew(Value::Null), crew(json!({"van": 3})));
+    vec![
+        set(&[state("open"), state("closed")], &[]),
+        set(&[state("open"), state("closed"), state("held")], &[state("started")]),
+        set(
+            &[json!({"state": "open", "shift": "day"}), json!({"state": "closed", "shift": "day"}), state("closed")],
+            &[state("started"), json!({"shift": "late"})],
+        ),
+        set(&[lead(json!("ada")), lead(json!("ben"))], &[no_crew.clone(), van.clone()]),
+        set(
+            &[lead(json!("ada")), crew(json!({"lead": "ben", "van": 3})), crew(json!("solo")), json!({})],
+            &[no_crew.clone(), van.clone()],
+        ),
+        set(
+            &[lead(json!({"name": "ada"})), lead(json!({"name": "ben"}))],
+            &[no_crew, van, lead(Value::Null), lead(json!({"phone": 7}))],
+        ),
+    ]
+}
+
+/// The part of a value or a patch at `path`, or null.
+fn at<'a>(value: &'a Value, path: &[String]) -> &'a Value {
+    path.iter().fold(value, |value, name| &value[name])
+}
+
+/// Each plain value or removal in a patch.
+fn leaves(patch: &Value, path: Path) -> Vec<(Path, &Value)> {
+    let Some(fields) = patch.as_object() else { return vec![(path, patch)] };
+    fields.iter().flat_map(|(name, part)| leaves(part, [&path[..], std::slice::from_ref(name)].concat())).collect()
+}
+
+/// The fields at or above `path` whose conflicts have this `part` in a side.
+fn showing<'a>(conflicts: &[Conflict], path: &'a [String], part: &Value) -> Vec<&'a [String]> {
+    let shows = |depth: &usize| {
+        let (above, below) = path.split_at(*depth);
+        let there = conflicts.iter().filter(|conflict| conflict.path == format!("/{}", above.join("/")));
+        there.flat_map(|conflict| &conflict.values).any(|side| at(&side.value.to().unwrap(), below) == part)
+    };
+    (1..=path.len()).filter(shows).map(|depth| &path[..depth]).collect()
+}
+
+#[derive(Debug)]
+struct Change {
+    id: ChangeId,
+    past: BTreeSet<ChangeId>,
+    patch: Value,
+    operation: Option<OperationId>,
+    /// For a put, the rows that have led to it, its own included. For an edit, none.
+    feed: Vec<Value>,
+    /// What its author was shown.
+    conflicts_before: Vec<Conflict>,
+}
+
+impl Change {
+    fn is_put(&self) -> bool {
+        !self.feed.is_empty()
+    }
+
+    fn is_twin_of(&self, other: &Self) -> bool {
+        self.id == other.id || (self.operation.is_some() && self.operation == other.operation)
+    }
+
+    fn follows_any(&self, others: &[&Self]) -> bool {
+        others.iter().any(|other| self.past.contains(&other.id))
+    }
+
+    /// Whether it writes that field, or replaces one above it.
+    fn writes(&self, path: &[String]) -> bool {
+        path.iter()
+            .try_fold(&self.patch, |part, name| if part.is_object() { part.get(name) } else { Some(part) })
+            .is_some()
+    }
+}
+
+/// An object as one device has it.
+#[derive(Debug, Default)]
+struct View<'a> {
+    /// In replay order.
+    held: Vec<&'a Change>,
+    value: Value,
+    conflicts: Vec<Conflict>,
+}
+
+impl View<'_> {
+    /// The rows, if all importers have put the same ones in the same order, as far as each has come.
+    fn one_feed(&self) -> Option<Vec<Value>> {
+        let longest = self.held.iter().map(|it| it.feed.clone()).max_by_key(Vec::len).unwrap_or_default();
+        self.held.iter().all(|it| longest.starts_with(&it.feed)).then_some(longest)
+    }
+
+    /// A write is in the value or in a conflict, or was overwritten or settled by one who had seen it or an equal write.
+    fn is_lost(&self, change: &Change, path: &[String], part: &Value) -> bool {
+        if at(&self.value, path) == part || !showing(&self.conflicts, path, part).is_empty() {
+            return false;
+        }
+        let writers = || self.held.iter().copied().filter(|it| it.writes(path));
+        let is_equal = |it: &Change| at(&it.patch, path) == part && !change.past.contains(&it.id);
+        let is_repeat = |it: &Change| it.is_twin_of(change) || (is_equal(it) && it.is_put() && change.is_put());
+        let repeats = Vec::from_iter(writers().filter(|it| is_repeat(it)));
+        let equals = Vec::from_iter(writers().filter(|it| is_repeat(it) || is_equal(it)));
+        let settles = |it: &Change| showing(&it.conflicts_before, path, part).iter().any(|above| it.writes(above));
+        !writers().any(|it| it.follows_any(&repeats))
+            && !self.held.iter().any(|it| it.follows_any(&equals) && settles(it))
+    }
+
+    /// Whether a put has overwritten an edit whose author had seen the same step of another importer.
+    fn has_undone_an_edit(&self) -> bool {
+        self.held.iter().enumerate().any(|(place, put)| {
+            let earlier = &self.held[..place];
+            let follows_same_step =
+                |edit: &Change| self.held.iter().any(|it| edit.past.contains(&it.id) && it.feed == put.feed);
+            let is_undone = |edit: &Change| {
+                leaves(&edit.patch, Path::new())
+                    .iter()
+                    .any(|(path, part)| put.writes(path) && at(&self.value, path) != *part)
+            };
+            let has_effect = put.is_put() && !earlier.iter().any(|it| it.is_twin_of(put));
+            has_effect && earlier.iter().any(|edit| !edit.is_put() && follows_same_step(edit) && is_undone(edit))
+        })
+    }
+
+    fn check(&self) {
+        for change in &self.held {
+            for (path, part) in leaves(&change.patch, Path::new()) {
+                assert!(
+                    !self.is_lost(change, &path, part),
+                    "{path:?} of {:?} is lost unseen in {}",
+                    change.id,
+                    self.story()
+                );
+            }
+        }
+        assert!(!self.has_undone_an_edit(), "a repeated step has undone an edit in {}", self.story());
+        let do_importers_agree = self.held.iter().all(|it| it.is_put()) && self.one_feed().is_some();
+        assert!(
+            !do_importers_agree || self.conflicts.is_empty(),
+            "importers that agree are in conflict in {}",
+            self.story()
+        );
+        assert!(self.conflicts.iter().all(|it| it.values.len() > 1), "a conflict has one side in {}", self.story());
+    }
+
+    fn story(&self) -> String {
+        let line = |it: &&Change| {
+            format!("\n{:?} {} put: {} {:?} after {:?}", it.id, it.patch, it.is_put(), it.operation, it.past)
+        };
+        format!("{} with {:?}:{}", self.value, self.conflicts, String::from_iter(self.held.iter().map(line)))
+    }
+}
+
+/// Devices that are offline but for their syncs.
+struct Yard {
+    world: World,
+    tablets: [Tablet; 3],
+    changes: BTreeMap<ChangeId, Change>,
+}
+
+impl Yard {
+    fn new(seed: u64) -> Self {
+        let (mut world, space, _) = cluster(Options { check_each_step: false, ..Options::small(seed) });
+        let tablets = [(); 3].map(|()| world.join(space, &["order"]));
+        let mut yard = Self { world, tablets, changes: BTreeMap::new() };
+        yard.sync(&tablets);
+        yard
+    }
+
+    fn sync(&mut self, tablets: &[Tablet]) {
+        for &tablet in tablets {
+            self.world.reconnect(tablet);
+            self.world.sync(tablet);
+            self.world.isolate(tablet);
+        }
+    }
+
+    fn object(&self, name: &str) -> TreeId {
+        self.world.named_id(self.tablets[0], "order", name)
+    }
+
+    fn view(&self, tablet: Tablet, name: &str) -> View<'_> {
+        let (replica, id) = (self.world.replica(tablet), self.object(name));
+        if replica.entry(tablet.space, id).is_err() {
+            return View::default();
+        }
+        let object = replica.object(tablet.space, id).unwrap();
+        let history = replica.history(tablet.space, id, Some(id.as_change()), usize::MAX).unwrap();
+        let held = history.items.iter().map(|change| &self.changes[&change.id]).collect();
+        View { held, value: object.value.to().unwrap(), conflicts: object.conflicts }
+    }
+
+    fn call(&mut self, tablet: Tablet, name: &str, call: &Call) {
+        let (before, object) = (self.view(tablet, name), self.object(name));
+        let past = BTreeSet::from_iter(before.held.iter().map(|it| it.id));
+        // Rows that follow no one feed begin one of their own.
+        let earlier_rows = before.one_feed().unwrap_or_else(|| vec![json!(self.changes.len())]);
+        let conflicts_before = before.conflicts;
+        let (made, feed) = match call {
+            Call::Put(row) => {
+                let written = self.world.put_named(tablet, "order", name, &row.to_string()).unwrap();
+                (written.map(|it| it.change), [earlier_rows, vec![row.clone()]].concat())
+            }
+            Call::Edit(_) if past.is_empty() => return,
+            Call::Edit(patch) => (Some(self.world.patch(tablet, object, None, patch.to_string())), Vec::new()),
+        };
+        if let Some(id) = made {
+            let history = self.world.replica(tablet).history(tablet.space, object, None, usize::MAX).unwrap();
+            let made = history.items.into_iter().find(|change| change.id == id).unwrap();
+            let (patch, operation) = (serde_json::from_slice(&made.inline.unwrap()).unwrap(), made.operation);
+            self.changes.insert(id, Change { id, past, patch, operation, feed, conflicts_before });
+        }
+
+        let after = self.view(tablet, name);
+        after.check();
+        for (path, part) in made.iter().flat_map(|id| leaves(&self.changes[id].patch, Path::new())) {
+            assert_eq!(at(&after.value, &path), part, "a write does not read back in {}", after.story());
+        }
+        if let Call::Put(row) = call {
+            let is_edited = |field: &str| after.held.iter().any(|it| !it.is_put() && it.patch.get(field).is_some());
+            let is_as_put = |field| is_edited(field) || after.value[field] == row[field];
+            assert!(["state", "shift", "crew"].into_iter().all(is_as_put), "{row} is not in {}", after.story());
+        }
+    }
+
+    /// Makes the call under many names, since the order of replay goes by ids.
+    fn call_each(&mut self, tablet: Tablet, call: &Call) {
+        for name in names() {
+            self.call(tablet, &name, call);
+        }
+        self.world.run_for(ms(5));
+    }
+
+    /// Syncs all, checks that they agree, and gives each object's view.
+    fn finish(&mut self) -> Vec<View<'_>> {
+        self.sync(&[self.tablets, self.tablets].concat());
+        let agreed_view = |name: String| {
+            let [view, others @ ..] = self.tablets.map(|tablet| self.view(tablet, &name));
+            view.check();
+            assert!(others.iter().all(|other| other.value == view.value && other.conflicts == view.conflicts));
+            view
+        };
+        names().map(agreed_view).collect()
+    }
+}
+
+fn names() -> impl Iterator<Item = String> {
+    (0..24).map(|number| format!("A-{number}"))
+}
+
+#[test]
+fn no_write_is_lost_unseen_and_no_repeat_does_harm() {
+    let (mut conflicts, mut twins) = (0, 0);
+    for seed in 0..60 {
+        println!("seed {seed}");
+        let (mut yard, mut random) = (Yard::new(seed), StdRng::seed_from_u64(seed));
+        let objects = Vec::from_iter(names().zip(sets_of_calls().into_iter().cycle()));
+        if seed % 2 == 0 {
+            for (name, calls) in &objects {
+                yard.call(yard.tablets[0], name, &calls[0]);
+            }
+            yard.finish();
+        }
+        let syncs_in_ten = random.random_range(1..6);
+        for _ in 0..random.random_range(6..30) {
+            let tablet = *yard.tablets.choose(&mut random).unwrap();
+            let syncs = random.random_ratio(syncs_in_ten, 10);
+            if syncs {
+                yard.sync(&[tablet]);
+            }
+            for (name, calls) in &objects {
+                if syncs {
+                    yard.view(tablet, name).check();
+                } else {
+                    yard.call(tablet, name, calls.choose(&mut random).unwrap());
+                }
+            }
+            yard.world.run_for(ms(5));
+        }
+        for view in yard.finish() {
+            let operations = Vec::from_iter(view.held.iter().filter_map(|it| it.operation));
+            conflicts += view.conflicts.len();
+            twins += operations.len() - BTreeSet::from_iter(operations.iter().map(|id| id.0)).len();
+        }
+    }
+    assert!(conflicts > 200 && twins > 200, "only {conflicts} conflicts and {twins} twins");
+}
+
+#[test]
+fn a_late_first_put_is_in_conflict_with_a_later_put_unless_it_repeats_a_row() {
+    for (due, conflicts) in [("Friday", 1), ("Monday", 0), ("Tuesday", 0)] {
+        let mut yard = Yard::new(0);
+        let [office, laptop, _] = yard.tablets;
+        for (tablet, due) in [(office, "Monday"), (office, "Tuesday"), (laptop, due)] {
+            yard.call_each(tablet, &Call::Put(json!({"due": due})));
+        }
+        assert!(yard.finish().iter().all(|view| view.conflicts.len() == conflicts), "{due}");
+    }
+}
+
+#[test]
+fn a_value_that_is_wiped_once_an_older_twin_arrives_is_a_side_until_its_object_is_written() {
+    let mut yard = Yard::new(0);
+    let [first, second, crew] = yard.tablets;
+    yard.call_each(first, &Call::Put(json!({"crew": {"lead": "ada"}})));
+    yard.finish();
+    yard.call_each(crew, &Call::Edit(json!({"crew": null})));
+    yard.sync(&[crew, second]);
+    for importer in [first, second] {
+        yard.call_each(importer, &Call::Put(json!({"crew": {"lead": "ben"}})));
+    }
+    yard.sync(&[second, crew]);
+    yard.call_each(crew, &Call::Edit(json!({"crew": {"van": 3}})));
+
+    let (whole, wiped): (Vec<_>, Vec<_>) = yard.finish().into_iter().partition(|it| it.value["crew"]["lead"] == "ben");
+    assert!(!wiped.is_empty() && whole.iter().all(|view| view.conflicts.is_empty()));
+    assert!(wiped.iter().all(|view| view.conflicts[0].values[0].value == json!({"lead": "ben"})));
+    yard.call_each(crew, &Call::Edit(json!({"crew": {"van": 4}})));
+    assert!(yard.finish().iter().all(|view| view.conflicts.is_empty()));
+}
