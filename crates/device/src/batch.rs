@@ -87,7 +87,11 @@ impl<'a> Batch<'a> {
 
     /// Takes all of a batch at once, since each of its ids depends on all of it.
     pub(crate) fn push_keyed(&mut self, key: &str, mut writes: Vec<Staged>) -> Result<()> {
-        self.key = Some(self.driver.stager.key_writes(key, &mut writes)?);
+        let mut key = self.driver.stager.key_writes(key, &mut writes)?;
+        if writes.len() > 1 {
+            self.driver.lend(|lend| Replica::look_for_twin(lend, self.space, &mut key, &writes, self.time_ms))?;
+        }
+        self.key = Some(key);
         writes.into_iter().try_for_each(|write| self.push(write))
     }
 

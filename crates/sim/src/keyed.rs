@@ -48,11 +48,12 @@ impl World {
                 (target, _) => staged.push(Staged { target, contents: vec![content] }),
             }
         }
-        let key = self.replica(tablet).stager().key_writes(&write.key, &mut staged)?;
+        let (replica, time_ms) = (self.replica(tablet), self.time_ms(tablet));
+        let mut key = replica.stager().key_writes(&write.key, &mut staged)?;
+        Replica::look_for_twin(|read| read(replica), tablet.space, &mut key, &staged, time_ms)?;
         let targets = write.writes.iter().map(|(target, _)| target.clone());
         let edits = targets.zip(staged.into_iter().flat_map(|write| write.contents));
         let edits = edits.map(|(target, content)| Edit { target, content }).collect();
-        let time_ms = self.time_ms(tablet);
         let (commit, keyed) =
             self.call(tablet, |replica, now| replica.write_keyed(tablet.space, &key, (None, edits), time_ms, now))?;
         let slot = |index| Slot { author: tablet, key: write.key.clone(), index };

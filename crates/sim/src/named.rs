@@ -11,7 +11,8 @@ impl World {
         Root::named(tablet.space, type_name(ty), &name.parse().expect("a name")).id()
     }
 
-    /// Puts a small `row` under a name, as the library does. Gives `None` if that writes nothing.
+    /// Puts a small `row` under a name, as the library does if the object has only just become pending, or is not.
+    /// Gives `None` if that writes nothing.
     pub fn put_named(&mut self, tablet: Tablet, ty: &str, name: &str, row: &str) -> Result<Option<Written>> {
         let (object, replica) = (self.named_id(tablet, ty, name), self.replica(tablet));
         let (ty, name) = (type_name(ty), name.parse().expect("a name"));

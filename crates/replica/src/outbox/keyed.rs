@@ -94,11 +94,11 @@ impl Local {
         core.stager.sign(self.id, &mut edits, time_ms)?;
         let last = edits.last().and_then(|edit| edit.content.signed.as_ref()).map(|signed| &signed.record);
         let is_keyed = |record: &&Record| record.nonce.is_some_and(|nonce| nonce.starts_with(&key.by_value.tag));
-        let Some(Record { ty, change, .. }) = last.filter(is_keyed) else {
+        let Some(Record { ty: period, change, .. }) = last.filter(is_keyed) else {
             return Err(Error::Invalid("the key was made for other writes".into()));
         };
         // A key outlasts the period that it was first used in.
-        let ty = &ty.plain();
+        let ty = &period.plain();
         // No type's name has a zero byte.
         let name = [ty.as_str().as_bytes(), &[0], key.text.as_bytes()].concat();
         let new = Created::by(change, key);
@@ -138,6 +138,7 @@ impl Local {
                 Ok((core.hurry(), Keyed::Repeated(Written { object, change, parents: Heads::one(object.as_change()) })))
             }
             None => {
+                self.check_unknown_key(core, key, period, new.object)?;
                 let space = self.id;
                 let keep_key = |store: &mut _| Table::Keys.put(store, space, &name, &(&new, key.by_value.earlier));
                 let (commit, written) = match long {
@@ -147,6 +148,29 @@ impl Local {
                 Ok((commit, Keyed::New(written)))
             }
         }
+    }
+
+    /// Under retention a key's record goes with its object. Fails if a write that would start `object` in `period` is, or
+    /// may be, a repeat all the same. Its other changes would be twins, and have no effect.
+    fn check_unknown_key(&self, core: &Core, key: &WriteKey, period: &TypeName, object: TreeId) -> Result<()> {
+        let (ty, retention) = (period.plain(), self.trees.members().retention(period));
+        let Some(first_ms) = key.time_ms().or(key.twin_ms).filter(|_| retention.has_periods()) else { return Ok(()) };
+        if self.locate_in(core, &ty, object)?.is_some() {
+            return Ok(());
+        }
+        if retention.cutoff_ms().is_some_and(|cutoff_ms| first_ms <= cutoff_ms) {
+            let what =
+                if key.time_ms().is_some() { "the time in the key" } else { "this batch's first use of the key" };
+            return Err(Error::Invalid(format!(
+                "{what} is older than the type {ty:?} is kept; a new write needs a new key"
+            )));
+        }
+        let is_same_period =
+            retention.rule().is_some_and(|rule| rule.period_end_ms(first_ms) == period.period_end_ms());
+        if key.time_ms().is_some() || is_same_period {
+            return Ok(());
+        }
+        Err(Error::NotHeld("the key has made this batch before, and its object has expired or has yet to arrive"))
     }
 
     /// A write that was refused and then discarded has left no object, and its key is free again.

@@ -29,6 +29,12 @@ impl Local {
         }
     }
 
+    /// Fails as a write to `ty` would that needs this right.
+    pub fn check_may_write(&self, core: &Core, ty: &TypeName, needed: Right) -> Result<()> {
+        self.check_writable(core, ty)?;
+        self.check_right(core, ty, needed)
+    }
+
     /// Checks the first change of a named or keyed object. If the object exists, that is an edit.
     pub(super) fn check_second_start(&self, core: &Core, ty: &TypeName, tree: TreeId) -> Result<()> {
         let may_edit = self.check_right(core, ty, Right::Write);

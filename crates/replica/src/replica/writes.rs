@@ -1,10 +1,12 @@
 //! The calls that write, and those that ask what has become of a write.
 
-use instep_model::{ChangeId, SpaceId, TreeId};
+use instep_model::{ChangeId, Right, SpaceId, TreeId, TypeName};
 use instep_wire::Now;
 
 use super::Replica;
-use crate::{Commit, Edit, Keyed, LongWrite, Result, Retry, SaveState, Stager, Stored, WriteKey, Written};
+use crate::{
+    Commit, Edit, Error, Keyed, LongWrite, Result, Retry, SaveState, Staged, Stager, Stored, WriteKey, Written, value,
+};
 
 impl Replica {
     /// Makes all of these changes, or none, and has the cluster save them as one batch. They are readable at once, and offered once the commit is durable.
@@ -51,9 +53,39 @@ impl Replica {
         space.local_mut().discard_refused(core, change)
     }
 
+    /// Fails unless the selection and the device's grant allow a write to `ty` that needs this right.
+    pub fn check_may_write(&self, space: SpaceId, ty: &TypeName, needed: Right) -> Result<()> {
+        self.space(space)?.local().check_may_write(&self.core, ty, needed)
+    }
+
     /// What prepares content for `write`.
     pub fn stager(&self) -> Stager {
         self.core.stager.clone()
+    }
+
+    /// Notes in `key` whether one of its `writes` has been made before, where the key's own record may have expired. Call it
+    /// before [`Replica::write_keyed`], with the same `time_ms`. `lend` is as in [`Replica::object_on_loan`].
+    pub fn look_for_twin(
+        lend: impl Fn(&mut dyn FnMut(&Replica)),
+        space: SpaceId,
+        key: &mut WriteKey,
+        writes: &[Staged],
+        time_ms: u64,
+    ) -> Result<()> {
+        let mut stager = None;
+        lend(&mut |replica| stager = Some(replica.stager()));
+        // A replica that is closed takes no write either.
+        let Some(stager) = stager else { return Ok(()) };
+        for (object, operation) in stager.outlasting(space, writes, time_ms)? {
+            key.twin_ms = match value::time_of(&|read| lend(&mut |replica| read(replica)), space, object, operation) {
+                Err(Error::NotFound(_) | Error::NotHeld(_) | Error::Erased(_)) => None,
+                found => found?,
+            };
+            if key.twin_ms.is_some() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// [`Replica::write`], or [`Replica::finish_write`] of `long`, of the writes that `key` was made for.

@@ -24,6 +24,11 @@ impl Periods {
         };
     }
 
+    pub(super) fn has_periods(&self, space: SpaceId, ty: &TypeName) -> bool {
+        let spaces = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        spaces.get(&space).and_then(|types| types.get(ty.plain_str())).is_some_and(Retention::has_periods)
+    }
+
     /// The type in the root of a new object of `ty`, when the device's clock shows `clock_ms`.
     pub(super) fn choose(
         &self,

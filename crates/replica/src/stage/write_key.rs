@@ -12,7 +12,7 @@
 
 use std::num::NonZeroU64;
 
-use instep_model::{Kind, Mark, Nonce, OperationId, Payload, PayloadHash, parse_patch};
+use instep_model::{Kind, Mark, Nonce, OperationId, Payload, PayloadHash, Root, SpaceId, TreeId, parse_patch};
 
 use crate::{Content, Error, Result, Stager, Target};
 
@@ -72,6 +72,15 @@ pub struct WriteKey {
     pub(crate) by_value: Fingerprint,
     /// With patches taken as bytes, as in the records and tags of releases up to 0.8.0.
     pub(crate) by_bytes: Fingerprint,
+    /// When the same batch was made before, if [`crate::Replica::look_for_twin`] has found a change of it.
+    pub(crate) twin_ms: Option<u64>,
+}
+
+impl WriteKey {
+    /// The time that it ends with.
+    pub(crate) fn time_ms(&self) -> Option<u64> {
+        time_in(&self.text)
+    }
 }
 
 /// Hashes of a batch.
@@ -109,7 +118,38 @@ impl Stager {
             Fingerprint { last: as_value(last), earlier: hash_earlier(earlier, as_value, Parents::Count), tag };
 
         derive(writes, &whole, &tag, time_in(key));
-        Ok(WriteKey { text: key.into(), by_value, by_bytes })
+        Ok(WriteKey { text: key.into(), by_value, by_bytes, twin_ms: None })
+    }
+
+    /// If the last object of keyed `writes` can expire, and their key with it: the other objects, each with the operation
+    /// that its write begins with.
+    pub(crate) fn outlasting(
+        &self,
+        space: SpaceId,
+        writes: &[Staged],
+        time_ms: u64,
+    ) -> Result<Vec<(TreeId, OperationId)>> {
+        let earlier = match writes.split_last() {
+            Some((Staged { target: Target::Create(ty), .. }, earlier)) if self.periods.has_periods(space, ty) => {
+                earlier
+            }
+            _ => &[],
+        };
+        let mut outlasting = Vec::new();
+        for Staged { target, contents } in earlier {
+            let derived = contents.first().and_then(|content| content.derived.as_ref());
+            let Some(&Derived { mark: Mark::Operation(operation), nonce, .. }) = derived else { continue };
+            let object = match target {
+                Target::Append { object, .. } => *object,
+                Target::Create(ty) => {
+                    let ty = self.periods.choose(space, ty.clone(), derived, time_ms)?;
+                    Root { space, ty, author: self.key.id(), nonce }.id()
+                }
+                Target::After(_) => continue,
+            };
+            outlasting.push((object, operation));
+        }
+        Ok(outlasting)
     }
 
     /// A batch's tag, and a secret hash of all of it.

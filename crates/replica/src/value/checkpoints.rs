@@ -184,6 +184,7 @@ impl Kept {
             return Ok(Merged::default());
         };
         Ok(Merged {
+            operations: self.newest().map(|prefix| prefix.operations.clone()).unwrap_or_default(),
             value: text.parse().map_err(|_| Error::Damaged)?,
             deleted: *deleted,
             opaque: *opaque,
@@ -208,7 +209,7 @@ impl Kept {
 
     /// Adds a checkpoint unless replaying from the last is cheaper than that one's text. So writing them all costs no
     /// more than a few times the replay, however the value grows.
-    pub fn add_if_worth_it(&mut self, prefix: Prefix, Merged { value, deleted, opaque, name }: &Merged) {
+    pub fn add_if_worth_it(&mut self, prefix: Prefix, Merged { value, deleted, opaque, name, .. }: &Merged) {
         let saves = |last: &Checkpoint| prefix.amount.cost_bytes() - last.prefix.amount.cost_bytes();
         if self.checkpoints.last().is_some_and(|last| 2 * saves(last) < last.text.len() as u64) {
             return;

@@ -19,7 +19,9 @@ use conflicts::Waists;
 use foldhash::HashSet;
 use history::{AT_HAND_BYTES, History, Item, Step};
 pub(crate) use history::{Lend, Lender, Memos};
-use instep_model::{ChangeId, Json, Name, SpaceId, TreeId, merge_patch, parse_patch, replay_order};
+use instep_model::{
+    ChangeId, Json, Name, OperationId, Operations, SpaceId, TreeId, merge_patch, parse_patch, replay_order,
+};
 
 use crate::{Entry, Object, Result};
 
@@ -34,6 +36,8 @@ pub(crate) struct Merged {
     /// The last opaque change.
     pub opaque: Option<ChangeId>,
     pub name: Option<Name>,
+    /// Those that the changes have made.
+    pub operations: Operations,
 }
 
 /// A tree's entry, and its value at that entry's held heads.
@@ -52,6 +56,25 @@ pub(crate) fn read_object(lend: Lend<'_>, space: SpaceId, tree: TreeId) -> Resul
     })?;
     let name = merged.name.map(|name| name.as_str().to_owned());
     Ok(Object { entry, name, deleted: merged.deleted, value: merged.value, conflicts, unchecked: false })
+}
+
+/// The time of a held change with this `operation`, if there is one. Only then is the whole history read.
+pub(crate) fn time_of(lend: Lend<'_>, space: SpaceId, tree: TreeId, operation: OperationId) -> Result<Option<u64>> {
+    let find = |items: &[Item]| items.iter().filter_map(|item| item.operation).find(|made| made.id == operation);
+    let (_, made) = at_one_instant(lend, space, tree, |history, loose| {
+        let (mut made, length) = (find(&loose), history.indexed_length());
+        if made.is_some() || length == 0 || !merge(history, loose)?.operations.has(operation) {
+            return Ok(made);
+        }
+        let mut next = 1;
+        while made.is_none() && next <= length {
+            let end = (next + STAGE_CHANGES).min(length + 1);
+            made = find(&history.stored(next..end, &mut 0)?);
+            next = end;
+        }
+        Ok(made)
+    })?;
+    Ok(made.map(|made| made.time_ms))
 }
 
 /// Whether it pays to remember anything of a history.
@@ -187,12 +210,11 @@ impl Merge<'_> {
 
     /// Applies the first `steps` of a plan to the base, and leaves checkpoints on the way.
     fn replay(&mut self, plan: &Plan, steps: usize, prefixes: Vec<(usize, Prefix)>) -> Result<Merged> {
-        let mut operations = self.base().map(|base| base.operations.clone()).unwrap_or_default();
         let mut merged = self.live.take().map_or_else(|| self.kept.newest_value(), |(_, merged)| Ok(merged))?;
         let mut prefixes = prefixes.into_iter().peekable();
         for (done, at) in (1..).zip(&plan.order[..steps]) {
             let item = &plan.items[*at];
-            let is_repeat = item.operation.is_some_and(|operation| operations.note(operation.id));
+            let is_repeat = item.operation.is_some_and(|operation| merged.operations.note(operation.id));
             if item.has_name {
                 merged.name = self.history.name(item)?;
             }

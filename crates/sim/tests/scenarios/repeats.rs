@@ -1,5 +1,7 @@
 //! Keyed writes that are repeated from restored folders, among other devices' edits.
 
+mod expired_keys;
+
 use instep_disk::SimDisk;
 use instep_model::{Role, TreeId, parse_patch};
 use instep_replica::{Error, Keyed, Target};
