@@ -2,10 +2,10 @@
 
 use std::{collections::HashMap, fmt::Display, io::Read};
 
-use instep_model::{Name, Root, TreeId, TypeName};
+use instep_model::{Name, Right, Root, TreeId, TypeName};
 use instep_replica::{Put, Puts};
 
-use crate::{ChangeInfo, Entry, Error, Result, Space, Written, batch::Batch};
+use crate::{ChangeInfo, Entry, Error, Result, Space, State, Written, batch::Batch};
 
 /// How often a batch is prepared again because one of its objects has just come from elsewhere, or been erased.
 const TRIES: usize = 8;
@@ -17,6 +17,29 @@ pub struct PutRow {
     pub written: Written,
     /// Whether the row was passed over, because its object is erased, or it has changed and its object is deleted.
     pub is_passed_over: bool,
+    /// Whether the row has written nothing. `written` is then not of this batch, and says nothing of whether that is saved.
+    pub is_unchanged: bool,
+}
+
+impl PutRow {
+    fn made(written: Written) -> Self {
+        Self { written, is_passed_over: false, is_unchanged: false }
+    }
+
+    fn unchanged(written: Written) -> Self {
+        Self { written, is_passed_over: false, is_unchanged: true }
+    }
+
+    fn passed_over(written: Written) -> Self {
+        Self { written, is_passed_over: true, is_unchanged: true }
+    }
+}
+
+/// The last row of a batch under one name.
+struct Row<'a> {
+    name: &'a Name,
+    object: TreeId,
+    json: String,
 }
 
 /// # Named objects
@@ -31,8 +54,9 @@ impl Space {
     /// It writes only the fields that differ from the earlier puts that this device holds, and removes those that the row
     /// has lost. So putting a row again undoes no edit, and writes nothing: it gives the last put. A row that has changed
     /// fails with [`Error::Deleted`] if its object is deleted, and any row with [`Error::Erased`] if that is erased.
+    /// While the object is pending, the device lacks what to compare the row with, so that is [`Error::NotHeld`].
     pub fn put_named(&self, ty: &str, name: &str, row: &(impl Display + ?Sized)) -> Result<Written> {
-        let PutRow { written, is_passed_over } = self.put_all_named(ty, &[(name, row)])?.remove(0);
+        let PutRow { written, is_passed_over, .. } = self.put_all_named(ty, &[(name, row)])?.remove(0);
         match is_passed_over {
             true if written.change == written.id.erased_head() => Err(instep_replica::Error::Erased(written.id).into()),
             true => Err(instep_replica::Error::Deleted(written.id).into()),
@@ -41,13 +65,21 @@ impl Space {
     }
 
     /// [`Space::put_named`] for each name and row, as one [batch](Space::batch). Of rows with one name, the last counts.
-    /// A deleted or erased object does not fail the others.
+    /// A deleted or erased object does not fail the others. All rows are saved once each one's `written` is.
     pub fn put_all_named(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)]) -> Result<Vec<PutRow>> {
         let ty: TypeName = ty.parse()?;
         let names = rows.iter().map(|(name, _)| parse_name(name.as_ref())).collect::<Result<Vec<_>>>()?;
         let last_places = HashMap::<_, _>::from_iter(names.iter().zip(0..));
         let lasts = names.iter().zip(rows).enumerate().filter(|(at, (name, _))| last_places[name] == *at);
-        let lasts = Vec::from_iter(lasts.map(|(_, (name, (_, row)))| (name, row.to_string())));
+        let lasts = Vec::from_iter(lasts.map(|(_, (name, (_, row)))| Row {
+            name,
+            object: Root::named(self.id(), ty.clone(), name).id(),
+            json: row.to_string(),
+        }));
+        self.driver.ensure_writable()?;
+        self.check_may_write(&ty, Right::Create)?;
+        // Two differences from the same earlier puts would add up to a row that nobody has put.
+        let _turn = self.driver.put_turns.take(lasts.iter().map(|row| row.object).collect());
         for _ in 0..TRIES {
             match self.try_puts(&ty, &lasts) {
                 Ok(Some(written)) => return Ok(names.iter().map(|name| written[name].clone()).collect()),
@@ -59,30 +91,38 @@ impl Space {
     }
 
     /// Gives `None`, and writes nothing, if an object that it would start has come meanwhile.
-    fn try_puts<'a>(&self, ty: &TypeName, rows: &[(&'a Name, String)]) -> Result<Option<HashMap<&'a Name, PutRow>>> {
+    fn try_puts<'a>(&self, ty: &TypeName, rows: &[Row<'a>]) -> Result<Option<HashMap<&'a Name, PutRow>>> {
         let (driver, space) = (&*self.driver, self.id());
-        driver.ensure_writable()?;
+        let device = driver.read(|replica| Ok(replica.id()))?;
         let (mut batch, mut written) = (Batch::new(driver, space), HashMap::new());
-        let taken = |written| PutRow { written, is_passed_over: false };
         let (mut changed, mut new) = (Vec::new(), Vec::new());
-        for (name, row) in rows {
-            let object = Root::named(space, ty.clone(), name).id();
+        for Row { name, object, json } in rows {
+            let object = *object;
             let entry = driver.read(|replica| replica.entries(space, ty, &[object]))?.remove(0);
             if entry.as_ref().is_some_and(Entry::is_erased) {
                 let purge = Written { id: object, change: object.erased_head(), parents: Default::default() };
-                written.insert(*name, PutRow { written: purge, is_passed_over: true });
+                written.insert(*name, PutRow::passed_over(purge));
                 continue;
             }
             let is_new = !is_held(&entry);
+            if entry.is_some_and(|entry| entry.state == State::Pending) {
+                // No sync would help a create-only device whose name is taken.
+                if is_new {
+                    self.check_may_write(ty, Right::Write)?;
+                }
+                let name = name.as_str();
+                return Err(Error::NotHeld(format!("the object named {name:?} is pending; sync or fetch it first")));
+            }
             let earlier = if is_new { Puts::default() } else { self.puts_of(object)? };
-            if row.len() > instep_model::limits::INLINE_PAYLOAD_BYTES {
+            if earlier.are_by_others_than(&device) {
+                self.check_may_write(ty, Right::Write)?;
+            }
+            if json.len() > instep_model::limits::INLINE_PAYLOAD_BYTES {
                 batch.expect_large_payload()?;
             }
-            match driver.stager.put((space, ty, name), row.as_bytes(), earlier)? {
-                Put::Same(last) => _ = written.insert(*name, taken((&last).into())),
-                Put::Deleted(last) => {
-                    _ = written.insert(*name, PutRow { written: (&last).into(), is_passed_over: true })
-                }
+            match driver.stager.put((space, ty, name), json.as_bytes(), earlier)? {
+                Put::Same(last) => _ = written.insert(*name, PutRow::unchanged((&last).into())),
+                Put::Deleted(last) => _ = written.insert(*name, PutRow::passed_over((&last).into())),
                 Put::Write(staged) => {
                     batch.push(staged)?;
                     changed.push(*name);
@@ -101,7 +141,12 @@ impl Space {
             }
             batch.commit(replica, now).map(|(commit, made)| (commit, Some(made)))
         })?;
-        Ok(made.map(|made| changed.into_iter().zip(made.into_iter().map(taken)).chain(written).collect()))
+        Ok(made.map(|made| changed.into_iter().zip(made.into_iter().map(PutRow::made)).chain(written).collect()))
+    }
+
+    /// A put that writes nothing is still answered as made, so it needs the same rights as one that does.
+    fn check_may_write(&self, ty: &TypeName, needed: Right) -> Result<()> {
+        self.driver.read(|replica| replica.check_may_write(self.id(), ty, needed))
     }
 
     fn puts_of(&self, object: TreeId) -> Result<Puts> {

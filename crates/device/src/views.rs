@@ -73,6 +73,8 @@ pub struct Status {
     pub bytes_sent: u64,
     /// How far fetching has come, while anything is pending.
     pub progress: Option<Progress>,
+    /// The device cannot store all that it lacks, because its disk is full or fails. `problem` says which.
+    pub storage_blocked: bool,
     /// Why the space is not getting in step, if that is known.
     pub problem: Option<String>,
     /// How many changes are known to be missing here, counting one for each pending object.
@@ -86,6 +88,7 @@ impl Status {
     pub(crate) fn new(status: instep_replica::Status, traffic: &Traffic, link_failure: Option<&str>) -> Self {
         let progress = (status.counts.pending > 0).then(|| Progress::of(&status));
         let node = if let Link::Connected(node) = status.link { Some(node) } else { None };
+        let storage_blocked = matches!(status.problem, Some(Problem::DiskFull | Problem::Storage(_)));
         let problem = problem_in_words(status.link, status.problem, link_failure);
         Self {
             name: status.name,
@@ -108,6 +111,7 @@ impl Status {
             bytes_received: traffic.bytes_received(),
             bytes_sent: traffic.bytes_sent(),
             progress,
+            storage_blocked,
             problem,
             changes_behind: status.changes_behind,
             seconds_behind: status.time_behind.map(|time| time.as_secs_f64()),

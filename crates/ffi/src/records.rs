@@ -144,6 +144,8 @@ pub struct PutRow {
     pub written: Written,
     /// Whether the row was passed over, because it has changed and its object is deleted.
     pub passed_over: bool,
+    /// Whether the row has written nothing. `written` is then not of this batch, and says nothing of whether that is saved.
+    pub unchanged: bool,
 }
 
 pub(crate) type State = device::State;
@@ -486,6 +488,8 @@ pub struct Status {
     pub bytes_sent: u64,
     /// How far fetching has come, while anything is pending.
     pub progress: Option<Progress>,
+    /// The device cannot store all that it lacks, because its disk is full or fails. `problem` says which.
+    pub storage_blocked: bool,
     /// Why the space is not getting in step, if that is known.
     pub problem: Option<String>,
     /// How many changes are known to be missing here, counting one for each pending object.
@@ -519,6 +523,7 @@ impl From<device::Status> for Status {
             bytes_received: status.bytes_received,
             bytes_sent: status.bytes_sent,
             progress: status.progress.map(Progress::from),
+            storage_blocked: status.storage_blocked,
             problem: status.problem,
             changes_behind: status.changes_behind,
             seconds_behind: status.seconds_behind,

@@ -85,7 +85,11 @@ impl Space {
     pub fn put_all_named(&self, type_name: &str, rows: HashMap<String, Content>) -> Result<HashMap<String, PutRow>> {
         let rows = rows.into_iter().map(|(name, row)| Ok((name, row.into_row()?))).collect::<Result<Vec<_>>>()?;
         let puts = self.0.put_all_named(type_name, &rows)?.into_iter();
-        let puts = puts.map(|put| PutRow { written: put.written.into(), passed_over: put.is_passed_over });
+        let puts = puts.map(|put| PutRow {
+            written: put.written.into(),
+            passed_over: put.is_passed_over,
+            unchanged: put.is_unchanged,
+        });
         Ok(rows.into_iter().map(|(name, _)| name).zip(puts).collect())
     }
 

@@ -14,4 +14,6 @@ pub use scalars::{Base64, Id, Type};
 pub(crate) use scalars::{STATES, StateName};
 pub use spaces::{AllTypes, Counts, DeviceInfo, Pacing, Progress, Resolved, Select, Status, Types};
 pub use tables::{Rows, SqlQuery, Table};
-pub use writes::{Batch, BatchWrite, BatchWritten, Refusal, Refusals, Unsaved, UnsavedChanges, Written};
+pub use writes::{
+    Batch, BatchWrite, BatchWritten, Refusal, Refusals, Unsaved, UnsavedChanges, Written, WrittenInBatch,
+};

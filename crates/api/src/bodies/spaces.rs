@@ -144,6 +144,10 @@ pub struct Status {
     pub bytes_sent: u64,
     /// How far fetching has come, while anything is pending.
     pub progress: Option<Progress>,
+    /// The device cannot store all that it lacks, because its disk is full or fails. `problem` says which.
+    #[serde(default)]
+    #[schema(required)]
+    pub storage_blocked: bool,
     /// Why the space is not getting in step, if that is known.
     pub problem: Option<String>,
     /// How many changes are known to be missing here, counting one for each pending object.
@@ -183,6 +187,7 @@ impl Status {
             progress,
             problem: status.problem,
             changes_behind: status.changes_behind,
+            storage_blocked: status.storage_blocked,
             seconds_behind: status.seconds_behind,
         })
     }

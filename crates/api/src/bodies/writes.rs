@@ -117,11 +117,27 @@ pub struct Batch {
     pub writes: Vec<BatchWrite>,
 }
 
+/// What one write of a batch has come to.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct WrittenInBatch {
+    /// The object.
+    #[schema(value_type = Id)]
+    pub id: TreeId,
+    /// The write's last change.
+    #[schema(value_type = Id)]
+    pub change: ChangeId,
+    /// Whether two nodes are known to have it too.
+    pub saved: bool,
+    /// The write has a `name`, and has written nothing. `change` is then an earlier one, which is not saved with this batch.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unchanged: bool,
+}
+
 /// What a batch wrote.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct BatchWritten {
     /// The last change of each write, in order.
-    pub writes: Vec<Written>,
+    pub writes: Vec<WrittenInBatch>,
     /// The indexes of the writes with a `name` that were not made, because the row has changed and its object is deleted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub passed_over: Vec<usize>,

@@ -9,7 +9,7 @@ use utoipa::IntoParams;
 use super::writes::{Answer, UntilSaved, Wait, upload};
 use crate::{
     Code, JsonText,
-    bodies::{self, BatchWrite, BatchWritten, Type, Written},
+    bodies::{self, BatchWrite, BatchWritten, Type, Written, WrittenInBatch},
     error::Result,
     extract::{Joined, Path, Patience, SpacePath},
 };
@@ -82,7 +82,8 @@ pub fn put_all(space: &device::Space, writes: Vec<BatchWrite>) -> Result<BatchWr
     }
     let mut answer = BatchWritten { writes: Vec::with_capacity(rows.len()), passed_over: Vec::new() };
     for (index, row) in space.put_all_named(&first_type, &rows)?.into_iter().enumerate() {
-        answer.writes.push(Written { id: row.written.id, change: row.written.change, saved: false });
+        let device::Written { id, change, .. } = row.written;
+        answer.writes.push(WrittenInBatch { id, change, saved: false, unchanged: row.is_unchanged });
         answer.passed_over.extend(row.is_passed_over.then_some(index));
     }
     Ok(answer)

@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     ApiError, Code,
-    bodies::{Batch, BatchWrite, BatchWritten, Entry, Pinned, Type, Written},
+    bodies::{Batch, BatchWrite, BatchWritten, Entry, Pinned, Type, Written, WrittenInBatch},
     error::{Result, once_done},
     extract::{ChangePath, Joined, ObjectPath, Path, Patience, Query, SpacePath, heads},
     limits,
@@ -60,12 +60,43 @@ impl UntilSaved {
     pub async fn answer(self, space: &Joined, written: device::Written) -> Answer {
         let unsaved = Written { id: written.id, change: written.change, saved: false };
         let Some(timeout) = self.0 else { return Ok((StatusCode::OK, Json(unsaved))) };
-        match space.wait_in_slices(timeout, move |space, left| space.wait_saved(&written, left)).await {
-            Ok(()) => Ok((StatusCode::OK, Json(Written { saved: true, ..unsaved }))),
-            Err(error) if error.error == Code::NotPermitted => Err(error),
-            // The change is durable and stays queued, so any other failure must not read as "nothing was written".
-            Err(_) => Ok((StatusCode::ACCEPTED, Json(unsaved))),
+        let saved = gets_saved(space, written, timeout).await?;
+        Ok((if saved { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(Written { saved, ..unsaved })))
+    }
+
+    /// It waits for every write, since an unchanged row may rest on an earlier batch that is not saved yet.
+    async fn answer_batch(self, space: &Joined, mut batch: BatchWritten) -> Result<(StatusCode, Json<BatchWritten>)> {
+        let Some(timeout) = self.0 else { return Ok((StatusCode::OK, Json(batch))) };
+        let (started, mut status) = (Instant::now(), StatusCode::OK);
+        // The batch's own changes are saved together, so one of them stands for all.
+        let mut is_batch_saved = None;
+        for (index, write) in batch.writes.iter_mut().enumerate().rev() {
+            if batch.passed_over.binary_search(&index).is_ok() {
+                continue;
+            }
+            let written = device::Written { id: write.id, change: write.change, parents: device::Heads::default() };
+            write.saved = match is_batch_saved {
+                Some(saved) if !write.unchanged => saved,
+                _ => gets_saved(space, written, timeout.saturating_sub(started.elapsed())).await?,
+            };
+            if !write.unchanged {
+                is_batch_saved = Some(write.saved);
+            }
+            if !write.saved {
+                status = StatusCode::ACCEPTED;
+            }
         }
+        Ok((status, Json(batch)))
+    }
+}
+
+/// Whether a change is saved within the `timeout`. Fails only if it is refused.
+async fn gets_saved(space: &Joined, written: device::Written, timeout: Duration) -> Result<bool> {
+    match space.wait_in_slices(timeout, move |space, left| space.wait_saved(&written, left)).await {
+        Ok(()) => Ok(true),
+        Err(error) if error.error == Code::NotPermitted => Err(error),
+        // The change is durable and stays queued, so any other failure must not read as "nothing was written".
+        Err(_) => Ok(false),
     }
 }
 
@@ -219,15 +250,25 @@ pub struct BatchKey {
 
 /// Makes up to 10,000 writes, or none of them, with one fsync. The cluster saves or refuses them together.
 #[utoipa::path(
-    post, path = "/v1/spaces/{space}/batch", tag = "objects", params(SpacePath, BatchKey), request_body = Batch,
-    responses((status = 200, description = "Fsynced", body = BatchWritten)),
+    post, path = "/v1/spaces/{space}/batch", tag = "objects", params(SpacePath, BatchKey, Wait, Patience),
+    request_body = Batch,
+    responses(
+        (status = 200, description = "Fsynced, and saved if that was asked for", body = BatchWritten),
+        (status = 202, description = "Fsynced and queued, but not saved in time", body = BatchWritten),
+    ),
 )]
 pub async fn write_batch(
     space: Joined,
     Query(BatchKey { key }): Query<BatchKey>,
+    until: UntilSaved,
     headers: HeaderMap,
     body: Body,
-) -> Result<Json<BatchWritten>> {
+) -> Result<(StatusCode, Json<BatchWritten>)> {
+    if key.is_some() && until.0.is_some() {
+        return Err(
+            Code::Invalid.because("a batch with a `key` takes no `wait`, since a repeat lists nothing to wait for")
+        );
+    }
     let body = upload(&headers, body, limits::JSON_BODY_BYTES)?;
     let write = move |space: device::Space| {
         let Batch { writes } = body.json()?;
@@ -240,17 +281,17 @@ pub async fn write_batch(
         let checked = |writes: Vec<_>| writes.into_iter().enumerate().map(numbered).collect::<Result<Vec<_>>>();
         let written = match (key, writes.iter().any(|write| write.name.is_some())) {
             (Some(_), true) => return Err(Code::Invalid.because("writes with a `name` need no `key`, and take none")),
-            (None, true) => return super::named::put_all(&space, writes).map(Json),
+            (None, true) => return super::named::put_all(&space, writes),
             (Some(key), false) => space.batch_keyed(&key, checked(writes)?)?,
             (None, false) => space.batch(checked(writes)?)?,
         };
         let writes = written
             .into_iter()
-            .map(|written| Written { id: written.id, change: written.change, saved: false })
+            .map(|written| WrittenInBatch { id: written.id, change: written.change, saved: false, unchanged: false })
             .collect();
-        Ok(Json(BatchWritten { writes, passed_over: Vec::new() }))
+        Ok(BatchWritten { writes, passed_over: Vec::new() })
     };
-    space.call(write).await
+    until.answer_batch(&space, space.call(write).await?).await
 }
 
 fn batch_write(write: BatchWrite) -> Result<Write<'static>> {

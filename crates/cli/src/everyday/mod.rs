@@ -21,7 +21,7 @@ use self::space::Target;
 pub use self::{
     device::DeviceCommand,
     space::{SHORTEST_SPACE_PREFIX, Space},
-    sync::{wait_for_types, wait_until_synced},
+    sync::{CatchUp, wait_for_types, wait_until_synced},
 };
 use crate::{output::Format, signals::Meaning, transfer};
 

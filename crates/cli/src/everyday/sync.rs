@@ -7,12 +7,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 use instep_api::{
     Code,
-    bodies::{Status, Types},
+    bodies::{Pace, Pacing, Status, Types},
     limits,
 };
 use instep_device::ChangeId;
@@ -231,7 +231,7 @@ pub fn wait_until_synced(space: &Space, before: &BTreeSet<ChangeId>, timeout: Op
 fn fail_if_denied(space: &Space) -> Result<()> {
     let request = space.request(Method::POST, "/sync").query("timeout_ms", DENIAL_PATIENCE.as_millis());
     match space.client.call::<Status>(request) {
-        Err(error) if code_of(&error) == Some(Code::NotPermitted) => Err(error.context("nothing was imported")),
+        Err(error) if code_of(&error) == Some(Code::NotPermitted) => Err(error),
         _ => Ok(()),
     }
 }
@@ -244,10 +244,45 @@ fn gets_heads(space: &Space) -> bool {
     answer.is_err_and(|error| code_of(&error) == Some(Code::NotFound))
 }
 
-/// The status, once the index has all that was saved before the call and no wanted object is pending, or once nothing has
+/// What a device knows after [`wait_for_types`].
+pub enum CatchUp {
+    /// The index has all that was saved before the call. Objects may be pending all the same.
+    Current(Status),
+    /// The cluster is out of reach, or the device is paused.
+    Offline(Status),
+}
+
+impl CatchUp {
+    /// The status, for an import that can go by what an offline device has.
+    pub fn or_offline(self) -> Status {
+        match self {
+            Self::Current(status) => status,
+            Self::Offline(status) => {
+                note(format_args!("the device goes by what it had, as it is {}", why_offline(&status)));
+                status
+            }
+        }
+    }
+
+    /// The status, for an import that cannot.
+    pub fn or_fail(self) -> Result<Status> {
+        match self {
+            Self::Current(status) => Ok(status),
+            Self::Offline(status) => {
+                Err(failure(Code::TimedOut, format!("the device cannot catch up, as it is {}", why_offline(&status))))
+            }
+        }
+    }
+}
+
+/// Waits until the index has all that was saved before the call and no wanted object is pending, or until nothing has
 /// got any nearer to that for a while. Unlike a sync, it waits neither for own writes nor for the content of other types.
-pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result<Status> {
+pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result<CatchUp> {
     let started = Instant::now();
+    let Pacing { pace } = space.client.call(Request::new(Method::GET, "pace"))?;
+    if matches!(pace, Pace::Paused) {
+        return space.status().map(CatchUp::Offline);
+    }
     // The device may be in the pause between two dials.
     space.client.open(Request::new(Method::POST, "wake"))?;
     // The heads' age is an upper bound, by which even these can seem older than the call.
@@ -258,17 +293,32 @@ pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result
         status.index_complete && status.by_type.iter().all(|(ty, counts)| counts.pending == 0 || !is_wanted(ty))
     };
     let (mut received, mut least) = (status.bytes_received, [u64::MAX; 2]);
-    while !(is_current && is_whole(&status)) && standstill.seen < OFFLINE_LIMIT {
+    // A device that cannot store is sent the same again and again, and is not connected in between. That is neither
+    // progress nor an outage.
+    let mut storage_problem: Option<String> = None;
+    while !(is_current && is_whole(&status)) {
+        if standstill.seen >= OFFLINE_LIMIT {
+            if let Some(problem) = storage_problem {
+                bail!("the device cannot catch up: {}", plain(&problem));
+            }
+            break;
+        }
         thread::sleep(TYPES_POLL);
         let waited = started.elapsed();
         status = standstill.look(space)?;
         is_current |= heads_age(&status).is_some_and(|age| age <= waited);
+        if status.storage_blocked {
+            storage_problem.clone_from(&status.problem);
+        }
         // In a busy space something may always be pending, so then only a new low counts as getting somewhere.
         let left = [status.pending, status.progress.as_ref().map_or(0, |progress| progress.bytes_left)];
         if is_current && left.iter().zip(least).any(|(left, least)| *left < least) {
             least = [0, 1].map(|at| left[at].min(least[at]));
             standstill = Standstill::new();
-        } else if !is_current && status.bytes_received.abs_diff(received) > MORE_THAN_BEATS_BYTES {
+        } else if !is_current
+            && storage_problem.is_none()
+            && status.bytes_received.abs_diff(received) > MORE_THAN_BEATS_BYTES
+        {
             received = status.bytes_received;
             standstill = Standstill::new();
         }
@@ -279,11 +329,12 @@ pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result
             note(format_args!("{}; still trying", why_offline(&status)));
         }
     }
-    if !is_current && status.connected {
-        let why = status.problem.as_deref().map_or("the device does not catch up".into(), plain);
-        return Err(failure(Code::TimedOut, format!("nothing was imported, as the space may have these files: {why}")));
-    } else if !is_current && is_whole(&status) {
-        note(format_args!("the device goes by what it had, as it is {}", why_offline(&status)));
+    if is_current {
+        Ok(CatchUp::Current(status))
+    } else if status.connected {
+        let why = status.problem.as_deref().map_or(String::new(), |problem| format!(": {}", plain(problem)));
+        Err(failure(Code::TimedOut, format!("the device does not catch up{why}")))
+    } else {
+        Ok(CatchUp::Offline(status))
     }
-    Ok(status)
 }

@@ -175,7 +175,7 @@ pub(super) fn segment(text: &str) -> String {
 /// The input as a whole file of known length. A pipe is read to its end first, so that a write never waits for
 /// another program, which might itself be an instep command that waits for the write.
 fn seekable(mut input: File, space: &Space) -> io::Result<File> {
-    if input.metadata().is_ok_and(|about| about.is_file() && about.len() > 0) && input.stream_position()? == 0 {
+    if Steady::can_read(&input)? {
         return Ok(input);
     }
     let mut start = Vec::new();
@@ -226,7 +226,7 @@ impl Space {
     pub fn upload(&self, request: Request, mut file: Steady, bar: &ProgressBar) -> Result<Written> {
         let request = request.header("content-type", "application/octet-stream");
         let written = self.client.write(request, &mut Upload { file: &mut file, bar });
-        written.map_err(|error| file.failure.unwrap_or(error))
+        written.map_err(|error| file.blame(error))
     }
 }
 

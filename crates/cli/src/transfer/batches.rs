@@ -1,6 +1,6 @@
 //! Gathers an import's writes into batches, each of which costs one request and one fsync.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use indicatif::{HumanCount, ProgressBar};
 use instep_api::{
     Code, IMPORT_HEADER,
@@ -9,7 +9,7 @@ use instep_api::{
 use ureq::http::Method;
 
 use crate::{
-    everyday::Space,
+    everyday::{CatchUp, Space, wait_for_types},
     exit::code_of,
     link::{CutOff, Request},
     output::{count, note},
@@ -21,6 +21,8 @@ const WRITES: usize = 2000;
 const BYTES: usize = 512 << 10;
 /// How many hosts may die under one batch.
 const CUTS: u32 = 5;
+/// How often one batch of puts waits for objects that have become pending during the import.
+const CATCH_UPS: u32 = 5;
 
 /// The writes of one import.
 pub struct Batches<'a> {
@@ -29,9 +31,11 @@ pub struct Batches<'a> {
     batch: Batch,
     bytes: usize,
     progress: u64,
+    /// How many records among those of the batch are not sent.
+    left_out: u64,
     /// How many records an earlier import has made, if these are records.
     skipped_records: Option<u64>,
-    /// How many writes are durable.
+    /// How many writes are durable, with the records that were left out before them.
     pub written: u64,
     /// How many of those were not made after all, since their named objects are deleted.
     pub passed_over: u64,
@@ -46,6 +50,7 @@ impl<'a> Batches<'a> {
             batch: Batch::default(),
             bytes: 0,
             progress: 0,
+            left_out: 0,
             skipped_records: None,
             written: 0,
             passed_over: 0,
@@ -69,6 +74,12 @@ impl<'a> Batches<'a> {
         Ok(())
     }
 
+    /// Counts a record that needs no write, so that `--skip` goes by the records of the file.
+    pub fn leave_out(&mut self) {
+        self.left_out += 1;
+        self.progress += 1;
+    }
+
     /// Makes the writes so far durable.
     pub fn flush(&mut self) -> Result<()> {
         if self.batch.writes.is_empty() {
@@ -78,6 +89,7 @@ impl<'a> Batches<'a> {
         self.send(request)?;
         self.written += std::mem::take(&mut self.batch).writes.len() as u64;
         self.bytes = 0;
+        self.written += std::mem::take(&mut self.left_out);
         self.bar.inc(std::mem::take(&mut self.progress));
         Ok(())
     }
@@ -100,7 +112,7 @@ impl<'a> Batches<'a> {
             done + more
         );
         signals::tidy(&in_doubt);
-        let mut cuts = 0;
+        let (mut cuts, mut catch_ups) = (0, 0);
         loop {
             match self.space.client.write_json::<BatchWritten>(keyed.clone(), &self.batch) {
                 Ok(answer) => {
@@ -114,6 +126,11 @@ impl<'a> Batches<'a> {
                 Err(error) if error.is::<CutOff>() && cuts < CUTS => cuts += 1,
                 Err(error) if error.is::<CutOff>() || cuts > 0 || code_of(&error) == Some(Code::Unconfirmed) => {
                     return Err(error.context(in_doubt));
+                }
+                Err(error) if has_names && code_of(&error) == Some(Code::NotHeld) && catch_ups < CATCH_UPS => {
+                    catch_ups += 1;
+                    let is_wanted = |ty: &str| self.batch.writes[0].ty.as_deref() == Some(ty);
+                    wait_for_types(self.space, is_wanted).and_then(CatchUp::or_fail).with_context(|| self.how_far())?;
                 }
                 Err(error) => return Err(error.context(self.how_far())),
             }

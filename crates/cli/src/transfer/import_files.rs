@@ -78,7 +78,7 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, all_new: bool
     }
     if !all_new {
         let is_wanted = |ty: &str| types.iter().any(|wanted| wanted.as_str() == ty);
-        let status = wait_for_types(space, is_wanted)?;
+        let status = wait_for_types(space, is_wanted).context("nothing was imported")?.or_offline();
         let earlier = Holdings::of(space, &status, is_wanted).context(
             "nothing was imported, as objects that are not here may be these very files (--always-new does not look)",
         )?;
@@ -208,7 +208,7 @@ fn store(space: &Space, folder: &Path, file: &Found, batches: &mut Batches, bar:
         return space.upload(request.header(IMPORT_HEADER, 1), source, bar).map(drop);
     }
     let mut bytes = Vec::new();
-    source.read_to_end(&mut bytes).map_err(|error| source.failure.unwrap_or(error.into()))?;
+    source.read_to_end(&mut bytes).map_err(|error| source.blame(error.into()))?;
     let (ty, patch) = object.is_none().then(|| (file.ty.to_string(), JsonText(label))).unzip();
     batches.add(BatchWrite { ty, object, patch, bytes: Some(Base64(bytes)), ..BatchWrite::default() }, file.size)
 }

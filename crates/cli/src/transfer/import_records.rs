@@ -1,85 +1,115 @@
 //! `instep import --records`. The whole file is checked, and copied aside, before the first record is written.
 
 use std::{
+    collections::{HashMap, HashSet},
     io::{BufRead, BufReader, BufWriter, Read, Seek, Write},
     path::Path,
-    thread,
-    time::Duration,
 };
 
-use anyhow::{Context, Result};
-use instep_api::{
-    Code, JsonText, as_utf8,
-    bodies::{BatchWrite, Status},
-};
+use anyhow::{Context, Result, ensure};
+use instep_api::{Code, JsonText, as_utf8, bodies::BatchWrite};
 use instep_device::TypeName;
 use instep_model::{Json, Name, limits::PATCH_BYTES};
-use instep_net::Stopwatch;
 use serde_json::json;
 
-use super::{Summary, batches::Batches, ensure_selected, open_input, secrets::has_marked_secret};
+use super::{Steady, Summary, batches::Batches, ensure_selected, open_input, secrets::has_marked_secret};
 use crate::{
-    everyday::{Space, wait_for_types},
+    everyday::{CatchUp, Space, wait_for_types},
     exit::failure,
-    output::{count, object_bar},
+    output::{count, note, object_bar},
 };
 
 /// The longest record, with room for a byte order mark, blanks and the line's ending.
 const LINE_BYTES: u64 = PATCH_BYTES + 1024;
-const CONNECTING: Duration = Duration::from_secs(3);
 
-/// Imports each line of `path` but the first `skip` records, under the names in a `name_field` if one is given.
-pub fn import(
-    space: &Space,
-    status: &Status,
-    path: &Path,
-    (ty, name_field): (&TypeName, Option<&str>),
-    skip: u64,
-) -> Result<Summary> {
-    ensure_selected(status, [ty])?;
-    let mut checked = BufWriter::new(tempfile::tempfile_in(space.client.link.dir())?);
-    let records = check(open_input(path)?, name_field, &mut checked);
-    let records = records.with_context(|| format!("nothing was imported from {}", path.display()))?;
-    let mut checked = checked.into_inner()?;
-    checked.rewind()?;
-
-    if name_field.is_some() && connects_soon(space)? {
-        // A put can lose to an older row that the device has yet to receive.
-        wait_for_types(space, |other| other == ty.as_str())?;
-    }
-    let bar = object_bar("importing", records.saturating_sub(skip));
-    let mut batches = Batches::of_records(space, &bar, skip);
-    for line in BufReader::new(checked).lines().skip(skip.try_into()?) {
-        let line = line.with_context(|| batches.how_far())?;
-        let name = name_field.map(|field| name_in(&line, field)).transpose().map_err(anyhow::Error::msg)?;
-        let patch = Some(JsonText(line));
-        batches.add(BatchWrite { ty: Some(ty.to_string()), name, patch, ..BatchWrite::default() }, 1)?;
-    }
-    batches.flush()?;
-    let imported = batches.written - batches.passed_over;
-    let mut report = json!({"imported": imported});
-    if name_field.is_some() {
-        report["passed_over"] = batches.passed_over.into();
-    }
-    Ok((report, format!("imported {}", count(imported, "record"))))
+/// What to import.
+pub struct Records<'a> {
+    pub file: &'a Path,
+    pub ty: &'a TypeName,
+    /// The field that has each record's name, if they are put under names.
+    pub name_field: Option<&'a str>,
+    /// How many of the first records an earlier import has made.
+    pub skip: u64,
+    /// Whether the command goes on to say that the cluster has saved them.
+    pub waits: bool,
 }
 
-/// Whether the device is connected, or gets so before a dial fails or a few seconds have passed.
-fn connects_soon(space: &Space) -> Result<bool> {
-    let started = Stopwatch::start();
-    loop {
-        let status = space.status()?;
-        if status.connected || status.problem.is_some() || started.elapsed() > CONNECTING {
-            return Ok(status.connected);
+impl Records<'_> {
+    pub fn import(&self, space: &Space) -> Result<Summary> {
+        let Self { file, ty, name_field, skip, .. } = *self;
+        ensure_selected(&space.status()?, [ty])?;
+        let nothing_imported = || format!("nothing was imported from {}", file.display());
+        let mut copy = BufWriter::new(tempfile::tempfile_in(space.client.link.dir())?);
+        let Checked { records, superseded } = check_file(file, name_field, &mut copy).with_context(nothing_imported)?;
+        let mut copy = copy.into_inner().with_context(nothing_imported)?;
+        copy.rewind()?;
+
+        if name_field.is_some() && skip < records {
+            self.catch_up(space).with_context(nothing_imported)?;
         }
-        thread::sleep(CONNECTING / 100);
+        if !superseded.is_empty() {
+            note(format_args!("a later line replaces {} of the same name", count(superseded.len() as u64, "record")));
+        }
+        let bar = object_bar("importing", records.saturating_sub(skip));
+        let mut batches = Batches::of_records(space, &bar, skip);
+        for (index, line) in (0..).zip(BufReader::new(copy).lines()).skip(skip.try_into()?) {
+            let line = line.with_context(|| batches.how_far())?;
+            if superseded.contains(&index) {
+                batches.leave_out();
+                continue;
+            }
+            let name = name_field.map(|field| name_in(&line, field)).transpose().map_err(anyhow::Error::msg)?;
+            let patch = Some(JsonText(line));
+            batches.add(BatchWrite { ty: Some(ty.to_string()), name, patch, ..BatchWrite::default() }, 1)?;
+        }
+        batches.flush()?;
+        let imported = batches.written - batches.passed_over;
+        let mut report = json!({"imported": imported});
+        if name_field.is_some() {
+            report["passed_over"] = batches.passed_over.into();
+        }
+        Ok((report, format!("imported {}", count(imported, "record"))))
+    }
+
+    /// A put writes what differs from the puts that the device holds. If it lacks one, a row that has changed back writes nothing.
+    fn catch_up(&self, space: &Space) -> Result<()> {
+        let status = match wait_for_types(space, |ty| ty == self.ty.as_str())? {
+            CatchUp::Current(status) => {
+                ensure!(status.index_complete, failure(Code::NotHeld, "the index is not complete"));
+                status
+            }
+            offline if self.waits => offline.or_fail()?,
+            offline => offline.or_offline(),
+        };
+        let pending = status.by_type.get(self.ty.as_str()).map_or(0, |counts| counts.pending);
+        let message = || format!("{} of type {:?} pending", count(pending, "object"), self.ty.as_str());
+        ensure!(pending == 0, failure(Code::NotHeld, message()));
+        Ok(())
     }
 }
 
-/// Copies the records of `input` to `checked`, one a line in UTF-8, and counts them. Blank lines are passed over.
-fn check(input: impl Read, name_field: Option<&str>, checked: &mut impl Write) -> Result<u64> {
+/// What the check of a file has found.
+struct Checked {
+    records: u64,
+    /// The indexes of the records whose name a later one has too. To put both would undo edits at every import.
+    superseded: HashSet<u64>,
+}
+
+/// [`check`], which fails if a plain file is rewritten meanwhile.
+fn check_file(path: &Path, name_field: Option<&str>, copy: &mut impl Write) -> Result<Checked> {
+    let input = open_input(path)?;
+    if !Steady::can_read(&input)? {
+        return check(input, name_field, copy);
+    }
+    let mut steady = Steady::of_any_size(input)?;
+    check(&mut steady, name_field, copy).map_err(|error| steady.blame(error))
+}
+
+/// Copies the records of `input`, one a line in UTF-8. Blank lines are passed over.
+fn check(input: impl Read, name_field: Option<&str>, copy: &mut impl Write) -> Result<Checked> {
     let mut input = BufReader::new(as_utf8(input));
     let (mut line, mut records) = (Vec::new(), 0);
+    let (mut last_with_name, mut superseded) = (HashMap::new(), HashSet::new());
     for number in 1u64.. {
         line.clear();
         if input.by_ref().take(LINE_BYTES + 1).read_until(b'\n', &mut line)? == 0 {
@@ -87,24 +117,41 @@ fn check(input: impl Read, name_field: Option<&str>, checked: &mut impl Write) -
         }
         let bad_line = |problem| failure(Code::Invalid, format!("line {number} {problem}"));
         let record = record(&line).map_err(bad_line)?;
-        if !record.is_empty() {
-            name_field.map(|field| name_in(record, field)).transpose().map_err(bad_line)?;
-            writeln!(checked, "{record}")?;
-            records += 1;
+        if record.is_empty() {
+            continue;
         }
+        if let Some(field) = name_field
+            && let Some(earlier) = last_with_name.insert(name_in(record, field).map_err(bad_line)?, records)
+        {
+            superseded.insert(earlier);
+        }
+        writeln!(copy, "{record}")?;
+        records += 1;
     }
-    Ok(records)
+    Ok(Checked { records, superseded })
 }
 
 /// The name in a record's `field`, or what is wrong with its line. A number stands for its digits as they are written.
 fn name_in(record: &str, field: &str) -> Result<String, String> {
     let name = match record.parse::<Json>().unwrap_or_default().get(field) {
         Some(Json::String(text)) => text.clone(),
-        Some(Json::Number(number)) => number.to_string(),
+        Some(Json::Number(number)) if is_plainest(number.as_str()) => number.to_string(),
+        Some(Json::Number(number)) => {
+            return Err(format!(
+                "has the number {number} in the field {field:?}, which would name another object than its plain spelling; \
+                 write it with no exponent and no zero at the end of a fraction, or as a text"
+            ));
+        }
         _ => return Err(format!("has no text or number in the field {field:?}")),
     };
     name.parse::<Name>().map_err(|error| format!("has a bad {field:?}: {error}"))?;
     Ok(name)
+}
+
+/// Whether this JSON number has the one spelling in which it may be a name. Some tools write `1001.0` for `1001`.
+fn is_plainest(number: &str) -> bool {
+    let has_spare_zero = number.contains('.') && number.ends_with('0');
+    !has_spare_zero && !number.contains(['e', 'E']) && number != "-0"
 }
 
 /// The record on a line, which is empty if the line is blank, or what is wrong with the line.
@@ -174,6 +221,18 @@ mod tests {
     fn the_longest_record_passes_whatever_its_line_ends_in() {
         let record = format!("{{\"a\":\"{}\"}}", "x".repeat(PATCH_BYTES as usize - 8));
         assert!(checked(format!("{{}}\r\n\u{feff}{record}\r\n").as_bytes()).unwrap() == format!("{{}}\n{record}\n"));
+    }
+
+    #[test]
+    fn a_number_is_a_name_in_one_spelling_only() {
+        let name = |number| name_in(&format!("{{\"no\":{number}}}"), "no");
+        for number in ["1000", "0", "-7", "1.5", "0.05", "12345678901234567890123"] {
+            assert_eq!(name(number).unwrap(), number);
+        }
+        for number in ["1001.0", "1.50", "1e3", "1.001E+3", "-0", "0.0"] {
+            assert!(name(number).unwrap_err().contains("would name another object"), "{number}");
+        }
+        assert_eq!(name("\"1001.0\"").unwrap(), "1001.0");
     }
 
     #[test]

@@ -21,6 +21,7 @@ use instep_api::{Code, bodies::Status};
 use instep_device::TypeName;
 use serde_json::Value;
 
+use self::import_records::Records;
 pub use self::{
     export::{EXPORT_EXAMPLES, Export},
     file_label::FileLabel,
@@ -80,7 +81,8 @@ impl Action for Import {
         let (report, text) = match (&self.folder, &self.records, &self.ty) {
             (Some(folder), _, ty) => import_files::import(space, folder, ty.as_ref(), self.always_new)?,
             (None, Some(file), Some(ty)) => {
-                import_records::import(space, &space.status()?, file, (ty, self.name_field.as_deref()), self.skip)?
+                let name_field = self.name_field.as_deref();
+                Records { file, ty, name_field, skip: self.skip, waits: self.wait }.import(space)?
             }
             _ => unreachable!("the parser requires a folder, or records and a type"),
         };

@@ -28,16 +28,30 @@ pub struct Steady {
     hash: blake3::Hash,
     read: blake3::Hasher,
     /// Why a read failed. It fails before the last bytes, so that no receiver takes what it has for whole.
-    pub failure: Option<anyhow::Error>,
+    failure: Option<anyhow::Error>,
 }
 
 impl Steady {
+    /// Whether `input` is a plain file of known length, of which nothing has been read yet.
+    pub fn can_read(mut input: &File) -> io::Result<bool> {
+        Ok(input.metadata().is_ok_and(|about| about.is_file() && about.len() > 0) && input.stream_position()? == 0)
+    }
+
     /// Notes what the file is like now, for which it reads all of it. One that is too large to store is not read.
-    pub fn new(mut file: File) -> Result<Self> {
+    pub fn new(file: File) -> Result<Self> {
+        Self::of_at_most(file, PAYLOAD_BYTES)
+    }
+
+    /// [`Steady::new`], for a file that is not stored as one payload.
+    pub fn of_any_size(file: File) -> Result<Self> {
+        Self::of_at_most(file, u64::MAX)
+    }
+
+    fn of_at_most(mut file: File, most_bytes: u64) -> Result<Self> {
         let (about, mut first) = (file.metadata()?, blake3::Hasher::new());
         let size = about.len();
         file.rewind()?;
-        while size <= PAYLOAD_BYTES && first.count() < size {
+        while size <= most_bytes && first.count() < size {
             signals::check()?;
             let before = first.count();
             ensure!(first.update_reader((&file).take(STEP_BYTES.min(size - before)))?.count() > before, Changed);
@@ -50,6 +64,11 @@ impl Steady {
     /// How many bytes there are in all.
     pub fn size(&self) -> u64 {
         self.size
+    }
+
+    /// The cause of an `error` of whatever was reading this.
+    pub fn blame(self, error: anyhow::Error) -> anyhow::Error {
+        self.failure.unwrap_or(error)
     }
 
     /// Goes back to the start, and says how far it had got.

@@ -9,6 +9,7 @@ mod http;
 mod meanwhile;
 mod mistakes;
 mod names;
+mod puts;
 mod resuming;
 mod secrets;
 mod sharing;

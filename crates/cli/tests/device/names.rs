@@ -69,6 +69,7 @@ fn a_put_writes_what_differs_from_the_earlier_puts() {
 fn a_deleted_object_does_not_stop_the_next_import() {
     let cluster = Cluster::offline();
     let tablet = cluster.device("tablet", "order");
+    tablet.run("pace paused").text();
     let import = |due| {
         let rows = format!("{}\n{}\n", json!({"no": "gone", "due": due}), json!({"no": "kept", "due": due}));
         tablet.pipe("import --records - --type order --name-field no --json", rows)

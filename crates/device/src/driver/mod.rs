@@ -10,6 +10,7 @@ mod core;
 mod fair_lock;
 mod jobs;
 mod links;
+mod turns;
 mod waiters;
 
 use std::{
@@ -87,6 +88,7 @@ pub(crate) struct Driver {
     process: u32,
     read_only: bool,
     pub(crate) stager: Stager,
+    pub(crate) put_turns: turns::Turns,
     pub(crate) events: Arc<EventLog>,
     pub(crate) derivations: Arc<Derivations>,
 }
@@ -189,6 +191,7 @@ impl Driver {
             process: process::id(),
             read_only: options.read_only,
             stager,
+            put_turns: Default::default(),
             events,
             derivations,
         })

@@ -7,7 +7,7 @@ use std::{collections::HashSet, num::NonZeroU64};
 
 use bytes::Bytes;
 use instep_model::{
-    Heads, Json, Kind, Mark, Name, OperationId, Root, SpaceId, TreeId, TypeName, merge_patch, parse_patch,
+    DeviceId, Heads, Json, Kind, Mark, Name, OperationId, Root, SpaceId, TreeId, TypeName, merge_patch, parse_patch,
     patch_between,
 };
 
@@ -20,7 +20,10 @@ pub struct Puts {
     row: Json,
     /// Of those that are not first changes.
     operations: HashSet<OperationId>,
+    /// The put to wait for: the last that is unsaved, or else the last that has an effect.
     last: Option<Written>,
+    /// Who has made the puts that give `row`: the first puts, or else the last later one and its twins.
+    authors: HashSet<DeviceId>,
     is_deleted: bool,
     heads: Heads,
 }
@@ -30,7 +33,7 @@ pub struct Puts {
 pub enum Put {
     /// This write.
     Write(Staged),
-    /// Nothing, since the puts so far give the same row. This is the last of them.
+    /// Nothing, since the puts so far give the same row. Once this one is saved, all are.
     Same(Written),
     /// It cannot be done, since the row differs and the object is deleted. This is the last put.
     Deleted(Written),
@@ -44,23 +47,42 @@ impl Puts {
         mut read: impl FnMut(&ChangeInfo) -> Result<Bytes, E>,
     ) -> Result<Self, E> {
         let mut puts = Self::default();
+        let (mut last_operation, mut last_unsaved) = (None, None);
         for change in history {
             puts.heads.replace(&change.parents, change.id);
             puts.is_deleted |= change.kind == Some(Kind::Tombstone);
-            let has_effect = match (change.kind, &change.mark) {
-                (Some(Kind::Patch), Some(Mark::Name(_))) => true,
-                (Some(Kind::Patch), Some(Mark::Put(operation))) => puts.operations.insert(*operation),
-                _ => false,
+            let operation = match (change.kind, &change.mark) {
+                (Some(Kind::Patch), Some(Mark::Name(_))) => None,
+                (Some(Kind::Patch), Some(Mark::Put(operation))) => Some(*operation),
+                _ => continue,
             };
+            let written = Written { object, change: change.id, parents: change.parents.clone() };
+            if !change.saved {
+                last_unsaved = Some(written.clone());
+            }
+            let has_effect = operation.is_none_or(|operation| puts.operations.insert(operation));
             if has_effect {
                 let bytes = change.inline.clone().map_or_else(|| read(change), Ok)?;
                 if let Ok(patch) = parse_patch(&bytes) {
                     merge_patch(&mut puts.row, patch);
                 }
-                puts.last = Some(Written { object, change: change.id, parents: change.parents.clone() });
+                if operation.is_some() {
+                    puts.authors.clear();
+                }
+                last_operation = operation;
+                puts.last = Some(written);
+            }
+            if operation == last_operation {
+                puts.authors.insert(change.author);
             }
         }
+        puts.last = last_unsaved.or(puts.last);
         Ok(puts)
+    }
+
+    /// Whether the row that they come to is one that only other devices than this have put.
+    pub fn are_by_others_than(&self, device: &DeviceId) -> bool {
+        self.last.is_some() && !self.authors.contains(device)
     }
 
     /// Devices that take the same step from the same puts make twins, so that the later one undoes no edit either. The count

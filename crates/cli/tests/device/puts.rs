@@ -1,0 +1,149 @@
+//! A put or a named import that is answered as made has had its effect, and one that is called saved is.
+
+use std::{sync::Barrier, thread, time::Duration};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::fixture::{Cluster, Device, JSON, noise_bytes};
+
+const IMPORT: &str = "import --records - --type order --name-field no";
+const OPEN: &str = r#"{"no": "A-1", "state": "open"}"#;
+const CLOSED: &str = r#"{"no": "A-1", "state": "closed"}"#;
+
+fn put(device: &Device, row: &str) -> String {
+    device.pipe("put - --type order --name A-1 --wait", row).text()
+}
+
+fn value(device: &Device, id: &str) -> Value {
+    device.run(&format!("get {id} --json")).json()["value"].take()
+}
+
+#[test]
+fn a_named_import_catches_up_although_its_first_dial_is_slow() {
+    let cluster = Cluster::start();
+    let [office, laptop] = ["office", "laptop"].map(|name| cluster.device(name, "order"));
+    let order = put(&laptop, OPEN);
+    office.sync();
+    put(&office, CLOSED);
+    let tell_nodes = |signal| {
+        for node in &cluster.nodes {
+            kill_process(Pid::from_child(&node.0), signal).unwrap();
+        }
+    };
+    tell_nodes(Signal::STOP);
+    thread::scope(|scope| {
+        scope.spawn(|| laptop.pipe(&format!("{IMPORT} --wait"), OPEN).text());
+        // This gives the import time to go wrong.
+        thread::sleep(Duration::from_secs(6));
+        tell_nodes(Signal::CONT);
+    });
+    assert_eq!(value(&laptop, &order)["state"], "open");
+}
+
+#[test]
+fn an_offline_named_import_says_so_and_does_not_go_on_to_wait() {
+    let cluster = Cluster::offline();
+    let laptop = cluster.device("laptop", "order");
+    laptop.run("pace paused").text();
+    laptop.pipe(&format!("{IMPORT} --wait"), OPEN).fails(6, "nothing was imported");
+    assert_eq!(laptop.run("status --json").json()["unsaved"], 0);
+    let imported = laptop.pipe(IMPORT, OPEN);
+    assert!(imported.notes.contains("goes by what it had"), "{imported:?}");
+    assert_eq!(imported.text(), "imported 1 record");
+}
+
+#[test]
+fn a_pending_object_takes_no_put_and_no_import() {
+    let cluster = Cluster::start();
+    let [office, thrifty] = ["office", "thrifty"].map(|name| cluster.device(name, "order"));
+    let widened = cluster.device("widened", "--none");
+    let order = put(&office, OPEN);
+    thrifty.sync();
+    thrifty.run("pace thrifty").text();
+    office.pipe(&format!("put - --object {order} --as bytes"), noise_bytes("photo", 20_000)).text();
+    put(&office, CLOSED);
+    widened.sync();
+    widened.run("pace paused").text();
+    widened.run("select order").text();
+
+    for device in [&thrifty, &widened] {
+        device.pipe(IMPORT, OPEN).fails(4, r#"1 object of type "order" pending"#);
+        device.pipe("put - --type order --name A-1", OPEN).fails(4, r#""A-1" is pending"#);
+    }
+    thrifty.sync();
+    thrifty.pipe(IMPORT, OPEN).text();
+    assert_eq!(value(&thrifty, &order)["state"], "open");
+}
+
+#[test]
+fn a_file_with_one_name_twice_undoes_no_edit_however_far_apart_its_lines_are() {
+    let cluster = Cluster::offline();
+    let office = cluster.device("office", "order");
+    office.run("pace paused").text();
+    let others = String::from_iter((0..2100).map(|number| format!("{}\n", json!({"no": number}))));
+    let file = format!("{OPEN}\n{others}{CLOSED}\n");
+    office.pipe(IMPORT, &file).text();
+    let order = office.pipe("put - --type order --name A-1", CLOSED).text();
+    assert_eq!(office.run("status --json").json()["unsaved"], 2101);
+    office.pipe(&format!("put - --object {order}"), r#"{"state": "cracked"}"#).text();
+    assert_eq!(office.pipe(IMPORT, &file).text(), "imported 2,102 records");
+    assert_eq!(value(&office, &order)["state"], "cracked");
+}
+
+#[test]
+fn a_batch_tells_its_own_changes_from_earlier_ones_and_waits_for_both() {
+    let cluster = Cluster::start();
+    let office = cluster.device("office", "order");
+    let api = office.serve();
+    let batch = |query: &str, states: [&str; 2], status| {
+        let rows = [0, 1].map(|at| json!({"type": "order", "name": at.to_string(), "patch": {"state": states[at]}}));
+        let answer = api.send(&format!("POST /batch?{query}"), JSON, json!({"writes": rows}).to_string()).json(status);
+        json!([0, 1].map(|at| [&answer["writes"][at]["unchanged"], &answer["writes"][at]["saved"]]))
+    };
+    assert_eq!(batch("wait=saved&timeout_ms=60000", ["open", "open"], 200), json!([[null, true], [null, true]]));
+    office.run("pace paused").text();
+    assert_eq!(batch("", ["closed", "open"], 200), json!([[null, false], [true, false]]));
+    assert_eq!(batch("wait=saved&timeout_ms=50", ["closed", "open"], 202), json!([[true, false], [true, true]]));
+    let keyed = r#"{"writes": [{"type": "order", "patch": {}}]}"#;
+    api.send("POST /batch?key=k&wait=saved", JSON, keyed).fails(400, "invalid");
+}
+
+#[test]
+fn an_equal_row_needs_the_same_rights_as_any_other() {
+    let cluster = Cluster::start();
+    let [ada, ben, reader] = ["ada", "ben", "reader"].map(|name| cluster.device(name, "order"));
+    for (device, role) in
+        [(&ada, "writer --create-only order"), (&ben, "writer --create-only order"), (&reader, "reader")]
+    {
+        cluster.admin(&format!("grant {} {} --role {role}", cluster.space, device.id));
+    }
+    ada.sync();
+    assert_eq!(put(&ada, CLOSED), put(&ada, CLOSED));
+    for device in [ben, reader] {
+        device.sync();
+        device.pipe("put - --type order --name A-1 --wait", CLOSED).fails(5, "cannot put");
+    }
+}
+
+#[test]
+fn puts_at_once_on_one_device_leave_one_of_their_rows() {
+    let cluster = Cluster::offline();
+    let api = cluster.device("office", "order").serve();
+    let rows = Vec::from_iter((0..12).map(|worker| json!({format!("by {worker}"): true})));
+    let start = Barrier::new(rows.len());
+    for number in 0..20 {
+        let put = |row: &Value| api.send(&format!("PUT /named/order/{number}"), JSON, row.to_string()).json(200);
+        put(&json!({}));
+        thread::scope(|scope| {
+            for row in &rows {
+                scope.spawn(|| {
+                    start.wait();
+                    put(row)
+                });
+            }
+        });
+        let object = api.call(&format!("GET /named/order/{number}")).json(200);
+        assert!(rows.contains(&object["value"]), "{object}");
+    }
+}
