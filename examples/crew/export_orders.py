@@ -11,9 +11,10 @@ from contextlib import closing
 from datetime import timedelta
 from pathlib import Path
 
+from back_office import TYPES, WAIT, join
+
 import instep
 
-TYPES = ["work_order", "sign_off"]
 SCHEMA = """
     CREATE TABLE IF NOT EXISTS object(space TEXT, id TEXT, type TEXT, name TEXT, value TEXT, PRIMARY KEY(space, id));
     CREATE TABLE IF NOT EXISTS progress(cursor TEXT);
@@ -46,6 +47,18 @@ def export_page(device: instep.Device, database: sqlite3.Connection, wait: timed
     return page.more
 
 
+def sync_all(device: instep.Device) -> bool:
+    """Returns whether every joined space has synced. One that fails does not stop the others."""
+    are_all_synced = True
+    for space_id in device.spaces():
+        try:
+            join(device, space_id).sync(WAIT)
+        except instep.InstepError as error:
+            print(f"space {space_id} may be out of date: {error}", file=sys.stderr)
+            are_all_synced = False
+    return are_all_synced
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("device", type=Path, help="a folder made by `instep device init`")
@@ -56,11 +69,14 @@ def main() -> None:
     try:
         with instep.Device(arguments.device) as device, closing(sqlite3.connect(arguments.database)) as database:
             database.executescript(SCHEMA)
-            device.join(device.space_id(arguments.space), TYPES).sync(timedelta(minutes=10))
+            join(device, device.space_id(arguments.space))
+            are_all_synced = sync_all(device)
             while export_page(device, database, timedelta(0)):
                 pass
             while arguments.follow:
                 export_page(device, database, timedelta(seconds=1))
+        if not are_all_synced:
+            sys.exit(1)
     except (instep.InstepError, sqlite3.Error) as error:
         sys.exit(str(error))
     except KeyboardInterrupt:

@@ -7,33 +7,42 @@ and only a cell that has changed since the last import overwrites what a crew ha
 import argparse
 import csv
 import sys
-from collections.abc import Iterator
-from datetime import timedelta
 from itertools import islice
 from pathlib import Path
 
+from back_office import WAIT, join
+
 import instep
 
-WAIT = timedelta(minutes=10)
 BATCH_ROWS = 1000
 
 
-def read_rows(path: Path) -> Iterator[tuple[str, instep.Content]]:
-    """Yields each order's number and fields."""
+def read_rows(path: Path) -> dict[str, instep.Content]:
+    """Gives each order's fields by its number. Of lines with one number the last counts: putting both would undo edits."""
+    rows = {}
     with path.open(encoding="utf-8-sig", newline="") as file:
-        lines = csv.reader(file)
-        columns = [column.strip().lower() for column in next(lines, [])]
-        for cells in filter(any, lines):
-            row = dict(zip(columns, cells, strict=False))
-            if len(cells) != len(columns) or not row.get("number"):
-                raise ValueError(f"line {lines.line_num} of {path} needs a number, and a cell for each column")
-            yield row.pop("number"), instep.patch(row)
+        lines = csv.reader(file, strict=True)
+        start = 1
+        try:
+            columns = [column.strip().lower() for column in next(lines, [])]
+            start = lines.line_num + 1
+            for cells in filter(any, lines):
+                row = dict(zip(columns, cells, strict=False))
+                number = row.pop("number", "")
+                if len(cells) != len(columns) or not number:
+                    raise ValueError(f"line {lines.line_num} of {path} needs a number, and a cell for each column")
+                rows[number] = instep.patch(row)
+                start = lines.line_num + 1
+        except csv.Error as error:
+            raise ValueError(f"check the quotes from line {start} of {path} on: {error}") from error
+    return rows
 
 
 def import_orders(space: instep.Space, path: Path) -> None:
-    """Puts every row, and waits until all are saved."""
+    """Checks the whole file, puts every row, and waits until all are saved."""
+    rows = iter(read_rows(path).items())
     space.sync(WAIT)
-    rows, refused_before = read_rows(path), space.status().refused
+    refused_before = space.status().refused
     while batch := dict(islice(rows, BATCH_ROWS)):
         for number, put in space.put_all_named("work_order", batch).items():
             if put.passed_over:
@@ -51,7 +60,7 @@ def main() -> None:
     arguments = parser.parse_args()
     try:
         with instep.Device(arguments.device) as device:
-            import_orders(device.join(device.space_id(arguments.space), ["work_order", "sign_off"]), arguments.file)
+            import_orders(join(device, device.space_id(arguments.space)), arguments.file)
     except (instep.InstepError, OSError, ValueError, csv.Error) as error:
         sys.exit(str(error))
 

@@ -118,6 +118,23 @@ def test_two_importers_make_each_order_once_and_undo_no_edit(site: Site) -> None
     assert "line 3" in back_office(site, "import_orders.py", first, "orders.csv").stderr
 
 
+def test_the_importer_takes_a_numbers_last_line_and_refuses_an_open_quote(site: Site) -> None:
+    space, office = site.join(site.enrol("tablet"), None), site.enrol("office")
+    others = "".join(f"B-{number},Inspect\n" for number in range(1100))
+    (site.scratch / "orders.csv").write_text(f'number,title\nA-1,"Clip\n{others}')
+    refused = back_office(site, "import_orders.py", office, "orders.csv")
+    assert refused.returncode == 1 and "quotes from line 2" in refused.stderr
+
+    (site.scratch / "orders.csv").write_text(f"number,title\nA-1,Clip\n{others}A-1,Both clips\n")
+    back_office(site, "import_orders.py", office, "orders.csv").check_returncode()
+    space.sync(WAIT)
+    order = space.change(space.named_id("work_order", "A-1"), instep.patch({"title": "Cracked"})).id
+    space.sync(WAIT)
+    back_office(site, "import_orders.py", office, "orders.csv").check_returncode()
+    space.sync(WAIT)
+    assert json.loads(space.get(order).json) == {"title": "Cracked"}
+
+
 def test_the_exporter_follows_edits_and_deletions(site: Site) -> None:
     space, exporter = site.join(site.enrol("tablet"), None), site.enrol("exporter")
 
@@ -132,3 +149,15 @@ def test_the_exporter_follows_edits_and_deletions(site: Site) -> None:
     space.change(kept, instep.patch({"done": True}))
     space.delete(deleted)
     assert exported() == {kept: {"title": "a", "done": True}}
+
+
+def test_the_exporter_keeps_the_selection_and_fails_if_another_space_does_not_sync(site: Site) -> None:
+    office = site.enrol("office")
+    with instep.Device(site.scratch / office) as device:
+        space_id, other_id = device.space_id(site.name), device.space_id("never granted")
+        device.join(space_id, None)
+        device.join(other_id, None)
+    exported = back_office(site, "export_orders.py", office, "orders.db")
+    assert exported.returncode == 1 and other_id in exported.stderr
+    with instep.Device(site.scratch / office) as device:
+        assert device.space(space_id).status().types is None
