@@ -18,7 +18,7 @@ BATCH_ROWS = 1000
 
 
 def read_rows(path: Path) -> dict[str, instep.Content]:
-    """Gives each order's fields by its number. Of lines with one number the last counts: putting both would undo edits."""
+    """Gives each order's fields by its number. A number's last line counts: to put two would undo edits."""
     rows = {}
     with path.open(encoding="utf-8-sig", newline="") as file:
         lines = csv.reader(file, strict=True)

@@ -123,7 +123,8 @@ def test_the_importer_takes_a_numbers_last_line_and_refuses_an_open_quote(site: 
     others = "".join(f"B-{number},Inspect\n" for number in range(1100))
     (site.scratch / "orders.csv").write_text(f'number,title\nA-1,"Clip\n{others}')
     refused = back_office(site, "import_orders.py", office, "orders.csv")
-    assert refused.returncode == 1 and "quotes from line 2" in refused.stderr
+    assert refused.returncode == 1
+    assert "quotes from line 2" in refused.stderr
 
     (site.scratch / "orders.csv").write_text(f"number,title\nA-1,Clip\n{others}A-1,Both clips\n")
     back_office(site, "import_orders.py", office, "orders.csv").check_returncode()
@@ -158,6 +159,7 @@ def test_the_exporter_keeps_the_selection_and_fails_if_another_space_does_not_sy
         device.join(space_id, None)
         device.join(other_id, None)
     exported = back_office(site, "export_orders.py", office, "orders.db")
-    assert exported.returncode == 1 and other_id in exported.stderr
+    assert exported.returncode == 1
+    assert other_id in exported.stderr
     with instep.Device(site.scratch / office) as device:
         assert device.space(space_id).status().types is None
