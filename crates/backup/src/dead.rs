@@ -26,6 +26,16 @@ impl Dead {
         self.0.contains_key(&space)
     }
 
+    pub fn has_space(&self, space: SpaceId) -> bool {
+        self.0.get(&space).is_some_and(Deletions::is_space_deleted)
+    }
+
+    pub fn has_record(&self, space: SpaceId, Record { ty, change, .. }: &Record) -> bool {
+        self.0.get(&space).is_some_and(|it| {
+            it.is_dead(Subject { ty, tree: change.tree(), is_purge: change.is_purge(), end: Subject::NOT_LOGGED })
+        })
+    }
+
     pub fn has_payload(&self, key: &PayloadKey) -> bool {
         self.0.get(&key.space).is_some_and(|it| {
             it.is_dead(Subject { ty: &key.ty, tree: key.tree, is_purge: false, end: Subject::NOT_LOGGED })
@@ -34,15 +44,10 @@ impl Dead {
 
     /// The block without its dead changes. The rest of each batch stays together.
     pub fn take_out_of(&self, block: Block) -> Result<Block> {
-        let Some(deletions) = self.0.get(&block.space) else { return Ok(block) };
-        let is_live = |Record { ty, change, .. }: &&Record| {
-            !deletions.is_dead(Subject {
-                ty,
-                tree: change.tree(),
-                is_purge: change.is_purge(),
-                end: Subject::NOT_LOGGED,
-            })
-        };
+        if !self.has_any_in(block.space) {
+            return Ok(block);
+        }
+        let is_live = |record: &&Record| !self.has_record(block.space, record);
         let (mut records, mut changes) = (Vec::new(), 0);
         for batch in decode(&block)?.batches() {
             Offered::begin_batch(&mut records, batch.iter().filter(is_live).count());

@@ -19,7 +19,7 @@ mod network;
 mod restoring;
 
 pub use archive::{Archive, Pruned};
-pub use backing_up::{BackedUp, BackupOptions, back_up};
+pub use backing_up::{BackedUp, BackupOptions, back_up, back_up_and_prune};
 pub use error::{Error, Result};
 pub use journal::{Entry, Intent, Journal};
 pub use network::{Heard, Network};

@@ -24,6 +24,9 @@ pub trait Network {
     /// The time since any fixed moment.
     fn now(&self) -> Now;
 
+    /// When a connection last moved bytes that were no heartbeat. On a thin link, one message can take minutes.
+    fn moved_at(&self, node: NodeIndex) -> Now;
+
     /// Queues a message, and connects if need be.
     fn send(&mut self, node: NodeIndex, message: ToNode);
 

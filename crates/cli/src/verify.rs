@@ -54,7 +54,7 @@ impl Verify {
         let report =
             json!({"sound": sound, "objects": objects, "changes": changes, "problems": problems, "notes": notes});
         let printed = self.format.print(&report, lines.join("\n"));
-        let advice = if ShadowDisk::over(&self.dir).is_ok_and(|disk| Archive::is_in(&disk)) {
+        let advice = if ShadowDisk::over(&self.dir).is_ok_and(|disk| matches!(Archive::is_in(&disk), Ok(true))) {
             "`instep cluster backup --full` takes everything again"
         } else if self.repair {
             "it fetches what it lacks at its next start"
@@ -78,7 +78,7 @@ impl Verify {
         }
         let disk: Arc<dyn Disk> =
             if self.repair { Arc::new(RealDisk::open(&self.dir)?) } else { Arc::new(ShadowDisk::over(&self.dir)?) };
-        if Archive::is_in(&*disk) {
+        if Archive::is_in(&*disk).with_context(|| format!("cannot verify {dir}"))? {
             return check_backup(disk).with_context(|| format!("cannot verify {dir}"));
         }
         if instep_node::is_node_folder(&*disk) {

@@ -48,10 +48,12 @@ pub enum BackupReply {
         /// Whether they end the parcel.
         is_last: bool,
     },
-    /// A chunk, or `None` if the node cannot read it.
+    /// A chunk, or `None` if the node serves the space, which is not moving, and knows that it lacks the payload.
     Chunk(Option<Bytes>),
     /// The pass has ended early, for this reason.
     Failed(String),
+    /// In place of a chunk that the node can neither read nor call lacking. A command that does not know this answer turns to another owner.
+    ChunkInDoubt,
 }
 
 /// A place in a log, before which it has only some spaces. Without this, each new space would have all of the log read.

@@ -1,8 +1,8 @@
 //! `cluster backup`, `rebuild` and `restore`, each checked against the world's own record.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use instep_backup::{Archive, BackedUp, BackupOptions, Plan, Restored, Result, Source};
+use instep_backup::{Archive, BackedUp, BackupOptions, Plan, Pruned, Restored, Result, Source};
 use instep_disk::SimDisk;
 use instep_model::{ChangeId, ClusterMap};
 
@@ -44,6 +44,18 @@ pub fn back_up(stage: &mut dyn Stage, dest: &SimDisk, options: &BackupOptions) -
     Ok(done)
 }
 
+/// Makes one run and prunes the backup, as the command does.
+pub fn back_up_and_prune(
+    world: &mut World,
+    dest: &SimDisk,
+    time_ms: u64,
+    undo: Duration,
+) -> Result<(BackedUp, Pruned)> {
+    let spaces = world.spaces.clone();
+    let options = BackupOptions { payloads_at_once: 1, ..BackupOptions::at(time_ms) };
+    instep_backup::back_up_and_prune(&mut Command::start(world), dest.shared(), &spaces, &options, undo, &mut |_| ())
+}
+
 /// Restores backups and nodes' disks into the cluster.
 pub fn restore(stage: &mut dyn Stage, sources: &[&SimDisk]) -> Result<Restored> {
     restore_until(stage, sources, u64::MAX)
@@ -66,7 +78,7 @@ impl World {
     /// What a backup has. At any time that is sound, saved, closed under parents, and all or none of each batch.
     pub fn changes_in_backup(&mut self, dest: &SimDisk) -> BTreeSet<ChangeId> {
         let (disk, mut held) = (dest.snapshot().shared(), BTreeSet::new());
-        if Archive::is_in(&*disk) {
+        if Archive::is_in(&*disk).expect("a folder can be listed") {
             let archive = Archive::open(disk).expect("a backup opens");
             let problems = archive.verify(|offered| held.extend(offered.records.iter().map(|it| it.change.id())));
             assert_eq!(problems.expect("a backup can be read"), [""; 0], "the backup is not sound");
@@ -91,6 +103,18 @@ impl World {
             assert_eq!(lacking, None, "the backup has {id:?} without its parent, or the rest of its batch");
         }
         held
+    }
+
+    /// Puts every node's snapshot back, and starts it as if nothing had happened.
+    pub fn roll_back_cluster(&mut self, snapshots: &[SimDisk]) {
+        self.record.cluster_restored = true;
+        self.record.resubscribed.clear();
+        for (node, snapshot) in self.nodes.clone().into_iter().zip(snapshots) {
+            self.restore(node, snapshot, false);
+        }
+        for node in self.nodes.clone() {
+            self.start(node);
+        }
     }
 
     /// Loses every node, and starts so many new ones under a new era's map. They have the old ones' addresses.

@@ -55,6 +55,7 @@ struct Connection {
     /// `None` once it is up.
     queued: Option<Vec<Bytes>>,
     heard: Now,
+    moved_at: Now,
 }
 
 pub(crate) struct Command<'a> {
@@ -104,6 +105,9 @@ impl<'a> Command<'a> {
         };
         let (&node, connection) = self.connections.iter_mut().find(|(_, it)| it.conn == conn)?;
         connection.heard = self.now;
+        if matches!(input, Input::Arriving(..)) {
+            connection.moved_at = self.now;
+        }
         match input {
             Input::DialFailed(_) | Input::Closed(_) => return Some((node, Err("the link has ended".into()))),
             Input::Received(_, frame) if !frame.is_empty() => {
@@ -145,12 +149,16 @@ impl Network for Command<'_> {
         self.now
     }
 
+    fn moved_at(&self, node: NodeIndex) -> Now {
+        self.connections.get(&node).map_or(Now::ZERO, |connection| connection.moved_at)
+    }
+
     fn send(&mut self, node: NodeIndex, message: ToNode) {
         let world = self.stage.world();
         let connection = self.connections.entry(node).or_insert_with(|| {
             self.dials += 1;
             world.dial(self.host, self.dials, world.nodes[usize::from(node)]);
-            Connection { conn: ConnId(self.dials), queued: Some(Vec::new()), heard: self.now }
+            Connection { conn: ConnId(self.dials), queued: Some(Vec::new()), heard: self.now, moved_at: self.now }
         });
         match &mut connection.queued {
             Some(queued) => queued.push(encode(&message)),

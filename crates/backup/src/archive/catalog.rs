@@ -69,7 +69,7 @@ pub(crate) struct Progress {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct FreshStart {
     pub run: Run,
-    /// When that run or a later one reached the space's end.
+    /// When that run or a later one had reached the space's end, and had all that the earlier ones have.
     pub completed_ms: Option<u64>,
 }
 
@@ -79,6 +79,13 @@ pub(crate) struct Undoable {
     pub deletion: Deletion,
     /// That of the run which brought it.
     pub time_ms: u64,
+}
+
+impl Progress {
+    /// The first run of a full backup that is not complete.
+    pub fn open_start(&self) -> Option<Run> {
+        self.fresh_starts.last().filter(|start| start.completed_ms.is_none()).map(|start| start.run)
+    }
 }
 
 impl Catalog {
@@ -123,6 +130,24 @@ impl Catalog {
         }
     }
 
+    /// Has one space begin afresh.
+    pub fn forget_cut(&mut self, space: SpaceId) {
+        self.spaces.entry(space).or_default().cut = Cut::default();
+    }
+
+    /// Has a space begin afresh, unless it has done so since this damaged `pack` was written.
+    pub fn take_again(&mut self, space: SpaceId, pack: &Pack) {
+        let last_start = self.spaces.get(&space).and_then(|progress| progress.fresh_starts.last());
+        if last_start.is_none_or(|start| start.run.number <= pack.run.number) {
+            self.forget_cut(space);
+        }
+    }
+
+    /// Notes that the runs before this time lack something which they had.
+    pub fn give_up_times_before(&mut self, time_ms: u64) {
+        self.undoable_from_ms = self.undoable_from_ms.max(time_ms);
+    }
+
     /// Has every space begin afresh, unless the loss is known. Returns whether it is new.
     pub fn note_lost_pack(&mut self, number: u64) -> bool {
         if self.lost_packs.contains_key(&number) {
@@ -136,8 +161,11 @@ impl Catalog {
         true
     }
 
-    /// Notes that this run has reached a space's end. A cluster of a later era may lack what a lost pack had.
-    pub fn note_end_of(&mut self, space: SpaceId) {
+    /// Notes that this run has completed a full backup of a space. A cluster of a later era may lack what a lost pack had.
+    pub fn complete_fresh_start(&mut self, space: SpaceId) {
+        if let Some(start) = self.spaces.get_mut(&space).and_then(|progress| progress.fresh_starts.last_mut()) {
+            start.completed_ms = Some(self.run.time_ms);
+        }
         for (number, spaces) in &mut self.lost_packs {
             if self.packs.iter().any(|pack| pack.number == *number && pack.run.era == self.run.era) {
                 spaces.remove(&space);

@@ -1,71 +1,54 @@
-//! Packs from before a restore. The restored cluster may lack some of their changes, so they cannot simply give way to its runs.
+//! Which cluster a backup is of, and what a restore of that cluster means for the earlier packs.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
-use instep_model::SpaceId;
+use instep_model::{ClusterMap, SpaceId};
 
-use super::{Archive, catalog::Run, decode, pack::PackReader};
+use super::{Archive, catalog::Run, pack::PackReader};
 use crate::{Error, Result};
 
-/// The heads of so many spaces are in memory at a time.
-const SPACES_AT_ONCE: usize = 16;
+/// An empty file names the map's fork. A separate cluster has the real one's admin key, and its deletions must not reach the real data.
+const FORK_PREFIX: &str = "fork-";
 
 impl Archive {
-    /// After a full run: counts a pack of another era as one of this, if this era's runs have all its changes. From then on a
-    /// full run can replace it, and make up for its loss.
-    pub(crate) fn adopt_packs_of_other_eras(&mut self) -> Result<()> {
-        let Run { era, time_ms, .. } = self.catalog.run;
-        let mut starts = self.catalog.spaces.values().flat_map(|progress| &progress.fresh_starts);
-        if !starts.any(|start| start.completed_ms == Some(time_ms)) {
-            return Ok(());
+    /// Refuses a cluster of another fork than the backup's. A backup that names none takes this one's.
+    pub(crate) fn require_fork_of(&mut self, map: &ClusterMap) -> Result<()> {
+        let name = format!("{FORK_PREFIX}{}", map.fork.map_or("none".into(), |fork| fork.to_string()));
+        if let Some(named) = self.disk.list("")?.into_iter().find(|it| it.starts_with(FORK_PREFIX)) {
+            return if named == name { Ok(()) } else { Err(Error::OtherFork) };
         }
-        let mut packs = Vec::new();
-        for (at, pack) in self.catalog.packs.iter().enumerate().filter(|(_, pack)| pack.run.era != era) {
-            match PackReader::open(&*self.disk, pack) {
-                Ok(reader) if reader.index.iter().all(|listed| reader.read(listed).is_ok()) => {
-                    packs.push((at, BTreeSet::from_iter(reader.index.iter().map(|listed| listed.space))));
-                }
-                Ok(_) | Err(Error::Damaged(_)) => {}
-                Err(error) => return Err(error),
-            }
+        let packs = &self.catalog.packs;
+        let fork_era = map.fork.map(|version| ClusterMap { version, ..map.clone() }.era());
+        if fork_era.is_some_and(|began| packs.iter().any(|pack| pack.run.era < began)) {
+            return Err(Error::OtherFork);
         }
-        let spaces = BTreeSet::from_iter(packs.iter().flat_map(|(_, spaces)| spaces).copied());
-        let mut poorer = BTreeSet::new();
-        for spaces in Vec::from_iter(spaces).chunks(SPACES_AT_ONCE) {
-            poorer.extend(self.poorer_in(era, spaces)?);
+        // The release that named no fork also went on after a restore that had undone an erasure. A full run shows that.
+        if packs.iter().any(|pack| pack.run.era != map.era()) {
+            self.catalog.forget_cuts();
+            self.commit()?;
         }
-        for (at, _) in packs.into_iter().filter(|(_, spaces)| spaces.is_disjoint(&poorer)) {
-            self.catalog.packs[at].run.era = era;
-        }
-        Ok(())
+        self.disk.create(&name)?.sync()?;
+        Ok(self.disk.sync_dir("")?)
     }
 
-    /// Those of `spaces` that have a live change in another era and not in this one. An era that has a change has its ancestors too.
-    fn poorer_in(&self, era: u64, spaces: &[SpaceId]) -> Result<BTreeSet<SpaceId>> {
-        let dead = self.undoable();
-        let mut heads = HashMap::new();
-        self.read(
-            |run, listed| run.era != era && spaces.contains(&listed.space),
-            |block| {
-                let live = dead.take_out_of(block)?;
-                for record in decode(&live)?.records {
-                    for parent in record.change.parents.iter() {
-                        heads.remove(parent);
-                    }
-                    heads.insert(record.change.id(), live.space);
-                }
-                Ok(())
-            },
-        )?;
-        self.read(
-            |run, listed| run.era == era && spaces.contains(&listed.space),
-            |block| {
-                for record in decode(&block)?.records {
-                    heads.remove(&record.change.id());
-                }
-                Ok(())
-            },
-        )?;
-        Ok(heads.into_values().collect())
+    /// The first run after a restore is a full one, since only that shows what the cluster lacks.
+    pub(crate) fn begin_run(&mut self, time_ms: u64, era: u64) {
+        if era != self.catalog.run.era {
+            self.catalog.forget_cuts();
+        }
+        self.catalog.run = Run { number: self.catalog.run.number + 1, time_ms, era };
+    }
+
+    /// Counts a sound pack of another era as one of this, if the cluster has all changes of its spaces, as it has of the `whole`
+    /// ones. From then on a full run makes up for its loss or damage.
+    pub(super) fn adopt_packs_of_other_eras(&mut self, whole: &BTreeSet<SpaceId>) {
+        let era = self.catalog.run.era;
+        let is_covered =
+            |reader: PackReader| reader.index.iter().all(|it| whole.contains(&it.space) && reader.read(it).is_ok());
+        for pack in self.catalog.packs.iter_mut().filter(|pack| pack.run.era != era) {
+            if PackReader::open(&*self.disk, pack).is_ok_and(is_covered) {
+                pack.run.era = era;
+            }
+        }
     }
 }

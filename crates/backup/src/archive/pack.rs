@@ -2,7 +2,7 @@
 //!
 //! All spaces share a pack. A file for each would cost every run an fsync and an inode for each space that has changed.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io::ErrorKind, sync::Arc};
 
 use bytes::Bytes;
 use instep_disk::{Disk, File};
@@ -134,8 +134,8 @@ impl PackReader {
     pub fn open(disk: &dyn Disk, pack: &Pack) -> Result<Self> {
         let path = path(pack.number);
         let file = disk.open_to_read(&path).map_err(|error| match error.kind() {
-            std::io::ErrorKind::NotFound => Error::Damaged(path.clone()),
-            _ => error.into(),
+            ErrorKind::NotFound => Error::Damaged(path.clone()),
+            _ => Error::Unreadable(path.clone(), error),
         })?;
         let mut reader = Self { path, file, index: Vec::new() };
         reader.index = instep_wire::decode(&reader.read_span(pack.index)?).map_err(|_| reader.damage())?;
@@ -149,13 +149,17 @@ impl PackReader {
     }
 
     fn read_span(&self, span: Span) -> Result<Vec<u8>> {
-        self.read_unchecked(span).ok().filter(|bytes| xxh3_64(bytes) == span.checksum).ok_or_else(|| self.damage())
+        let bytes = self.read_unchecked(span)?;
+        if xxh3_64(&bytes) == span.checksum { Ok(bytes) } else { Err(self.damage()) }
     }
 
     fn read_unchecked(&self, span: Span) -> Result<Vec<u8>> {
         let mut bytes = vec![0; span.len as usize];
-        self.file.read_at(span.start, &mut bytes).map_err(|_| self.damage())?;
-        Ok(bytes)
+        match self.file.read_at(span.start, &mut bytes) {
+            Ok(()) => Ok(bytes),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(self.damage()),
+            Err(error) => Err(Error::Unreadable(self.path.clone(), error)),
+        }
     }
 
     fn damage(&self) -> Error {

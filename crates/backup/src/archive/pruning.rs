@@ -1,17 +1,19 @@
 //! Taking out of a backup what was deleted long enough ago, and what a later full backup has too.
+//!
+//! A record goes only if a due deletion covers it, or its id has just been read back from a later pack.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use instep_model::{ChangeId, SpaceId};
+use instep_model::SpaceId;
 use instep_node::backup_protocol::Tier;
 
 use super::{
     Archive,
-    catalog::{Pack, Run, Undoable},
-    decode,
+    catalog::{Pack, Undoable},
+    comparing::Starts,
     pack::{Listed, PackReader},
 };
 use crate::{Error, Result, dead::Dead};
@@ -26,49 +28,69 @@ pub struct Pruned {
     pub changes: u64,
     /// How many large payloads.
     pub payloads: u64,
+    /// The spaces whose full runs have turned out not to replace the earlier ones, and why. Nothing of them has been taken out.
+    pub failed: BTreeMap<SpaceId, String>,
 }
 
-fn dead_under<'a>(deletions: impl Iterator<Item = &'a Undoable>) -> Dead {
-    deletions.map(|it| (it.space, it.deletion.clone())).collect()
+/// What takes a pack's place.
+struct Rewritten {
+    successor: Option<Pack>,
+    changes_taken_out: u64,
+    /// The spaces whose damaged blocks it has inherited.
+    damaged: Vec<SpaceId>,
 }
 
 impl Archive {
     /// The deletions that can still be undone.
     pub(crate) fn undoable(&self) -> Dead {
-        dead_under(self.catalog.undoable.iter())
+        self.dead_under(|_| true)
     }
 
-    /// Takes out what has been dead, or replaced by a full backup, for longer than `undo`. It can be killed and repeated.
-    pub fn prune(&mut self, now_ms: u64, undo: Duration) -> Result<Pruned> {
+    pub(super) fn dead_under(&self, is_chosen: impl Fn(&Undoable) -> bool) -> Dead {
+        self.catalog.undoable.iter().filter(|it| is_chosen(it)).map(|it| (it.space, it.deletion.clone())).collect()
+    }
+
+    /// Takes out what has been dead, or replaced by a full backup, for longer than `undo`, except in the `spared` spaces.
+    /// It can be killed and repeated.
+    pub fn prune(&mut self, now_ms: u64, undo: Duration, mut spared: BTreeSet<SpaceId>) -> Result<Pruned> {
         let mut pruned = Pruned::default();
         if now_ms.abs_diff(self.catalog.pruned_ms) < undo.min(PRUNE_EVERY).as_millis() as u64 {
             return Ok(pruned);
         }
         let is_due = |time_ms: u64| time_ms.saturating_add(undo.as_millis() as u64) <= now_ms;
-        let dead = dead_under(self.catalog.undoable.iter().filter(|it| is_due(it.time_ms)));
-        let mut fresh_starts = BTreeMap::new();
-        for (space, progress) in &self.catalog.spaces {
+        let mut starts = Starts::new();
+        for (space, progress) in self.catalog.spaces.iter().filter(|(space, _)| !spared.contains(space)) {
             let due = progress.fresh_starts.iter().rfind(|it| it.completed_ms.is_some_and(is_due));
-            fresh_starts.extend(due.map(|due| (*space, due.run)));
+            starts.extend(due.map(|due| (*space, due.run)));
         }
-        if !self.catalog.undoable.iter().any(|it| is_due(it.time_ms)) && fresh_starts.is_empty() {
+        for (space, shortfall) in self.shortfalls(&starts, &self.dead_under(|it| is_due(it.time_ms)))? {
+            starts.remove(&space);
+            spared.insert(space);
+            self.catalog.spaces.insert(space, Default::default());
+            pruned.failed.insert(space, shortfall.to_string());
+        }
+        let is_applied = |it: &Undoable| is_due(it.time_ms) && !spared.contains(&it.space);
+        let deletions = self.catalog.undoable.iter().filter(|it| is_applied(it)).map(|it| it.time_ms);
+        let fresh_starts = starts.keys().flat_map(|space| &self.catalog.spaces[space].fresh_starts);
+        let completions = fresh_starts.filter_map(|it| it.completed_ms).filter(|time_ms| is_due(*time_ms));
+        let Some(latest_ms) = deletions.chain(completions).max() else {
+            if !pruned.failed.is_empty() {
+                self.commit()?;
+            }
             return Ok(pruned);
+        };
+
+        self.catalog.give_up_times_before(latest_ms);
+        match self.commit() {
+            // Removing payloads needs no room, and makes some.
+            Err(error) if error.is_disk_full() => {}
+            outcome => outcome?,
         }
-        self.keep_those_that_are_sound(&mut fresh_starts)?;
-        self.keep_those_with_all_edits(&mut fresh_starts)?;
-        self.catalog.undoable_from_ms = now_ms.saturating_sub(undo.as_millis() as u64);
-        for pack in self.catalog.packs.clone() {
-            pruned.changes += self.rewrite(&pack, &dead, &fresh_starts)?;
-        }
-        let mut payloads = self.files.whole_keys();
-        payloads.retain(|key| dead.has_payload(key));
-        self.files.remove_all(&payloads)?;
-        // A run that was killed may have removed others.
-        self.files.sync_folders();
-        pruned.payloads = payloads.len() as u64;
-        self.catalog.lacking.retain(|key| !dead.has_payload(key));
-        self.catalog.undoable.retain(|it| !is_due(it.time_ms));
-        for progress in self.catalog.spaces.values_mut() {
+        let dead = self.dead_under(is_applied);
+        pruned.payloads = self.remove_payloads(&dead)?;
+        pruned.changes = self.rewrite_packs(&dead, &starts)?;
+        self.catalog.undoable.retain(|it| !is_applied(it));
+        for (_, progress) in self.catalog.spaces.iter_mut().filter(|(space, _)| starts.contains_key(space)) {
             progress.fresh_starts.retain(|it| !it.completed_ms.is_some_and(is_due));
         }
         self.catalog.pruned_ms = now_ms;
@@ -76,107 +98,79 @@ impl Archive {
         Ok(pruned)
     }
 
-    /// Earlier runs may have the only sound copy of what is damaged in later ones. They then wait for another full run.
-    fn keep_those_that_are_sound(&mut self, fresh_starts: &mut BTreeMap<SpaceId, Run>) -> Result<()> {
-        let before = fresh_starts.len();
-        for pack in &self.catalog.packs {
-            let is_needed_by = |start: &Run| pack.run.number >= start.number;
-            if !fresh_starts.values().any(is_needed_by) {
-                continue;
-            }
-            match PackReader::open(&*self.disk, pack) {
-                Ok(reader) => {
-                    for listed in &reader.index {
-                        if fresh_starts.get(&listed.space).is_some_and(is_needed_by) && reader.read(listed).is_err() {
-                            fresh_starts.remove(&listed.space);
-                        }
-                    }
+    fn remove_payloads(&mut self, dead: &Dead) -> Result<u64> {
+        let mut payloads = self.files.whole_keys();
+        payloads.retain(|key| dead.has_payload(key));
+        self.files.remove_all(&payloads)?;
+        // A run that was killed may have removed others.
+        self.files.sync_folders();
+        self.catalog.lacking.retain(|key| !dead.has_payload(key));
+        Ok(payloads.len() as u64)
+    }
+
+    /// Returns how many changes it has taken out. A pack that cannot be read, or has no room, does not hold up the others.
+    fn rewrite_packs(&mut self, dead: &Dead, starts: &Starts) -> Result<u64> {
+        let (mut changes, mut failure) = (0, None);
+        for pack in self.catalog.packs.clone() {
+            match self.rewrite(&pack, dead, starts) {
+                Ok(None) => continue,
+                Ok(Some(rewritten)) => {
+                    changes += rewritten.changes_taken_out;
+                    self.replace(&pack, rewritten)?;
                 }
-                Err(Error::Damaged(_)) => fresh_starts.retain(|_, start| !is_needed_by(start)),
-                Err(error) => return Err(error),
+                Err(error) => failure = failure.or(Some(error)),
             }
+            self.remove_unlisted_packs()?;
         }
-        if fresh_starts.len() < before {
-            self.catalog.forget_cuts();
-        }
-        Ok(())
+        failure.map_or(Ok(changes), Err)
     }
 
-    /// A cluster that has lost all its disks under its first map looks new, and stays in its era. Its spaces then lack their first edits.
-    fn keep_those_with_all_edits(&self, fresh_starts: &mut BTreeMap<SpaceId, Run>) -> Result<()> {
-        let edits = |is_chosen: fn(&Run, &Run) -> bool| -> Result<BTreeSet<(SpaceId, ChangeId)>> {
-            let mut edits = BTreeSet::new();
-            let is_wanted = |run: &Run, it: &Listed| {
-                it.tier == Tier::Members && fresh_starts.get(&it.space).is_some_and(|start| is_chosen(run, start))
-            };
-            self.read(is_wanted, |block| {
-                edits.extend(decode(&block)?.records.iter().map(|record| (block.space, record.change.id())));
-                Ok(())
-            })?;
-            Ok(edits)
-        };
-        let lost = &edits(gives_way)? - &edits(|run, start| run.number >= start.number)?;
-        for (space, _) in lost {
-            fresh_starts.remove(&space);
-        }
-        Ok(())
-    }
-
-    /// Replaces a pack if it has anything to take out, and returns how many changes that was. Damage stays until a full run has replaced it.
-    fn rewrite(&mut self, pack: &Pack, dead: &Dead, fresh_starts: &BTreeMap<SpaceId, Run>) -> Result<u64> {
+    /// Writes a pack again, if it has anything to take out. Damage stays until a full run of its era has replaced it.
+    fn rewrite(&mut self, pack: &Pack, dead: &Dead, starts: &Starts) -> Result<Option<Rewritten>> {
         let reader = match PackReader::open(&*self.disk, pack) {
             Err(Error::Damaged(_)) => {
                 self.catalog.note_lost_pack(pack.number);
-                return Ok(0);
+                return Ok(None);
             }
             reader => reader?,
         };
-        let is_replaced = |it: &Listed| fresh_starts.get(&it.space).is_some_and(|start| gives_way(&pack.run, start));
+        let replacement = |it: &Listed| starts.get(&it.space).filter(|start| pack.run.number < start.number);
         let live_part = |it: &Listed| dead.take_out_of(reader.read(it)?);
         let has_dead =
             |it: &Listed| dead.has_any_in(it.space) && !live_part(it).is_ok_and(|live| live.changes == it.changes);
+        let is_replaced = |it: &Listed| replacement(it).is_some_and(|start| start.era == pack.run.era);
         if !reader.index.iter().any(|it| is_replaced(it) || has_dead(it)) {
-            return Ok(0);
+            return Ok(None);
         }
         let mut writer = self.new_pack(pack.run)?;
-        let mut taken_out = reader.index.iter().map(|it| u64::from(it.changes)).sum();
-        let mut is_damaged = false;
+        let mut changes_taken_out = reader.index.iter().map(|it| u64::from(it.changes)).sum();
+        let mut damaged = Vec::new();
         for listed in reader.index.iter().filter(|it| !is_replaced(it)) {
             match live_part(listed) {
                 Ok(block) if block.changes == 0 => {}
                 Ok(block) => {
-                    taken_out -= u64::from(block.changes);
+                    changes_taken_out -= u64::from(block.changes);
                     writer.add(&block)?;
                 }
-                Err(_)
-                    if listed.tier != Tier::Members
-                        && self.has_deleted(listed.space)
-                        && dead.has_any_in(listed.space) => {}
-                Err(_) => {
-                    is_damaged = true;
-                    taken_out -= u64::from(listed.changes);
+                Err(Error::Damaged(_)) if listed.tier != Tier::Members && dead.has_space(listed.space) => {}
+                Err(Error::Damaged(_)) => {
+                    damaged.push(listed.space);
+                    changes_taken_out -= u64::from(listed.changes);
                     writer.add_damaged(&reader, listed)?;
                 }
+                Err(error) => return Err(error),
             }
         }
         let successor = (writer.record_bytes > 0).then(|| writer.finish(&*self.disk)).transpose()?;
-        self.replace(pack, successor, is_damaged)?;
-        Ok(taken_out)
+        Ok(Some(Rewritten { successor, changes_taken_out, damaged }))
     }
 
-    /// If the pack `was_damaged`, the next run is a full one.
-    fn replace(&mut self, pack: &Pack, successor: Option<Pack>, was_damaged: bool) -> Result<()> {
+    fn replace(&mut self, pack: &Pack, Rewritten { successor, damaged, .. }: Rewritten) -> Result<()> {
         let at = self.catalog.packs.iter().position(|it| it.number == pack.number).expect("the pack is listed");
         self.catalog.packs.splice(at..=at, successor);
-        if was_damaged {
-            self.catalog.forget_cuts();
+        for space in damaged {
+            self.catalog.take_again(space, pack);
         }
-        self.commit()?;
-        self.remove_unlisted_packs()
+        self.commit()
     }
-}
-
-/// Whether a run's changes are all in a full backup that began with `start`. A later era may have lost some.
-fn gives_way(run: &Run, start: &Run) -> bool {
-    run.number < start.number && run.era == start.era
 }

@@ -1,8 +1,13 @@
 //! One run of a backup. Each node makes one pass over its log for all the spaces that it is asked for, side by side with the others.
 
 mod payloads;
+mod with_pruning;
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
 
 use instep_model::{NodeIndex, OWNERS, SpaceId};
 use instep_node::{
@@ -11,10 +16,11 @@ use instep_node::{
 };
 use instep_wire::{Cut, Now, Position, ToDevice};
 use payloads::Payloads;
+pub use with_pruning::back_up_and_prune;
 
 use crate::{
     Archive, Network, Result,
-    archive::catalog::{FreshStart, Run},
+    archive::catalog::FreshStart,
     network::{SILENCE, TICK, ask},
 };
 
@@ -32,7 +38,7 @@ pub struct BackupOptions {
     pub commit_bytes: u64,
     /// How many large payloads are fsynced side by side.
     pub payloads_at_once: usize,
-    /// For how long a space is tried that no owner gives.
+    /// For how long a space or a payload is tried that no owner gives.
     pub patience: Duration,
 }
 
@@ -58,21 +64,26 @@ pub struct BackedUp {
     pub payloads: u64,
     /// Their size.
     pub payload_bytes: u64,
-    /// The spaces that lack something which was saved before the run, and why.
+    /// The spaces that lack something which was saved before the run, here or in the cluster, and why.
     pub failed: BTreeMap<SpaceId, String>,
     /// How many payloads are lacking that no owner has either.
     pub lost_payloads: u64,
     /// The files that the backup had lost, for which the run was a full one.
     pub lost_packs: Vec<String>,
+    /// The damage that it has found in earlier runs, in words. It has asked for those changes and payloads again.
+    pub damage: Vec<String>,
 }
 
 /// A space that is not done.
+#[derive(Default)]
 struct Task {
     /// The owner that is asked first.
     first: Option<NodeIndex>,
     failures: usize,
     /// Whether an owner has not known the cut.
     is_cut_unknown: bool,
+    /// Where the cut is in the log of the owner that is being asked.
+    asked_from: u64,
     failing_since: Option<Now>,
     due: Now,
 }
@@ -93,6 +104,8 @@ struct Backup<'a> {
     waiting: BTreeMap<SpaceId, Task>,
     passes: BTreeMap<NodeIndex, Pass>,
     payloads: Payloads,
+    /// The spaces that have been read to their ends.
+    reached: Vec<SpaceId>,
     outcome: BackedUp,
 }
 
@@ -104,20 +117,36 @@ pub fn back_up(
     options: &BackupOptions,
     watch: &mut dyn FnMut(&BackedUp),
 ) -> Result<BackedUp> {
-    let outcome = BackedUp { lost_packs: archive.find_lost_packs()?, ..BackedUp::default() };
+    archive.require_fork_of(network.map())?;
+    let outcome = BackedUp {
+        failed: vanished(archive, spaces),
+        lost_packs: archive.find_lost_packs(options.is_full)?,
+        damage: archive.scrub(options.time_ms)?,
+        ..BackedUp::default()
+    };
+    archive.begin_run(options.time_ms, network.map().era());
     let catalog = &mut archive.catalog;
-    catalog.run = Run { number: catalog.run.number + 1, time_ms: options.time_ms, era: network.map().era() };
     if options.is_full {
         catalog.forget_cuts();
     }
     let task = |space: &SpaceId| {
         // The owner that has made a cut repeats nothing after it.
         let first = catalog.cut(space, &network.map().owners(space)).0.first().map(|position| position.node);
-        (*space, Task { first, failures: 0, is_cut_unknown: false, failing_since: None, due: Now::ZERO })
+        (*space, Task { first, ..Task::default() })
     };
     let waiting = spaces.iter().map(task).collect();
     let payloads = Payloads::new(network, archive, options.is_full);
-    Backup { network, archive, options, waiting, passes: BTreeMap::new(), payloads, outcome }.run(watch)
+    Backup { network, archive, options, waiting, passes: BTreeMap::new(), payloads, reached: Vec::new(), outcome }
+        .run(watch)
+}
+
+/// The live spaces of the backup that are not among the cluster's `spaces`.
+fn vanished(archive: &Archive, spaces: &[SpaceId]) -> BTreeMap<SpaceId, String> {
+    let why = "this backup has it, and no node has shown it. If the cluster has lost it, restore it, or keep this backup \
+               and back up to a new folder";
+    let accounted_for = BTreeSet::from_iter(spaces.iter().chain(&archive.catalog.deleted));
+    let vanished = archive.catalog.spaces.keys().filter(|space| !accounted_for.contains(space));
+    vanished.map(|space| (*space, why.into())).collect()
 }
 
 impl Backup<'_> {
@@ -127,6 +156,7 @@ impl Backup<'_> {
             if self.network.now() >= tick_at {
                 tick_at = self.network.now() + TICK;
                 self.begin_passes();
+                self.payloads.ask_again(self.network, self.options.patience);
                 watch(&self.outcome);
             }
             self.ask_for_more();
@@ -140,30 +170,35 @@ impl Backup<'_> {
                 Some(_) => {}
                 None => self.leave_silent_nodes(),
             }
-            self.payloads.store(self.network, self.archive, self.options.payloads_at_once, &mut self.outcome)?;
+            let stored =
+                self.payloads.store(self.network, self.archive, self.options.payloads_at_once, &mut self.outcome);
+            stored.or_else(|error| self.payloads.stop_if_full(error))?;
             if self.archive.uncommitted_bytes() >= self.options.commit_bytes {
                 self.archive.commit()?;
             }
         }
-        self.payloads.finish(self.archive, &mut self.outcome)?;
+        let fetched = self.payloads.finish(self.archive, &mut self.outcome);
         self.archive.commit()?;
-        self.archive.adopt_packs_of_other_eras()?;
+        for (space, shortfall) in self.archive.complete_fresh_starts(&self.reached)? {
+            self.outcome.failed.insert(space, shortfall.to_string());
+        }
         self.archive.forget_packs_taken_again();
         self.archive.commit()?;
         self.archive.remove_unlisted_packs()?;
-        Ok(self.outcome)
+        fetched.map(|()| self.outcome)
     }
 
     fn begin_passes(&mut self) {
         let now = self.network.now();
         let mut begun = BTreeMap::<NodeIndex, Vec<_>>::new();
-        for (space, task) in self.waiting.iter().filter(|(_, task)| task.due <= now) {
+        for (space, task) in self.waiting.iter_mut().filter(|(_, task)| task.due <= now) {
             let owners = self.network.map().owners(space);
             let first = owners.iter().position(|owner| Some(*owner) == task.first).unwrap_or(0);
             let node = owners[(first + task.failures) % OWNERS];
             let starts_afresh = task.is_cut_unknown && task.failures >= OWNERS;
             let cut = if starts_afresh { Cut::default() } else { self.archive.catalog.cut(space, &owners) };
             if !self.passes.contains_key(&node) {
+                task.asked_from = cut.position(node).map_or(0, |position| position.offset);
                 begun.entry(node).or_default().push((*space, cut));
             }
         }
@@ -189,7 +224,14 @@ impl Backup<'_> {
 
     fn hear(&mut self, node: NodeIndex, reply: BackupReply) -> Result<()> {
         match (reply, self.passes.get_mut(&node)) {
-            (BackupReply::Chunk(chunk), _) => self.payloads.hear(self.network, self.archive, node, chunk)?,
+            (BackupReply::Chunk(chunk), _) => {
+                let heard = self.payloads.hear(self.network, self.archive, node, chunk);
+                heard.or_else(|error| self.payloads.stop_if_full(error))?;
+            }
+            (BackupReply::ChunkInDoubt, _) => {
+                self.payloads.note_doubt(node);
+                self.payloads.hear(self.network, self.archive, node, None)?;
+            }
             (BackupReply::Begun { coverage, mut horizon }, Some(pass)) if coverage.len() == pass.spaces.len() => {
                 pass.has_begun = true;
                 horizon.spaces.retain(|space| !self.archive.catalog.spaces.contains_key(space));
@@ -221,6 +263,11 @@ impl Backup<'_> {
         let Some(spaces) = self.passes.get_mut(&node).map(|pass| &mut pass.spaces) else { return };
         let Some((mut task, _)) = spaces.remove(&space) else { return };
         match coverage {
+            // Only a full run shows whether the other owners have lost those changes too.
+            Coverage::Range(range) if range.start < task.asked_from => {
+                self.archive.catalog.forget_cut(space);
+                self.waiting.insert(space, task);
+            }
             Coverage::Range(range) => {
                 let catalog = &mut self.archive.catalog;
                 if range.start == 0
@@ -260,12 +307,8 @@ impl Backup<'_> {
         }
         let Some(cuts) = parcel.cuts else { return Ok(()) };
         for (space, cut) in cuts.into_iter().filter(|(space, _)| pass.spaces.remove(space).is_some()) {
-            self.archive.catalog.note_end_of(space);
-            let progress = self.archive.catalog.spaces.entry(space).or_default();
-            progress.cut.advance(&cut);
-            if let Some(start) = progress.fresh_starts.last_mut() {
-                start.completed_ms.get_or_insert(self.options.time_ms);
-            }
+            self.reached.push(space);
+            self.archive.catalog.spaces.entry(space).or_default().cut.advance(&cut);
         }
         self.end_pass(node, "it has left the space out");
         Ok(())
@@ -276,7 +319,9 @@ impl Backup<'_> {
         let is_silent = |pass: &Pass| (!pass.has_begun || pass.asked_pieces > 0) && now >= pass.heard + SILENCE;
         let silent = self.passes.iter().filter(|(_, pass)| is_silent(pass)).map(|(node, _)| *node);
         for node in Vec::from_iter(silent.chain(self.payloads.silent_nodes(now))) {
-            self.leave(node, "it does not answer");
+            if now >= self.network.moved_at(node) + SILENCE {
+                self.leave(node, "it does not answer");
+            }
         }
     }
 

@@ -2,8 +2,9 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    io::Write,
+    io::{self, ErrorKind, Write},
     thread,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use instep_wire::{Now, PayloadKey};
 
 use super::BackedUp;
 use crate::{
-    Archive, Network, Result,
+    Archive, Error, Network, Result,
     network::{SILENCE, ask},
 };
 
@@ -25,11 +26,13 @@ use crate::{
 const MOST_WAITING: usize = 4096;
 /// About the most that a killed run has fetched in vain.
 const UNSYNCED_BYTES: u64 = 64 << 20;
+/// The pause before the owners are asked again for those that are in doubt.
+const REST: Duration = Duration::from_secs(1);
 
 struct Wanted {
     key: PayloadKey,
     tried: Vec<NodeIndex>,
-    /// Whether an owner that may have it has given no answer.
+    /// Whether an owner that may have it has given no answer, or could not tell.
     is_in_doubt: bool,
 }
 
@@ -52,22 +55,30 @@ pub(super) struct Payloads {
     lines: BTreeMap<NodeIndex, Line>,
     /// Those that have come whole, and have yet to be fsynced.
     arrived: Vec<(Wanted, Writer)>,
+    /// Those that are in doubt after a round of all owners, and when they are next asked for.
+    resting: Vec<Wanted>,
+    rests_until: Now,
+    /// Since when some have been in doubt and none has come.
+    stuck_since: Option<Now>,
     given_up: Vec<Wanted>,
     checks_stored: bool,
+    /// Why no more are fetched. The run still takes its changes, since the deletions among them are what frees room.
+    no_room: Option<Error>,
 }
 
 impl Payloads {
     /// Begins with those that earlier runs have not got.
     pub fn new(network: &dyn Network, archive: &mut Archive, checks_stored: bool) -> Self {
-        let mut payloads = Self { checks_stored, ..Self::default() };
+        // A file of one that is lacking is either damaged, or from a run that was killed.
+        let mut payloads = Self { checks_stored: true, ..Self::default() };
         for key in std::mem::take(&mut archive.catalog.lacking) {
             payloads.want(archive, network.map().owners(&key.space)[0], key);
         }
-        payloads
+        Self { checks_stored, ..payloads }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.arrived.is_empty() && self.lines.values().all(|line| line.queue.is_empty())
+        self.arrived.is_empty() && self.resting.is_empty() && self.lines.values().all(|line| line.queue.is_empty())
     }
 
     pub fn is_far_behind(&self) -> bool {
@@ -76,7 +87,7 @@ impl Payloads {
 
     pub fn want(&mut self, archive: &mut Archive, node: NodeIndex, key: PayloadKey) {
         let is_stored = archive.files.has(&key) && (!self.checks_stored || archive.files.inspect(&key).is_ok());
-        if !is_stored && archive.catalog.lacking.insert(key.clone()) {
+        if !is_stored && archive.catalog.lacking.insert(key.clone()) && self.no_room.is_none() {
             self.lines.entry(node).or_default().queue.push_back(Wanted { key, tried: vec![node], is_in_doubt: false });
         }
     }
@@ -99,6 +110,13 @@ impl Payloads {
         }
     }
 
+    /// Takes a node's word that it cannot tell whether it has the payload whose chunk is next.
+    pub fn note_doubt(&mut self, node: NodeIndex) {
+        if let Some(wanted) = self.lines.get_mut(&node).and_then(|line| line.queue.front_mut()) {
+            wanted.is_in_doubt = true;
+        }
+    }
+
     pub fn hear(
         &mut self,
         network: &dyn Network,
@@ -109,7 +127,12 @@ impl Payloads {
         let Some(line) = self.lines.get_mut(&node).filter(|line| line.unanswered > 0) else { return Ok(()) };
         line.heard = network.now();
         line.unanswered -= 1;
-        if line.answered_chunks == 0 {
+        if line.answered_chunks == 0 && chunk.is_some() {
+            if line.queue.front().is_some_and(|wanted| wanted.key.len > archive.room_for_payloads()) {
+                return Err(
+                    io::Error::new(ErrorKind::StorageFull, "its disk has no room for more large payloads").into()
+                );
+            }
             line.draft = Some(archive.files.writer()?);
         }
         line.answered_chunks += 1;
@@ -151,6 +174,7 @@ impl Payloads {
         for (wanted, is_kept) in wanted.into_iter().zip(kept) {
             if is_kept? {
                 archive.catalog.lacking.remove(&wanted.key);
+                self.stuck_since = None;
                 outcome.payloads += 1;
                 outcome.payload_bytes += wanted.key.len;
             } else {
@@ -160,13 +184,38 @@ impl Payloads {
         Ok(())
     }
 
+    /// Stops fetching if the disk is full, and passes any other `error` on.
+    pub fn stop_if_full(&mut self, error: Error) -> Result<()> {
+        if !error.is_disk_full() {
+            return Err(error);
+        }
+        *self = Self { checks_stored: self.checks_stored, no_room: Some(error), ..Self::default() };
+        Ok(())
+    }
+
     fn try_next_owner(&mut self, network: &dyn Network, mut wanted: Wanted) {
         match network.map().owners(&wanted.key.space).into_iter().find(|owner| !wanted.tried.contains(owner)) {
             Some(owner) => {
                 wanted.tried.push(owner);
                 self.lines.entry(owner).or_default().queue.push_back(wanted);
             }
+            None if wanted.is_in_doubt => self.resting.push(wanted),
             None => self.given_up.push(wanted),
+        }
+    }
+
+    /// Begins another round of the owners for those that are in doubt, unless no payload has come for as long as `patience`.
+    pub fn ask_again(&mut self, network: &dyn Network, patience: Duration) {
+        let now = network.now();
+        if self.resting.is_empty() || now < self.rests_until {
+            return;
+        }
+        self.rests_until = now + REST;
+        if now >= *self.stuck_since.get_or_insert(now) + patience {
+            self.given_up.append(&mut self.resting);
+        }
+        for Wanted { key, .. } in std::mem::take(&mut self.resting) {
+            self.try_next_owner(network, Wanted { key, tried: Vec::new(), is_in_doubt: false });
         }
     }
 
@@ -192,7 +241,7 @@ impl Payloads {
                 outcome.lost_payloads += 1;
             }
         }
-        Ok(())
+        self.no_room.map_or(Ok(()), Err)
     }
 }
 

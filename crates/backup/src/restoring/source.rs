@@ -26,7 +26,7 @@ enum Kind {
 impl Source {
     /// Opens a source of the cluster with this `admin` key. Give it a disk that keeps its writes in memory.
     pub fn open(name: String, disk: Arc<dyn Disk>, admin: DeviceId) -> Result<Self> {
-        let (its_admin, kind) = if Archive::is_in(&*disk) {
+        let (its_admin, kind) = if Archive::is_in(&*disk)? {
             let archive = Box::new(Archive::open(disk)?);
             (Some(archive.catalog.admin), Kind::Backup { archive, until_ms: u64::MAX })
         } else if NodeFolder::has_store(&*disk) {
@@ -59,16 +59,18 @@ impl Source {
         mut is_wanted: impl FnMut(SpaceId, Tier) -> bool,
         take: impl FnMut(Block) -> Result<()>,
     ) -> Result<Vec<String>> {
-        let name = &self.name;
-        Ok(match &self.kind {
+        let damage = match &self.kind {
             Kind::Backup { archive, until_ms } => {
-                let damaged = archive.read(|run, it| run.time_ms <= *until_ms && is_wanted(it.space, it.tier), take)?;
-                damaged.into_iter().map(|path| format!("{name}: {path} is missing or damaged")).collect()
+                let packs = archive.catalog.packs.iter().filter(|pack| pack.run.time_ms <= *until_ms);
+                let flaws = archive.read(packs, |_, it| is_wanted(it.space, it.tier), take)?;
+                let mut damage = Vec::from_iter(flaws.iter().map(ToString::to_string));
+                if *until_ms < archive.catalog.undoable_from_ms {
+                    damage.push("some of what it had at that time has since been pruned or lost".into());
+                }
+                damage
             }
-            Kind::Node(folder) => match folder.read(is_wanted, take)? {
-                0 => Vec::new(),
-                bytes => vec![format!("{name}: {bytes} bytes of the log are damaged")],
-            },
-        })
+            Kind::Node(folder) => folder.read(is_wanted, take)?,
+        };
+        Ok(damage.iter().map(|damage| format!("{}: {damage}", self.name)).collect())
     }
 }

@@ -2,13 +2,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
     time::Duration,
 };
 
+use bytes::Bytes;
+use instep_disk::is_bad_sector;
 use instep_model::{ChangeId, NodeIndex, OWNERS, SpaceId, TreeId};
 use instep_node::AdminRequest;
 use instep_payload::Files;
-use instep_wire::{Now, PayloadKey, PayloadMessage, Record, ToDevice, ToNode, Verdict, limits::OFFERED_PAYLOADS};
+use instep_wire::{
+    Now, PayloadKey, PayloadMessage, PayloadPart, Record, ToDevice, ToNode, Verdict, limits::OFFERED_PAYLOADS,
+};
 
 use super::lane::{Batch, Lane, OFFER_BYTES};
 use crate::{
@@ -166,7 +171,7 @@ impl<'a> Upload<'a> {
                 self.begin_again_if_due(space)?;
             }
             ToDevice::Payload(PayloadMessage::Want { request, key, part }) => {
-                let answer = match self.files.iter().find_map(|files| files.read(&key, part).ok()) {
+                let answer = match self.read_part(&key, part)? {
                     Some(bytes) => PayloadMessage::Part { request, bytes },
                     None => {
                         self.lacking.insert(key);
@@ -178,6 +183,20 @@ impl<'a> Upload<'a> {
             _ => {}
         }
         Ok(())
+    }
+
+    /// `None` if the payload is absent or damaged in every source. Its change is then saved without it, so any other failure stops the restore.
+    fn read_part(&self, key: &PayloadKey, part: PayloadPart) -> Result<Option<Bytes>> {
+        let mut outcome = Ok(None);
+        for files in &self.files {
+            match files.read(key, part) {
+                Ok(bytes) => return Ok(Some(bytes)),
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {}
+                failed if is_bad_sector(&failed) => {}
+                Err(error) => outcome = Err(error.into()),
+            }
+        }
+        outcome
     }
 
     fn take_verdicts(&mut self, node: NodeIndex, space: SpaceId, verdicts: Vec<(ChangeId, Verdict)>) {
@@ -224,7 +243,9 @@ impl<'a> Upload<'a> {
         let now = self.network.now();
         let silent = self.loads.iter().filter(|(_, load)| load.bytes > 0 && now >= load.heard + SILENCE);
         for node in Vec::from_iter(silent.map(|(node, _)| *node)) {
-            self.leave(node, "it does not answer")?;
+            if now >= self.network.moved_at(node) + SILENCE {
+                self.leave(node, "it does not answer")?;
+            }
         }
         Ok(())
     }

@@ -10,6 +10,10 @@ use instep_net::Client;
 use instep_wire::{Now, ToNode};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::watch;
+
+/// How often a connection tells of its progress within a message.
+const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
 pub async fn with_connections<T: Send + 'static>(
     client: &Client,
@@ -33,6 +37,7 @@ struct Connection {
     /// Tells its messages from those of earlier connections to the same node.
     dial: u64,
     outbox: UnboundedSender<ToNode>,
+    moved_at: watch::Receiver<Instant>,
 }
 
 struct Connections {
@@ -51,25 +56,31 @@ impl Connections {
     fn dial(&mut self, index: NodeIndex) -> Connection {
         self.dials += 1;
         let (outbox, mut queued) = unbounded_channel();
+        let (progress, moved_at) = watch::channel(Instant::now());
         let (client, node, report, dial) =
             (self.client.clone(), self.map.node(index).cloned(), self.report.clone(), self.dials);
         self.runtime.spawn(async move {
             let Some(node) = node else { return report.send((dial, (index, Err("it has left the map".into())))) };
             let mut session = client.session(&node);
+            let mut ticks = tokio::time::interval(PROGRESS_EVERY);
             loop {
                 tokio::select! {
                     message = queued.recv() => match message {
                         Some(message) => session.send(&message),
                         None => return Ok(()),
                     },
-                    heard = session.receive() => match heard {
-                        Ok(message) => report.send((dial, (index, Ok(message))))?,
+                    _ = ticks.tick() => {
+                        progress.send_replace(session.moved_at().into_std());
+                    }
+                    heard = session.hear() => match heard {
+                        Ok(None) => {}
+                        Ok(Some(message)) => report.send((dial, (index, Ok(message))))?,
                         Err(error) => return report.send((dial, (index, Err(error.to_string())))),
                     },
                 }
             }
         });
-        Connection { dial, outbox }
+        Connection { dial, outbox, moved_at }
     }
 }
 
@@ -80,6 +91,10 @@ impl Network for Connections {
 
     fn now(&self) -> Now {
         self.began.elapsed()
+    }
+
+    fn moved_at(&self, node: NodeIndex) -> Now {
+        self.open.get(&node).map_or(Now::ZERO, |connection| *connection.moved_at.borrow() - self.began)
     }
 
     fn send(&mut self, node: NodeIndex, message: ToNode) {

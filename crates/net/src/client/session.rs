@@ -139,6 +139,11 @@ impl Session {
         self.is_up.then_some(self.heard)
     }
 
+    /// When bytes last moved either way that were no heartbeat.
+    pub fn moved_at(&self) -> Instant {
+        self.moved
+    }
+
     /// What the node can do. That is known once any message has come.
     pub fn hello(&self) -> Option<&Hello> {
         self.hello.as_ref()

@@ -14,14 +14,17 @@ use super::parcels::{ParcelBuilder, tier_of};
 use crate::{
     backup_protocol::{Block, Tier},
     driver::Error,
+    durability::Birthmark,
     ledger::LedgerFile,
-    log::record_of,
+    log::{record_of, replay::is_index_of_this_log},
 };
 
 /// The data folder of a stopped node, of any release.
 #[derive(Debug)]
 pub struct NodeFolder {
     store: Store,
+    /// Whether anything else in the folder knows of records that the log lacks.
+    is_cut_short: bool,
     /// Its large payloads.
     pub files: Files,
     /// The admin key of its cluster, unless it has lost its ledger.
@@ -38,25 +41,42 @@ impl NodeFolder {
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self, Error> {
         let disk = ForgivingDisk::shared(disk);
         let open = || Store::open(disk.clone(), instep_store::Config::node(0));
-        // A log that is set apart is read as it lies: with 0.5.0's repairs, and with no regard for its index or its length.
-        open()?.set_apart(&Limits::default())?;
         let store = open()?;
         let (_, ledger) = LedgerFile::open(&*disk).map_err(Error::Ledger)?;
+        let marked = Birthmark::new(disk.clone()).durable_log().map_err(Error::Ledger)?;
+        let durable = marked.max(ledger.as_ref().map_or(0, |ledger| ledger.synced));
+        let is_cut_short = store.log_end() < durable
+            || store.has_lost_its_end()
+            || store.has_lost_a_deletion()
+            || !is_index_of_this_log(&store);
+        // A log that is set apart is read as it lies: with 0.5.0's repairs, and with no regard for its index or its length.
+        store.set_apart(&Limits::default())?;
+        drop(store);
+        let store = open()?;
         let files = Files::open(disk).map_err(instep_store::Error::from)?;
-        Ok(Self { store, files, admin: ledger.map(|ledger| ledger.layout.map.admin) })
+        Ok(Self { store, is_cut_short, files, admin: ledger.map(|ledger| ledger.layout.map.admin) })
     }
 
-    /// Gives the wanted changes to `take`, in the order of each log. Returns how many bytes could not be read.
+    /// Gives the wanted changes to `take`, in the order of each log. Returns what is lost or could not be read, in words.
     pub fn read<E: From<Error>>(
         &self,
         mut is_wanted: impl FnMut(SpaceId, Tier) -> bool,
         mut take: impl FnMut(Block) -> Result<(), E>,
-    ) -> Result<u64, E> {
+    ) -> Result<Vec<String>, E> {
         let mut damaged_bytes = 0;
+        let mut is_cut_short = self.is_cut_short;
         for log in self.store.logs_set_apart().map_err(Error::from)? {
             damaged_bytes += read_log(log.read(0), &mut is_wanted, &mut take)?;
+            is_cut_short |= log.end < log.limits.saved;
         }
-        Ok(damaged_bytes)
+        let mut damage = Vec::new();
+        if damaged_bytes > 0 {
+            damage.push(format!("{damaged_bytes} bytes of the log are damaged"));
+        }
+        if is_cut_short {
+            damage.push("the log has lost its end".into());
+        }
+        Ok(damage)
     }
 }
 

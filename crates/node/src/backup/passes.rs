@@ -13,7 +13,7 @@ use instep_model::SpaceId;
 use instep_payload::Files;
 use instep_rules::Reliance;
 use instep_store::{DurableLog, Entry, Error, Logged, Offset, Record};
-use instep_wire::{ConnId, Cut, Now, PayloadPart, Position};
+use instep_wire::{ConnId, Cut, Now, PayloadKey, PayloadPart, Position};
 
 use super::parcels::ParcelBuilder;
 use crate::{
@@ -41,7 +41,9 @@ pub(crate) struct Backups {
 #[derive(Default)]
 struct Command {
     stage: Stage,
-    chunks: VecDeque<Ticket<Option<Bytes>>>,
+    chunks: VecDeque<(SpaceId, Ticket<BackupReply>)>,
+    /// The version of the last map that it was sent.
+    map_version: u64,
 }
 
 #[derive(Default)]
@@ -94,9 +96,9 @@ impl Backups {
             (BackupRequest::Piece, _) => {}
             (BackupRequest::Chunk { .. }, _) if command.chunks.len() >= OPEN_CHUNKS => return false,
             (BackupRequest::Chunk { key, chunk }, _) => {
-                let files = files.clone();
-                let (job, ticket) = Job::new("back up", move || files.read(&key, PayloadPart::Chunk(chunk)).ok());
-                command.chunks.push_back(ticket);
+                let (files, space) = (files.clone(), key.space);
+                let (job, ticket) = Job::new("back up", move || read_chunk(&files, &key, chunk));
+                command.chunks.push_back((space, ticket));
                 ready.start(job);
             }
         }
@@ -112,6 +114,16 @@ impl Backups {
         stages.any(|stage| matches!(stage, Stage::AwaitingBarriers(it) if it.barriers.contains_key(space)))
     }
 
+    /// The commands that are now to be sent the map of this `version`. They would otherwise go on asking a space's former owners.
+    pub fn take_unaware_of(&mut self, version: u64) -> Vec<ConnId> {
+        let mut unaware = Vec::new();
+        for (conn, command) in self.commands.iter_mut().filter(|(_, command)| command.map_version != version) {
+            command.map_version = version;
+            unaware.push(*conn);
+        }
+        unaware
+    }
+
     /// Takes a turn's steps, and gives the replies.
     pub fn advance(
         &mut self,
@@ -123,10 +135,15 @@ impl Backups {
         now: Now,
     ) -> Vec<(ConnId, BackupReply)> {
         let mut replies = Vec::new();
-        for (&conn, Command { stage, chunks }) in &mut self.commands {
-            while let Some(chunk) = chunks.front().and_then(Ticket::take) {
+        for (&conn, Command { stage, chunks, .. }) in &mut self.commands {
+            while let Some((space, ticket)) = chunks.front()
+                && let Some(mut reply) = ticket.take()
+            {
+                if reply == BackupReply::Chunk(None) && !is_settled_owner(ledger, replication, *space) {
+                    reply = BackupReply::ChunkInDoubt;
+                }
                 chunks.pop_front();
-                replies.push((conn, BackupReply::Chunk(chunk)));
+                replies.push((conn, reply));
             }
             if let Stage::Asked(spaces) = stage {
                 *stage = Stage::AwaitingBarriers(Awaiting::new(log, ledger, replication, barriers, spaces, now));
@@ -151,6 +168,19 @@ impl Backups {
         }
         replies
     }
+}
+
+fn read_chunk(files: &Files, key: &PayloadKey, chunk: u32) -> BackupReply {
+    match files.read(key, PayloadPart::Chunk(chunk)) {
+        Ok(bytes) => BackupReply::Chunk(Some(bytes)),
+        Err(_) if files.lacks(key) => BackupReply::Chunk(None),
+        Err(_) => BackupReply::ChunkInDoubt,
+    }
+}
+
+/// A former owner has freed the space's payloads, and a new or recovering one may have yet to get them.
+fn is_settled_owner(ledger: &Ledger, replication: &Replication, space: SpaceId) -> bool {
+    Clearance::of(replication, ledger, space).is_some() && !ledger.place(space).has_moved()
 }
 
 /// Every record of the space before this offset is saved.

@@ -46,6 +46,11 @@ impl Saver {
 
     pub(super) fn serve_backups(&mut self) {
         let Self { log, ledger, ready, replication, barriers, .. } = self;
+        if ledger.confirmed {
+            for conn in self.backups.take_unaware_of(ledger.layout.map.version) {
+                self.replies.map(conn, ledger.layout.map.clone());
+            }
+        }
         for (conn, reply) in self.backups.advance(log, ledger, ready, replication, barriers, self.now) {
             self.replies.admin(conn, instep_wire::encode(&AdminReply::Backup(reply)));
         }

@@ -23,6 +23,11 @@ impl Network for Restorer<'_> {
         self.cluster.now
     }
 
+    /// Its messages arrive whole.
+    fn moved_at(&self, _: NodeIndex) -> Now {
+        Now::ZERO
+    }
+
     fn send(&mut self, node: NodeIndex, message: ToNode) {
         let conn = *self.conns.entry(node).or_insert_with(|| self.cluster.connect(node.into(), admin().id()));
         self.cluster.client.inboxes.entry(conn).or_default();

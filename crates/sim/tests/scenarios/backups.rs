@@ -1,5 +1,8 @@
 //! Backups of a running cluster, and restores into a rebuilt one. Each run is also checked by [`back_up`] itself.
 
+mod damage;
+mod losses;
+
 use std::time::Duration;
 
 use instep_backup::{Archive, BackedUp, BackupOptions, Pruned};
@@ -7,10 +10,11 @@ use instep_disk::{Disk, SimDisk};
 use instep_model::{ChangeId, SpaceId};
 use instep_replica::Target;
 use instep_sim::{
-    Crash, Host, Meanwhile, Options, Tablet, World, back_up, back_up_unchecked, restore, restore_until, secs,
+    Crash, Host, Meanwhile, Options, Tablet, World, back_up, back_up_and_prune, back_up_unchecked, restore,
+    restore_until, secs,
 };
 
-use crate::{cluster, fill};
+use crate::{cluster, fill, link};
 
 const DAY_MS: u64 = 24 * 60 * 60 * 1000;
 const UNDO: Duration = Duration::from_millis(7 * DAY_MS);
@@ -31,7 +35,7 @@ fn run(world: &mut World, dest: &SimDisk, day: u64) -> BackedUp {
 }
 
 fn prune(dest: &SimDisk, day: u64) -> Pruned {
-    Archive::open(dest.shared()).unwrap().prune(day * DAY_MS, UNDO).unwrap()
+    Archive::open(dest.shared()).unwrap().prune(day * DAY_MS, UNDO, [].into()).unwrap()
 }
 
 fn write_batch(world: &mut World, writer: Tablet, count: usize, bytes: usize) -> Vec<ChangeId> {
@@ -270,7 +274,7 @@ fn pruning_a_deletion_hides_no_damage_of_another_space() {
     let path = "packs/00000001";
     dest.flip_byte(path, dest.read(path).unwrap().unwrap().len() as u64 / 2);
     assert_eq!((prune(&dest, 8).changes, problems(&dest).len()), (1, 1));
-    assert_eq!(back_up_unchecked(&mut world, &dest, &BackupOptions::at(9 * DAY_MS)).unwrap().changes, 25);
+    assert_eq!(back_up_unchecked(&mut world, &dest, &BackupOptions::at(9 * DAY_MS)).unwrap().changes, 22);
     prune(&dest, 16);
     assert_eq!(world.changes_in_backup(&dest).len(), 25);
 }
@@ -288,7 +292,8 @@ fn a_full_run_of_a_cluster_that_has_lost_data_never_replaces_the_earlier_ones() 
     assert_eq!(back_up(&mut world, &dest, &BackupOptions::at(DAY_MS)).unwrap().failed.len(), 1, "it is closed");
     world.open_cluster();
     world.run_for(secs(5));
-    assert_eq!(run(&mut world, &dest, 2).changes, 22);
+    let done = back_up(&mut world, &dest, &BackupOptions::at(2 * DAY_MS)).unwrap();
+    assert_eq!((done.changes, done.failed.len()), (22, 1));
     prune(&dest, 100);
     assert_eq!(world.changes_in_backup(&dest).len(), 27);
 }
@@ -340,7 +345,7 @@ fn deleted_data_leaves_the_backup_after_the_time_to_undo_it_although_that_is_kil
     for writes in 0.. {
         dest.rewind(&before);
         dest.crash_after(writes);
-        let outcome = Archive::open(dest.shared()).and_then(|mut archive| archive.prune(8 * DAY_MS, UNDO));
+        let outcome = Archive::open(dest.shared()).and_then(|mut archive| archive.prune(8 * DAY_MS, UNDO, [].into()));
         dest.power_loss();
         world.changes_in_backup(&dest);
         run(&mut world, &dest, 8);
@@ -400,4 +405,57 @@ fn an_erasure_can_be_undone_from_the_backup_until_its_object_leaves_that_too() {
         assert!(stub.known[..] == [head] && world.has_two_copies(batch[2].change));
         assert_eq!(world.file_with_erased(nodes[0]).is_some(), until_ms == 0);
     }
+}
+
+#[test]
+fn a_run_follows_a_space_to_its_new_owners_for_its_payloads() {
+    let (mut world, _, owners, writer, dest) = site(Options::small(17));
+    fill(&mut world, writer, "order", 100, Some(20_000));
+    world.settle();
+    let mut has_moved = false;
+    let replace_the_owners = |world: &mut World| {
+        if !has_moved && dest.files().iter().any(|(path, _)| path.starts_with("payloads/")) {
+            has_moved = true;
+            for owner in owners {
+                world.change_map(true, Some(owner));
+                world.wait_until("the map is in force", secs(60), |world| world.is_map_in_force());
+            }
+        }
+        true
+    };
+    let done = back_up(&mut Meanwhile(&mut world, replace_the_owners), &dest, &BackupOptions::at(0)).unwrap();
+    assert!(has_moved);
+    assert_eq!((done.payloads, done.lost_payloads, done.failed.len()), (100, 0, 0));
+}
+
+#[test]
+fn a_run_waits_for_a_piece_that_takes_minutes_on_a_thin_link() {
+    let (mut world, _, owners, writer, dest) = site(Options::large(18));
+    write_batch(&mut world, writer, 80, 15_000);
+    world.settle();
+    for owner in owners {
+        world.set_link(owner, link(0.1, 20));
+    }
+    assert_eq!(run(&mut world, &dest, 0).changes, 102);
+}
+
+#[test]
+fn a_backup_whose_disk_is_full_takes_a_deletion_and_frees_its_data_when_that_is_due() {
+    let (mut world, space, _, writer, dest) = site(Options::small(19));
+    fill(&mut world, writer, "order", 30, Some(20_000));
+    run(&mut world, &dest, 0);
+    dest.set_capacity(Some(dest.used_bytes() + 100_000));
+    let other = world.create_space();
+    let photographer = world.join(other, &["order"]);
+    fill(&mut world, photographer, "order", 15, Some(20_000));
+    assert!(back_up_and_prune(&mut world, &dest, DAY_MS, UNDO).unwrap_err().is_disk_full());
+    let deletion = world.delete_space(space);
+    world.wait_saved(deletion);
+    assert!(back_up_and_prune(&mut world, &dest, 2 * DAY_MS, UNDO).unwrap_err().is_disk_full());
+
+    dest.set_capacity(Some(dest.used_bytes()));
+    let (done, pruned) = back_up_and_prune(&mut world, &dest, 9 * DAY_MS, UNDO).unwrap();
+    assert_eq!((done.failed.len(), pruned.payloads), (0, 30));
+    assert_eq!(Archive::open(dest.shared()).unwrap().lacking_payloads().count(), 0);
+    assert_eq!(problems(&dest), [""; 0]);
 }

@@ -449,7 +449,7 @@ fn a_backup_gives_up_what_has_expired_and_an_older_one_brings_nothing_back() {
     expire_all(&mut world, writer.space);
     let young = fill(&mut world, writer, "photo", 1, None);
     back_up(&mut world, &dest, &BackupOptions::at(1000)).unwrap();
-    let prune = |now_ms| Archive::open(dest.shared()).unwrap().prune(now_ms, secs(5)).unwrap().payloads;
+    let prune = |now_ms| Archive::open(dest.shared()).unwrap().prune(now_ms, secs(5), [].into()).unwrap().payloads;
     assert_eq!([5999, 6000].map(prune), [0, 1]);
     assert!(!world.changes_in_backup(&dest).contains(&old.change));
     world.rebuild(3);

@@ -1,0 +1,128 @@
+//! Finding damage in a backup: all of it on request, and a share of it in each run.
+
+use std::{collections::BTreeSet, io::ErrorKind};
+
+use instep_node::backup_protocol::Block;
+use instep_wire::{Offered, PayloadKey};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    Archive,
+    catalog::Pack,
+    decode,
+    pack::{self, PackReader},
+    reading::Flaw,
+};
+use crate::{Error, Result};
+
+/// The runs of so long a time read all of the backup between them.
+const SCRUB_PERIOD_MS: u64 = 7 * 24 * 60 * 60 * 1000;
+
+const BEYOND_REPAIR: &str = "and no run can replace it: it is from before a restore, and the cluster may lack its changes. Back up \
+                             to a new folder, and keep this one for what is left of that time";
+
+/// Each pack has its own moment in the period, so nothing needs to record when it was last read.
+fn is_turn_of(pack: &Pack, last_run_ms: u64, now_ms: u64) -> bool {
+    let lead_ms = xxh3_64(&pack.number.to_le_bytes()) % SCRUB_PERIOD_MS;
+    (last_run_ms + lead_ms) / SCRUB_PERIOD_MS < (now_ms + lead_ms) / SCRUB_PERIOD_MS
+}
+
+fn describe(key: &PayloadKey) -> String {
+    format!("a payload of object {} is missing or damaged", key.tree)
+}
+
+impl Archive {
+    /// Reads every change and payload, and shows `see` the batches of each block. Returns what is wrong, in words.
+    pub fn verify(&self, see: impl FnMut(&Offered)) -> Result<Vec<String>> {
+        let (flaws, payloads) = self.check(&self.catalog.packs, see)?;
+        let mut problems = Vec::from_iter(payloads.iter().map(describe));
+        for flaw in flaws {
+            if flaw.is_damage() && flaw.pack.run.era != self.catalog.run.era {
+                problems.push(format!("{flaw}, {BEYOND_REPAIR}"));
+            } else {
+                problems.push(flaw.to_string());
+            }
+        }
+        // A first run may have been killed between the two copies.
+        if self.catalog.run.number > 0 {
+            problems.extend(self.unsound_catalogs().map(|path| format!("{path} is missing or damaged")));
+        }
+        problems.dedup();
+        Ok(problems)
+    }
+
+    /// Returns the flaws of these packs, and those of their payloads that should be sound and are not.
+    fn check<'a>(
+        &self,
+        packs: impl IntoIterator<Item = &'a Pack>,
+        mut see: impl FnMut(&Offered),
+    ) -> Result<(Vec<Flaw>, BTreeSet<PayloadKey>)> {
+        // Pruning removes payloads before their changes, and may have been killed in between.
+        let given_up = self.dead_under(|it| it.time_ms <= self.catalog.undoable_from_ms);
+        let mut unsound = BTreeSet::new();
+        let check = |block: Block| {
+            let offered = decode(&block)?;
+            see(&offered);
+            for key in offered.records.iter().filter_map(|record| record.large_payload(block.space)) {
+                let is_expected = !self.catalog.lacking.contains(&key) && !given_up.has_payload(&key);
+                if is_expected && self.files.inspect(&key).is_err() {
+                    unsound.insert(key);
+                }
+            }
+            Ok(())
+        };
+        let flaws = self.read(packs, |_, _| true, check)?;
+        Ok((flaws, unsound))
+    }
+
+    /// Before a run: reads the packs whose turn has come since the last, with their payloads, and has the run take again whatever
+    /// is not sound. Returns that, in words.
+    pub(crate) fn scrub(&mut self, now_ms: u64) -> Result<Vec<String>> {
+        let due = self.catalog.packs.iter().filter(|pack| is_turn_of(pack, self.catalog.run.time_ms, now_ms));
+        let (flaws, payloads) = self.check(due, |_| ())?;
+        let mut found = Vec::from_iter(flaws.iter().map(Flaw::to_string).chain(payloads.iter().map(describe)));
+        found.dedup();
+        self.catalog.lacking.extend(payloads);
+        for Flaw { pack, space, .. } in flaws {
+            match space {
+                Some(space) => self.catalog.take_again(space, &pack),
+                None => _ = self.catalog.note_lost_pack(pack.number),
+            }
+        }
+        Ok(found)
+    }
+
+    /// Returns the paths of the packs that are newly gone or cut short, or, if it `reads_lists`, whose lists of blocks are damaged.
+    /// If there are any, every space begins afresh.
+    pub(crate) fn find_lost_packs(&mut self, reads_lists: bool) -> Result<Vec<String>> {
+        let mut lost = Vec::new();
+        for pack in &self.catalog.packs {
+            let is_lost = match self.disk.open_to_read(&pack::path(pack.number)).and_then(|file| file.len()) {
+                Ok(len) => len < pack.index.end() || reads_lists && self.has_lost_its_list(pack),
+                Err(error) if error.kind() == ErrorKind::NotFound => true,
+                Err(error) => return Err(error.into()),
+            };
+            if is_lost {
+                lost.push(pack.number);
+            }
+        }
+        lost.retain(|number| self.catalog.note_lost_pack(*number));
+        Ok(lost.into_iter().map(pack::path).collect())
+    }
+
+    fn has_lost_its_list(&self, pack: &Pack) -> bool {
+        matches!(PackReader::open(&*self.disk, pack), Err(Error::Damaged(_)))
+    }
+
+    /// Until it is made up for, a lost pack stays listed, so that `verify` and a restore report it.
+    pub(crate) fn forget_packs_taken_again(&mut self) {
+        let is_taken_again = |pack: &Pack| self.catalog.lost_packs.get(&pack.number).is_some_and(BTreeSet::is_empty);
+        let mut packs = self.catalog.packs.clone();
+        packs.retain(|pack| !(is_taken_again(pack) && self.has_lost_its_list(pack)));
+        if packs.len() < self.catalog.packs.len() {
+            self.catalog.packs = packs;
+            self.catalog.give_up_times_before(self.catalog.run.time_ms);
+        }
+        self.catalog.lost_packs.retain(|_, spaces| !spaces.is_empty());
+    }
+}
