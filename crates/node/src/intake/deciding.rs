@@ -10,12 +10,12 @@ use instep_store::Result;
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
 use super::{
-    Intake, Load, last_id, retention,
+    Intake, Load, deleting, last_id, retention,
     run::Run,
     verdicts::{Decided, Ruling},
 };
 use crate::{
-    ledger::Ledger,
+    ledger::{ClaimId, Ledger},
     log::{BATCH_BYTES, Log, News, Plan, foresight::Foresight, is_essential},
     losses::returning,
     payloads::Payloads,
@@ -52,6 +52,8 @@ pub(super) struct Admitted<'a> {
     pub cleared: Clearance<'a>,
     pub offered: &'a Offered,
     pub foresight: Foresight,
+    /// The claim to what they delete.
+    pub deletions: Option<ClaimId>,
     /// The links on which co-owners have said that they hold those.
     pub second_copies: Vec<ConnId>,
 }
@@ -82,7 +84,7 @@ impl Intake {
         admitted: Admitted<'_>,
         now: Now,
     ) {
-        let Admitted { conn, standing, cleared, offered, foresight, second_copies } = admitted;
+        let Admitted { conn, standing, cleared, offered, foresight, deletions, second_copies } = admitted;
         let space = cleared.space();
         let is_restore = self.restorers.has(conn);
         if is_restore && !ledger.is_closed(space) {
@@ -106,7 +108,10 @@ impl Intake {
             };
             let outcome = outcome.unwrap_or(Outcome::Now(Verdict::Unavailable));
             let contest = match &outcome {
-                Outcome::Log(new) if !is_restore => self.naming.contest(log, ledger, (conn, cleared), batch, new),
+                Outcome::Log(new) if !is_restore => {
+                    let for_names = self.naming.contest(log, ledger, (conn, cleared), batch, new);
+                    for_names.max(deleting::contest(ledger, cleared, deletions, new))
+                }
                 _ => Contest::Won,
             };
             match outcome {

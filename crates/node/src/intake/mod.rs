@@ -15,6 +15,7 @@
 
 mod answers;
 mod deciding;
+mod deleting;
 mod gathering;
 mod isolation;
 mod naming;
@@ -52,7 +53,7 @@ use vouching::Vouched;
 use crate::{
     driver::Remote,
     driver::WallClock,
-    ledger::Ledger,
+    ledger::{ClaimId, Ledger},
     log::{
         Fullness, Log,
         foresight::{Foresight, TURNS_AHEAD},
@@ -92,6 +93,8 @@ struct Arrival {
 
 struct Waiting {
     conn: ConnId,
+    /// The claim to what it deletes.
+    deletions: Option<ClaimId>,
     standing: Option<Standing>,
     offered: Arc<Offered>,
     foresight: Foresight,
@@ -117,6 +120,8 @@ pub(crate) struct Intake {
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
     uploads: Uploads,
     naming: Naming,
+    /// The open claims to what offers delete.
+    deleting: Vec<(SpaceId, ClaimId)>,
     doubts: Doubts,
     isolation: Isolation,
     vouched: Vouched,
@@ -242,8 +247,13 @@ impl Intake {
         {
             self.naming.claim(&members.logged, ledger, replication, (conn, space, &offered), now);
         }
+        let deletions = if self.restorers.has(conn) {
+            None
+        } else {
+            self.claim_deletions(log, ledger, replication, (sender, space, &offered), now)
+        };
         let foresight = Foresight::default();
-        let waiting = Waiting { conn, standing, offered, foresight, cost, round, since: now };
+        let waiting = Waiting { conn, deletions, standing, offered, foresight, cost, round, since: now };
         self.waiting.entry(space).or_default().push_back(waiting);
     }
 
@@ -276,8 +286,8 @@ impl Intake {
         for ((&space, queue), passed) in queues {
             let mut budget = if self.admitted < most { share } else { 0 };
             while budget > 0
-                && let Some(Waiting { conn, standing, offered, foresight, cost, round, .. }) =
-                    queue.pop_front_if(|it| {
+                && let Some(Waiting { conn, standing, deletions, offered, foresight, cost, round, .. }) = queue
+                    .pop_front_if(|it| {
                         let does_not_fit = is_full && !it.offered.records.iter().any(is_essential);
                         it.round <= passed
                             || does_not_fit
@@ -300,6 +310,7 @@ impl Intake {
                             cleared,
                             offered: &offered,
                             foresight,
+                            deletions,
                             second_copies: Vec::new(),
                         };
                         self.log(log, ledger, ready, payloads, admitted, now);

@@ -105,6 +105,7 @@ impl Naming {
 impl Intake {
     /// Closes the claims whose batches are decided, and on a `beat` those whose devices have not come back.
     pub fn close_claims(&mut self, replication: &mut Replication, beat: bool, now: Now) {
+        self.close_claims_of_deletions(replication);
         let Naming { open, closed } = &mut self.naming;
         if beat {
             let lapsed = open.extract_if(.., |name, (_, until)| {

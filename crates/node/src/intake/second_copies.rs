@@ -85,6 +85,7 @@ impl Intake {
                 conn: parked.conn,
                 standing: parked.standing,
                 cleared: held.cleared,
+                deletions: None,
                 offered: &batch,
                 foresight: Foresight::default(),
                 second_copies,

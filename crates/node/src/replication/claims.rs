@@ -106,6 +106,12 @@ impl Claims {
         }
     }
 
+    /// The known claims to just this name.
+    pub fn to(&self, space: SpaceId, name: ShortName) -> impl Iterator<Item = ClaimId> {
+        let of_tree = self.by_name.get(&(space, name.tree())).into_iter().flatten();
+        of_tree.filter(move |(_, claimed)| *claimed == name).map(|(id, _)| *id)
+    }
+
     fn contest(&self, id: ClaimId, claim: &Claim) -> Contest {
         let known = |name: &ShortName| self.by_name.get(&(claim.space, name.tree())).into_iter().flatten().copied();
         let contest = |name: &ShortName| Contest::of((id, *name), known(name).filter(|(other, _)| *other != id));
@@ -138,8 +144,19 @@ impl Replication {
         let Some(claim) = ledger.claims.get(&id).filter(|_| self.claims.open.contains(&id.number)) else {
             return Contest::Yields;
         };
-        let is_checked = self.passed_round(ledger, &ledger.place(claim.space)) > self.claims.heard[&id].round;
+        let is_checked = self.is_checked(ledger, id, claim.space);
         self.claims.contest(id, claim).max(if is_checked { Contest::Won } else { Contest::Waits })
+    }
+
+    /// Whether an own claim is open, has this name, and is known to a quorum.
+    pub(super) fn has_announced(&self, ledger: &Ledger, id: ClaimId, space: SpaceId, name: ShortName) -> bool {
+        self.claims.open.contains(&id.number)
+            && self.claims.to(space, name).any(|claim| claim == id)
+            && self.is_checked(ledger, id, space)
+    }
+
+    fn is_checked(&self, ledger: &Ledger, id: ClaimId, space: SpaceId) -> bool {
+        self.passed_round(ledger, &ledger.place(space)) > self.claims.heard[&id].round
     }
 
     /// Takes the claims that the peer with the boot `via` has told.

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use instep_model::{ChangeId, ClusterMap, SpaceId};
 use instep_rules::Contest;
 use instep_store::{Result, Store};
-use instep_wire::{BatchName, ConnId, Now, PayloadKey, PayloadMessage, Refusal, RequestId, ToDevice, Verdict};
+use instep_wire::{
+    BatchName, ConnId, Now, PayloadKey, PayloadMessage, Refusal, RequestId, ShortName, ToDevice, Verdict,
+};
 
 use super::Replication;
 use crate::{
@@ -53,6 +55,16 @@ impl<'a> Clearance<'a> {
     /// [`Replication::contest`].
     pub fn contest(self, ledger: &Ledger, claim: ClaimId) -> Contest {
         self.replication.contest(ledger, claim)
+    }
+
+    /// [`Replication::has_announced`].
+    pub fn has_announced(self, ledger: &Ledger, claim: ClaimId, name: ShortName) -> bool {
+        self.replication.has_announced(ledger, claim, self.space(), name)
+    }
+
+    /// Whether any owner is known to claim this name.
+    pub fn is_claimed(self, name: ShortName) -> bool {
+        self.replication.claims.to(self.space(), name).next().is_some()
     }
 
     pub fn store(self, log: &Log) -> &Store {

@@ -17,6 +17,7 @@ mod fetching;
 mod field_cases;
 mod getting_in_step;
 mod groups;
+mod hidden_deletions;
 mod homes;
 mod large_data;
 mod links;
