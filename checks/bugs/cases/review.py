@@ -11,7 +11,7 @@ from catalogue import Seen, case
 from network import Link
 from processes import Node
 from rig import Rig
-from waits import aside, need, now, say, shell, until
+from waits import NEVER, aside, need, now, say, shell, until
 
 UNITS_USER = 4321
 
@@ -70,16 +70,22 @@ def rule_in_doubt_cannot_be_lifted_and_deletes_later(rig: Rig) -> Seen:
 
 @case(40)
 def interrupted_space_delete_takes_all_that_was_saved_since(rig: Rig) -> Seen:
+    """The deletion may take effect late. But no write may be confirmed meanwhile, and the operator has to be told."""
     link = _far_apart(rig)
     tablet = rig.device("tablet")
     crashed = _crash_in(rig, link, "space", "delete", "yard", "--yes", *rig.admin)
-    orders = [tablet.save("order", {"n": number})["id"] for number in range(10)]
+    is_saved = tablet.time_to_save("order", {"n": 1}, 15) < NEVER
+    is_shown = "may yet take effect" in rig.instep("cluster", "status", rig.cluster)
     crashed.start()
+    rig.ready()
+    rig.instep("cluster", "repair", rig.cluster)
     need(rig.is_healthy(60), "the cluster is healthy again")
     time.sleep(3)
-    members = rig.attempt("space", "members", "yard", *rig.admin)
-    entries = len(list(rig.cluster.glob("journal/*")))
-    return members.code != 0, f"after {len(orders)} later saves: {members}; the journal has {entries} entries"
+    is_deleted = rig.attempt("space", "members", "yard", *rig.admin).code != 0
+    need(is_deleted or is_saved, "the write is saved if nothing is deleted")
+    is_journalled = any("delete_space" in file.read_text() for file in rig.cluster.glob("journal/0*"))
+    seen = f"deleted: {is_deleted}; a later write saved: {is_saved}; shown: {is_shown}; journalled: {is_journalled}"
+    return is_deleted and (is_saved or not is_shown or not is_journalled), seen
 
 
 @case(40)

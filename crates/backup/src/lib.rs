@@ -21,6 +21,6 @@ mod restoring;
 pub use archive::{Archive, Pruned};
 pub use backing_up::{BackedUp, BackupOptions, back_up, back_up_and_prune};
 pub use error::{Error, Result};
-pub use journal::{Entry, Intent, Journal};
+pub use journal::{Entry, Gap, Intent, Journal, Pending, Reach};
 pub use network::{Heard, Network};
 pub use restoring::{Plan, Restored, Source};

@@ -3,6 +3,7 @@
 mod backups;
 mod erasing;
 mod fleet;
+mod journal;
 mod reshaping;
 mod restoring;
 mod retention;
@@ -37,6 +38,7 @@ impl Shell {
     fn beside(cluster: &TestCluster) -> Self {
         let shell = Self::new();
         std::os::unix::fs::symlink(cluster.folder().0, shell.path("c")).unwrap();
+        instep_backup::Journal::begin(&shell.path("c"), 0).unwrap();
         shell
     }
 

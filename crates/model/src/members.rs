@@ -374,6 +374,17 @@ impl Members {
         self.members.get(device).is_some_and(|member| member.highest_ever.is_some())
     }
 
+    /// The devices that have been revoked, or may once have had a right that they have no longer.
+    pub fn lowered(&self) -> impl Iterator<Item = DeviceId> + '_ {
+        let is_lowered = |(device, member): &(&DeviceId, &Member)| match self.grant(device) {
+            None => true,
+            Some(Grant::Role(Role::Reader)) if !member.by_type.is_empty() => true,
+            Some(Grant::Role(role)) => member.highest_ever > Some(role),
+            Some(Grant::Types(_)) => member.highest_ever > Some(Role::Reader) || member.by_type.len() > 1,
+        };
+        self.members.iter().filter(is_lowered).map(|(device, _)| *device)
+    }
+
     /// The grants by type that stand for `device`. All of them limit it.
     fn limits_of(&self, device: &DeviceId) -> impl Iterator<Item = &TypeRights> {
         let member = self.members.get(device).filter(|_| *device != self.admin);

@@ -6,8 +6,8 @@ use instep_model::NodeInfo;
 use instep_net::{Client, ClientError, Stopwatch};
 use instep_node::{AdminReply, AdminRequest};
 use instep_wire::{ToDevice, ToNode};
-use tokio::time::Instant;
 
+/// How long a node gets for the dial, and then for each further part of its answer. A list of spaces is long on a slow link.
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 /// One request to one node. All are safe to repeat, and a failure while this process was suspended says nothing of the node.
@@ -24,9 +24,9 @@ pub async fn ask(client: &Client, node: &NodeInfo, request: &AdminRequest) -> Re
 async fn ask_once(client: &Client, node: &NodeInfo, request: &AdminRequest) -> Result<AdminReply, ClientError> {
     let mut session = client.session(node);
     session.send(&ToNode::Admin(instep_wire::encode(request)));
-    let deadline = Instant::now() + ANSWER_WITHIN;
+    tokio::time::timeout(ANSWER_WITHIN, session.hear()).await.unwrap_or(Err(ClientError::Silent))?;
     loop {
-        if let ToDevice::Admin(reply) = session.receive_by(deadline).await? {
+        if let ToDevice::Admin(reply) = session.receive_within(ANSWER_WITHIN).await? {
             return Ok(AdminReply::read(&reply)?);
         }
     }

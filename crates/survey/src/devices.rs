@@ -176,7 +176,7 @@ async fn seen_by(client: &Client, node: &NodeInfo) -> Option<Vec<LastSeen>> {
 }
 
 /// The members of those of `spaces` that a node gives in full.
-async fn rosters_of(client: &Client, node: NodeInfo, spaces: Vec<SpaceId>) -> Vec<(SpaceId, Vec<Enrolment>)> {
+pub async fn rosters_of(client: &Client, node: NodeInfo, spaces: Vec<SpaceId>) -> Vec<(SpaceId, Vec<Enrolment>)> {
     let (mut whole, mut begun, mut left) = (Vec::new(), BTreeMap::<_, Vec<Enrolment>>::new(), &spaces[..]);
     while let Some(first) = left.first() {
         let after = begun.get(first).and_then(|members| members.last()).map(|member| member.device);

@@ -13,6 +13,6 @@ mod survey;
 pub use asking::{ask, ask_each};
 pub use clock::{ClockError, ClusterClock};
 pub use condition::condition;
-pub use devices::{DeviceSummary, Devices, Membership, Seen, Types};
+pub use devices::{DeviceSummary, Devices, Membership, Seen, Types, rosters_of};
 pub use health::{Health, NodeRow, ZoneRow};
 pub use survey::{Answer, Depth, NoNodeAnswers, SpaceSummary, Survey, Unanswered};

@@ -11,6 +11,7 @@ use instep_backup::Intent;
 use instep_model::{Name, Role, Root, SECRET_MARK, SpaceId, TreeId, TypeName};
 use instep_net::FoundObject;
 
+use super::journal::deletions::Deleting;
 use super::space::{Access, in_space, space_id};
 use crate::exit::{bad_input, failure};
 use crate::output::{count, is_answered_yes, note};
@@ -56,16 +57,15 @@ impl Erase {
         }
         let live = Vec::from_iter(found.values().filter(|object| !object.is_erased));
         let name = members.name().unwrap_or(&self.space);
-        if !live.is_empty() {
-            if !self.yes {
-                confirm(name, &live)?;
-            }
-            let roots = Vec::from_iter(live.iter().map(|object| object.root.clone()));
-            client.erase(space, &roots).await.map_err(in_space(&self.space))?;
+        if !live.is_empty() && !self.yes {
+            confirm(name, &live)?;
         }
-        // A run that was cut short may have erased the others, and not have come this far.
+        // A run that was cut short may have erased the others.
         let all = Intent::Erase(found.values().map(|object| object.root.clone()).collect());
-        self.access.journal(&client).record(space, name, all, Vec::new())?;
+        let deleting = Deleting::begin(self.access.journal(&client), space, name, all)?;
+        let roots = Vec::from_iter(live.iter().map(|object| object.root.clone()));
+        client.erase(space, &roots).await.map_err(in_space(&self.space))?;
+        deleting.confirm()?;
         if live.len() < found.len() {
             note(format_args!("{} had been erased already", count((found.len() - live.len()) as u64, "object")));
         }

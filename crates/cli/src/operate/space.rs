@@ -1,5 +1,6 @@
 //! `instep space`: creating and deleting spaces, and enrolling devices in them.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -8,20 +9,25 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, ValueEnum};
 use indicatif::HumanBytes;
 use instep_api::Code;
-use instep_backup::Intent;
-use instep_model::{DeviceId, Grant, Members, NodeIndex, OWNERS, Role, SECRET_MARK, SpaceId, TypeName, TypeRights};
+use instep_backup::{Intent, Journal};
+use instep_model::{
+    ChangeId, DeviceId, Grant, Members, NodeIndex, OWNERS, Role, SECRET_MARK, SpaceId, TypeName, TypeRights,
+};
 use instep_net::{Client, ClientError, Edited, read_cluster, read_key};
 use serde_json::json;
 
 use super::cluster::space_move;
 use super::device_list::{self, DeviceList, Devices, name_some};
 use super::journal::JournalFolder;
+use super::journal::deletions::Deleting;
 use super::survey::{Depth, SpaceSummary, Survey, read_admin_key};
 use crate::everyday::SHORTEST_SPACE_PREFIX;
 use crate::exit::{bad_input, failure};
 use crate::output::{Format, count, note, plain};
 
 const NAME_BYTES_MAX: usize = 200;
+pub(super) const ADMIN_IN_DOUBT: &str = "it is saved and in force, but an absent owner may still have an earlier grant or erasure \
+     by that admin; once it is back or replaced, run this again, and then check `instep space members`";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -285,22 +291,34 @@ async fn set_grant(access: &Access, whom: Whom, grant: Option<&Grant>, reinstate
     }
     let members = members.map_err(in_space(&whom.space))?;
     device_list::ensure_public(&devices, &map, &members)?;
+    let folder = access.journal(client);
     if grant.is_none() {
-        ensure_known(client, space, &devices, &members).await?;
+        ensure_known(client, &folder, space, &devices, &members).await?;
     }
+    // A revocation goes ahead even if the journal cannot be read.
+    let journal = if grant.is_some() { folder.read()? } else { Journal::default() };
     let edited = match grant {
         Some(grant) if reinstate => client.reinstate(space, &devices, grant).await,
-        _ => client.set_grant(space, &devices, grant).await,
+        Some(grant) => grant_unless_revoked(client, &journal, space, &devices, grant).await,
+        None => client.set_grant(space, &devices, None).await,
     };
     let Edited { before, changes } = edited.map_err(in_space(&whom.space))?;
     // A first grant limits nothing, and undoes no earlier entry.
-    let limited = Vec::from_iter(devices.iter().copied().filter(|device| grant.is_none() || before.has_named(device)));
+    let journalled = journal.limited(space);
+    let is_limited = |device: &DeviceId| grant.is_none() || before.has_named(device) || journalled.contains(device);
+    let limited = Vec::from_iter(devices.iter().copied().filter(is_limited));
     if !limited.is_empty() {
-        let name = before.name().unwrap_or_default();
-        access.journal(client).record(space, name, Intent::limit(limited, grant), changes)?;
+        let intent = match grant {
+            Some(grant) if reinstate => Intent::reinstate(limited, grant),
+            _ => Intent::limit(limited, grant),
+        };
+        folder.record(space, before.name().unwrap_or_default(), intent, changes)?;
     }
     if grant.is_some() && !labels.is_empty() {
         client.set_labels(space, &labels).await.context("the grant is saved, but not the labels; run this again")?;
+    }
+    if grant != Some(&Grant::Role(Role::Admin)) && was_any_admin(&before, &devices) {
+        client.hear_all_owners(space).await.context(ADMIN_IN_DOUBT)?;
     }
     let unchanged = devices.iter().filter(|device| before.grant(device).as_ref() == grant).count();
     let (done, already) =
@@ -309,17 +327,51 @@ async fn set_grant(access: &Access, whom: Whom, grant: Option<&Grant>, reinstate
     Ok(())
 }
 
+/// Such a device may have made an edit that only one owner has logged, and that takes effect whenever that owner is heard.
+pub(super) fn was_any_admin(members: &Members, devices: &[DeviceId]) -> bool {
+    devices.iter().any(|device| members.ever_allowed(device, &TypeName::members()))
+}
+
+/// A space that was restored may lack a revocation that the journal has.
+async fn grant_unless_revoked(
+    client: &Client,
+    journal: &Journal,
+    space: SpaceId,
+    devices: &[DeviceId],
+    grant: &Grant,
+) -> Result<Edited, ClientError> {
+    let revoked_beside = |edits: &BTreeSet<ChangeId>| {
+        let revoked = journal.lacking_revocations(space, edits);
+        Vec::from_iter(devices.iter().copied().filter(|device| revoked.contains(device)))
+    };
+    // Reading all edits takes long in a space with many members.
+    if !revoked_beside(&BTreeSet::new()).is_empty() {
+        let revoked = revoked_beside(&client.members_and_edits(space).await?.1);
+        if !revoked.is_empty() {
+            return Err(ClientError::Revoked(revoked));
+        }
+    }
+    client.set_grant(space, devices, Some(grant)).await
+}
+
 /// Fails if the space has never had one of `devices`, since revoking a mistyped id would leave the real device in.
 /// Their revocation is stored all the same: a grant that timed out may yet be saved, and nothing else outranks it.
 /// A restored space may have lost the grant, so until it is opened, a note has to do.
-async fn ensure_known(client: &Client, space: SpaceId, devices: &[DeviceId], members: &Members) -> Result<()> {
+async fn ensure_known(
+    client: &Client,
+    folder: &JournalFolder,
+    space: SpaceId,
+    devices: &[DeviceId],
+    members: &Members,
+) -> Result<()> {
     let strangers = Vec::from_iter(devices.iter().filter(|device| !members.has_granted(device)).copied());
     if strangers.is_empty() {
         return Ok(());
     }
     let named = name_some(&strangers);
     if !is_closed(client, space).await {
-        client.set_role(space, &strangers, None).await.context("no member was revoked")?;
+        let edited = client.set_role(space, &strangers, None).await.context("no member was revoked")?;
+        folder.record(space, members.name().unwrap_or_default(), Intent::limit(strangers, None), edited.changes)?;
         let cause = format!(
             "no member was revoked: the space has never had {named}; `instep space members` shows the ids. A grant to \
              those that is still on its way will not let them in"
@@ -349,8 +401,9 @@ async fn delete_space(access: &Access, given: &str, yes: bool) -> Result<()> {
     } else if !yes {
         confirm_deletion(&client, space, name).await?;
     }
-    let deletion = client.delete_space(space).await.map_err(in_space(given))?;
-    access.journal(&client).record(space, name, Intent::DeleteSpace, vec![deletion])?;
+    let deleting = Deleting::begin(access.journal(&client), space, name, Intent::DeleteSpace)?;
+    client.delete_space(space).await.map_err(in_space(given))?;
+    deleting.confirm()?;
     note(format_args!("deleted: {space}; its owners free its room in the background"));
     Ok(())
 }

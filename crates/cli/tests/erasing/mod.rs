@@ -128,17 +128,15 @@ fn only_a_rebuilt_cluster_can_be_restored_to_before_an_erasure() {
     let until = humantime::format_rfc3339_millis(std::time::SystemTime::now());
     shell.run(&format!("space erase north {object} --yes {ACCESS}"));
     shell.run("cluster backup c b");
-    let restore = || {
-        shell.run(&format!("cluster restore c b --until {until} --yes"));
-        shell.run("cluster open c");
-    };
-    restore();
+    let restore = format!("cluster restore c b --until {until} --yes");
+    shell.fails(2, &restore, "rebuild --separate");
     sync(&shell, "ada");
     shell.fails(3, &format!("get {object} --device ada"), "has been erased");
     drop(nodes);
 
     let _nodes = rebuild(&shell, &addresses(&shell), &start);
-    restore();
+    shell.run(&restore);
+    shell.run("cluster open c");
     sync(&shell, "ben");
     assert_eq!(shell.run(&format!("get {object} --device ben")), MARKER);
 }

@@ -1,11 +1,11 @@
 //! Finding objects by their ids, and erasing them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use instep_model::{Change, Heads, Kind, Members, Root, Since, SpaceId, TreeId, TypeName};
 use instep_wire::limits::PULL_TREES;
-use instep_wire::{BatchReader, Fetch, Record, ToDevice, ToNode};
+use instep_wire::{BatchReader, Fetch, Finding, LookUp, PurgeCursor, Record, ToDevice, ToNode};
 
 use super::members::{CHANNEL, STEP, ended, subscribe};
 use super::{Client, ClientError, Session};
@@ -31,6 +31,16 @@ impl Client {
         self.ask_an_owner(space, search).await
     }
 
+    /// All objects whose erasure was saved before the call. That takes one short answer if they are the `expected` ones.
+    pub async fn erased_objects(
+        &self,
+        space: SpaceId,
+        expected: &BTreeSet<TreeId>,
+    ) -> Result<BTreeSet<TreeId>, ClientError> {
+        let members = Members::new(space, self.map().admin);
+        self.ask_an_owner(space, |session| list_purges(session, space, &members, expected)).await
+    }
+
     /// Erases the objects with these `roots` for good, with an admin's key, and returns once that is saved. They need not exist yet.
     pub async fn erase(&self, space: SpaceId, roots: &[Root]) -> Result<(), ClientError> {
         let mut purges = Vec::new();
@@ -38,6 +48,42 @@ impl Client {
             purges.push(Record { ty: root.ty.clone(), nonce: None, change: Change::purge(&self.key, root)? });
         }
         self.offer(space, &purges).await
+    }
+}
+
+async fn list_purges(
+    mut session: Session,
+    space: SpaceId,
+    members: &Members,
+    expected: &BTreeSet<TreeId>,
+) -> Result<BTreeSet<TreeId>, ClientError> {
+    subscribe(&mut session, space);
+    let sum = expected.iter().map(|tree| tree.prefix().0).fold(0, u64::wrapping_add);
+    let mut cursor = PurgeCursor { count: expected.len() as u64, sum };
+    let mut purged = expected.clone();
+    let mut asked = None::<Instant>;
+    loop {
+        match session.receive_within(STEP).await? {
+            ToDevice::Started { .. } => {}
+            ToDevice::Ended { why, .. } => return Err(ended(members, why)),
+            ToDevice::LookedUp { finding: Finding::Purges { trees, next }, .. } => {
+                let has_started_again = next.count == trees.len() as u64;
+                if has_started_again {
+                    purged.clear();
+                }
+                if trees.is_empty() {
+                    return Ok(purged);
+                }
+                purged.extend(trees);
+                cursor = next;
+            }
+            ToDevice::LookedUp { .. } => return Err(ClientError::Unavailable),
+            // A node drops the look-ups that it has no room for, while its stream goes on.
+            _ if asked.is_some_and(|asked| asked.elapsed() > STEP) => return Err(ClientError::Unavailable),
+            _ => continue,
+        }
+        session.send(&ToNode::LookUp { channel: CHANNEL, request: 0, what: LookUp::Purges(cursor) });
+        asked = Some(Instant::now());
     }
 }
 

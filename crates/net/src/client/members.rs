@@ -111,6 +111,18 @@ impl Client {
         self.edit(space, members, heads, devices, Some(grant)).await
     }
 
+    /// Limits `devices` to a grant, or to none, and returns the edits once they are saved. Those replace no others, so the least
+    /// role counts, whatever edits the cluster has or gets back. A device that no other edit names gets this grant.
+    pub async fn cap(
+        &self,
+        space: SpaceId,
+        devices: &[DeviceId],
+        grant: Option<&Grant>,
+    ) -> Result<Vec<ChangeId>, ClientError> {
+        let (_, heads) = self.membership(space, &[]).await?;
+        Ok(self.edit(space, Members::new(space, self.map().admin), heads, devices, grant).await?.changes)
+    }
+
     /// Gives devices labels of at most [`LABEL_BYTES`], and returns once that is saved.
     pub async fn set_labels(&self, space: SpaceId, labels: &[(DeviceId, String)]) -> Result<(), ClientError> {
         let (_, heads) = self.membership(space, &[]).await?;
@@ -163,11 +175,8 @@ impl Client {
         Ok(Change::sign(&self.key, root.id(), parents, time_ms, Kind::Opaque, edit.payload())?)
     }
 
-    pub(super) async fn membership(
-        &self,
-        space: SpaceId,
-        devices: &[DeviceId],
-    ) -> Result<(Members, Heads), ClientError> {
+    /// [`Client::members_among`], and the heads of the membership tree.
+    pub async fn membership(&self, space: SpaceId, devices: &[DeviceId]) -> Result<(Members, Heads), ClientError> {
         let admin = self.map().admin;
         self.ask_an_owner(space, |session| ask_about(session, Members::new(space, admin), space, devices)).await
     }

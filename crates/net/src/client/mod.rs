@@ -3,6 +3,7 @@
 mod erase;
 mod members;
 mod offer;
+mod owners;
 mod retention;
 mod session;
 
@@ -46,6 +47,9 @@ pub enum ClientError {
     /// No node could do it. The text gives each one's last failure.
     #[error("no node could do it (whatever was sent may still get saved){0}")]
     NoNode(String),
+    /// Not all owners of the space answer. The text gives each one's last failure.
+    #[error("not all owners of the space answer{0}")]
+    OwnerAway(String),
     /// There is no such space, or this key is not a member of it.
     #[error("the space does not exist, or this key is not a member of it")]
     NoSuchSpace,
@@ -81,6 +85,10 @@ fn describe(refusal: &Refusal) -> &'static str {
         Refusal::AheadOfClock => "this machine's clock is ahead of the node's; set both right",
         Refusal::NotDue => "the type's retention has been changed meanwhile, and keeps those objects",
     }
+}
+
+fn describe_failures(failures: &[(NodeInfo, ClientError)]) -> String {
+    failures.iter().map(|(node, error)| format!("\n  node {} at {}: {error}", node.index, node.address)).collect()
 }
 
 /// Talks to a cluster with one key. Each call makes its own connection and moves on to another node if one fails, so
@@ -162,6 +170,10 @@ impl Client {
         }
     }
 
+    fn earlier_map(&self) -> Option<ClusterMap> {
+        self.earlier.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
     /// Starts to connect to one node. Messages can be sent at once.
     pub fn session(&self, node: &NodeInfo) -> Session {
         Session::open(self.clone(), node)
@@ -189,7 +201,7 @@ impl<'a> Attempts<'a> {
     /// The owners in turn. After each round of them comes one other node, which may know a newer map. Every second
     /// round goes by the earlier one, if that seems to be in force still.
     fn node(&self) -> NodeInfo {
-        let earlier = || self.client.earlier.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let earlier = || self.client.earlier_map();
         let map = (self.turn / (OWNERS + 1) % 2 == 1).then(earlier).flatten().unwrap_or_else(|| self.client.map());
         let ranking = map.ranking(&self.space);
         let others = ranking.len() - OWNERS;
@@ -217,8 +229,7 @@ impl<'a> Attempts<'a> {
         self.failures.push((node, error));
         if self.without_progress.elapsed() >= self.client.patience {
             self.failures.sort_by_key(|(node, _)| node.index);
-            let line = |(node, error): &(NodeInfo, _)| format!("\n  node {} at {}: {error}", node.index, node.address);
-            return Err(ClientError::NoNode(self.failures.iter().map(line).collect()));
+            return Err(ClientError::NoNode(describe_failures(&self.failures)));
         }
         self.turn += 1;
         if self.failures.len() > 1 {

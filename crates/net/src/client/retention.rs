@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use futures_util::future::join_all;
 use instep_model::{ChangeId, Extension, Kind, Members, SpaceId, TypeName};
 use instep_wire::{ToDevice, TypeState};
 
 use super::{
     Client, ClientError, Session,
     members::{STEP, ended, subscribe},
+    owners::owners_of,
 };
 
 /// A space's retention, and all its types and periods.
@@ -19,6 +21,11 @@ pub struct Periods {
 }
 
 impl Periods {
+    fn new(members: Members, mut states: BTreeMap<TypeName, TypeState>) -> Self {
+        states.retain(|ty, _| !members.has_expired(ty));
+        Self { members, states }
+    }
+
     /// Those of one type that have objects, by their ends.
     pub fn of(&self, ty: &TypeName) -> BTreeMap<u64, TypeState> {
         let periods = self.states.range(ty.periods()).filter(|(_, state)| state.trees > 0);
@@ -30,21 +37,39 @@ impl Client {
     /// A space's periods, with every change that was saved before the call.
     pub async fn periods(&self, space: SpaceId) -> Result<Periods, ClientError> {
         let unknown = Members::new(space, self.map().admin);
-        let mut states = self.ask_an_owner(space, |session| read_states(session, space, &unknown)).await?;
+        let states = self.ask_an_owner(space, |session| read_states(session, space, &unknown)).await?;
+        Ok(Periods::new(self.members_among(space, &[]).await?, states))
+    }
+
+    /// The same from each owner that answers and is not avoided, and at least from one. Each has also every change that its
+    /// owner had logged before those.
+    pub async fn periods_by_owner(&self, space: SpaceId) -> Result<Vec<Periods>, ClientError> {
         let members = self.members_among(space, &[]).await?;
-        states.retain(|ty, _| !members.has_expired(ty));
-        Ok(Periods { members, states })
+        let mut owners = owners_of(&self.map(), space);
+        owners.extend(self.earlier_map().into_iter().flat_map(|map| owners_of(&map, space)));
+        owners.retain(|node| !self.avoided.contains(&node.index));
+        let answers = join_all(owners.iter().map(|node| read_states(self.session(node), space, &members))).await;
+        let mut all = Vec::from_iter(answers.into_iter().flatten().map(|states| Periods::new(members.clone(), states)));
+        if all.is_empty() {
+            all.push(self.periods(space).await?);
+        }
+        Ok(all)
     }
 
     /// Adds an edit to a space's membership tree, and returns once that is saved.
     pub async fn extend(&self, space: SpaceId, edit: &Extension) -> Result<ChangeId, ClientError> {
+        Ok(self.extend_by_all(space, std::slice::from_ref(edit)).await?[0])
+    }
+
+    /// The same for several edits, each on top of the one before.
+    pub async fn extend_by_all(&self, space: SpaceId, edits: &[Extension]) -> Result<Vec<ChangeId>, ClientError> {
         let (_, heads) = self.membership(space, &[]).await?;
-        Ok(self.save_edits(space, heads, Kind::Extension, vec![edit.payload()]).await?[0])
+        self.save_edits(space, heads, Kind::Extension, edits.iter().map(Extension::payload).collect()).await
     }
 }
 
 /// A subscriber that is no replica starts at the end of each type, so its first round has their states and nothing else.
-async fn read_states(
+pub(super) async fn read_states(
     mut session: Session,
     space: SpaceId,
     members: &Members,

@@ -441,7 +441,12 @@ fn a_tablet_without_room_for_a_copy_drops_the_type_and_fetches_it_again() {
     world.select(tablet, &["order"]);
     world.settle();
     world.erase(objects[0]);
-    world.wait_until("it is erased", secs(5), |world| is_erased_on(world, tablet, objects[0]));
+    // The disk has to fill before the wiping begins, which is sooner than `wait_until` looks again.
+    let limit = world.now() + secs(5);
+    while !is_erased_on(&world, tablet, objects[0]) {
+        assert!(world.now() < limit, "it is not erased");
+        world.run_for(ms(1) / 100);
+    }
     world.set_free_bytes(tablet, Some(200_000));
     let before = world.traffic(tablet).bytes_down;
     world.run_for(secs(60));

@@ -67,11 +67,12 @@ struct Visit {
 }
 
 impl Visit {
-    async fn look(&mut self, client: &Client) -> Result<()> {
+    async fn look(&mut self, client: &Client, journal: &Journal) -> Result<()> {
         self.findings.clear();
         let members = client.members_among(self.space.id, &[]).await?;
         if members.retentions().values().any(|retention| retention.rule().is_some()) {
             let periods = client.periods(self.space.id).await?;
+            journal::audit::ensure_no_rule_is_lost(client, journal, self.space.id, &periods.members).await?;
             for (ty, retention) in periods.members.retentions().iter().filter(|(_, it)| it.rule().is_some()) {
                 let states = periods.of(ty);
                 let digests = states.iter().map(|(end_ms, state)| (*end_ms, state.digest, state.trees));
@@ -88,7 +89,7 @@ impl Visit {
     async fn sign(&mut self, client: &Client, folder: &ClusterFolder, journal: &Journal) -> Result<()> {
         if self.findings.values().any(|finding| !finding.expiry.expiring.is_empty()) {
             let shown = std::mem::take(&mut self.findings);
-            self.look(client).await?;
+            self.look(client, journal).await?;
             for (ty, finding) in &mut self.findings {
                 let last = shown.get(ty).and_then(|shown| shown.expiry.expiring.last());
                 finding.expiry.expiring.retain(|end_ms| Some(end_ms) <= last);
@@ -131,7 +132,7 @@ pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
         visits.extend((!space.deleted).then(|| Visit { space, watches, findings: BTreeMap::new(), failure: None }));
     }
 
-    let look = async |visit: &mut Visit| visit.failure = visit.look(&client).await.err();
+    let look = async |visit: &mut Visit| visit.failure = visit.look(&client, &journal).await.err();
     stream::iter(&mut visits).for_each_concurrent(SPACES_AT_ONCE, look).await;
     let expiring = lines(&visits, "would expire");
     if !yes && !expiring.is_empty() {

@@ -1,4 +1,4 @@
-//! Which closed spaces the operator has been shown, so that `cluster open` opens no other.
+//! Which closed spaces and lost entries of the journal the operator has been shown, so that `cluster open` acts on no other.
 
 use std::collections::BTreeSet;
 
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::notes;
 use super::open::why_unsettled;
+use crate::operate::journal::audit::Loss;
 use crate::operate::survey::{SpaceSummary, Survey};
 
 /// In the cluster's folder.
@@ -67,5 +68,29 @@ impl Listing {
         let cause = (is_later && !listed.is_empty()).then(|| "more has been lost since the spaces were listed".into());
         let unlisted = (!unlisted.is_empty()).then(|| format!("{unlisted} had not been listed as closed"));
         cause.into_iter().chain(unlisted).reduce(|first, second| format!("{first}, and {second}"))
+    }
+}
+
+/// The entries that open spaces have lost, each by its space and the number of its file.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ShownLosses(BTreeSet<(SpaceId, u64)>);
+
+impl ShownLosses {
+    const FILE: &str = "lost-entries.json";
+
+    pub fn read(folder: &ClusterFolder) -> Self {
+        notes::read(&folder.0.join(Self::FILE)).unwrap_or_default()
+    }
+
+    /// Notes that these have been shown, as [`Listing::keep`] does.
+    pub fn keep(folder: &ClusterFolder, losses: &[Loss]) {
+        if !losses.is_empty() {
+            let shown = Self(losses.iter().map(|loss| (loss.space, loss.gap.file)).collect());
+            _ = notes::write(&folder.0.join(Self::FILE), &shown);
+        }
+    }
+
+    pub fn has(&self, loss: &Loss) -> bool {
+        self.0.contains(&(loss.space, loss.gap.file))
     }
 }

@@ -7,7 +7,7 @@ mod drafting;
 pub mod expire;
 mod listing;
 mod lost_payloads;
-mod notes;
+pub mod notes;
 mod open;
 mod proposing;
 mod rebalance;
@@ -31,8 +31,9 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
+use instep_backup::Journal;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, SecretKey};
-use instep_net::{Client, ClusterFolder, generate_key, read_cluster};
+use instep_net::{Client, ClusterFolder, clock_ms, generate_key, read_cluster};
 
 use self::request::{Replacement, Reshape};
 use self::reshape::interruptibly;
@@ -149,7 +150,7 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
-    /// Remove the nodes that have long been dead, so that their spaces get three copies again; safe to run from a timer
+    /// Keep the cluster and its journal in step, and remove the nodes that have long been dead; safe to run from a timer
     #[command(after_help = "It keeps three quarters of the nodes, never drops a zone, and never accepts a loss.")]
     Repair(repair::Repair),
     /// Even out the nodes' bytes and devices, and take a cluster of 0.8.0 or earlier to groups; safe to interrupt and repeat
@@ -246,6 +247,7 @@ pub fn init(folder: &ClusterFolder, places: &[String]) -> Result<ClusterMap> {
         );
     }
     folder.create(&map, &admin, &keys)?;
+    Journal::begin(&folder.0, clock_ms())?;
     Ok(map)
 }
 

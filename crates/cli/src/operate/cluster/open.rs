@@ -4,17 +4,19 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use instep_backup::{Intent, Journal};
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS};
 use instep_net::{Client, ClusterFolder, Stopwatch, read_cluster, read_key, write_cluster};
 use instep_node::{AdminReply, AdminRequest, Status};
 
-use super::listing::Listing;
+use super::listing::{Listing, ShownLosses};
 use super::proposing::{LOOK_EVERY, propose};
 use super::rebuild::era_clock;
 use super::retirement::{Retirement, numbers_in};
 use super::watching::watch;
 use super::{admin_client, unfinished};
-use crate::operate::journal;
+use crate::operate::journal::{self, audit::Audit};
+use crate::operate::retain::date;
 use crate::operate::survey::{Depth, Survey, ask_each};
 use crate::output::note;
 
@@ -25,9 +27,11 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     let client = admin_client(folder)?;
     Survey::take(&client, Depth::Nodes).await.require_newest()?;
     let listed = Listing::shown(folder);
+    let journal = journal::read(folder)?;
     let survey = settled(&client).await?;
     if !accept_loss {
         ensure_all_is_restored(folder, &survey)?;
+        ensure_journal(folder, &journal, &survey)?;
         ensure_no_space_is_left_behind(&survey)?;
     }
     let (closure, closed) = (survey.closure(), Vec::from_iter(survey.closed_spaces()));
@@ -35,10 +39,15 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     if let Some(news) = listed.news(&survey) {
         bail!("nothing was opened: {news}; check their members, and run this again");
     }
+    repeat_in_open_spaces(folder, &client, &survey).await?;
     if !closure.is_empty() {
         ensure_no_replaced_key(folder, survey.require_newest()?)?;
         ensure_no_stray_node(folder, survey.require_newest()?)?;
-        journal::replay(folder, &client, |space| closure.closes(space)).await?;
+        if let Some(latest_ms) = journal.latest_ms() {
+            note(format_args!("The journal's latest entry is of {}.", date(latest_ms)));
+        }
+        let journalled = journal.spaces().filter(|space| closure.closes(space));
+        journal::replay(folder, &client, &journalled.chain(closed.iter().map(|space| space.id)).collect()).await?;
         let map = begin_era(folder, &client, &survey).await?;
         let request = AdminRequest::Open(closure.losses().collect());
         let mut is_open = false;
@@ -60,6 +69,41 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     }
     unfinished::forget(folder)?;
     Ok(writeln!(io::stdout(), "the cluster is open to devices; spaces that were closed: {}", closed.len())?)
+}
+
+/// A machine that was given only the key and the cluster file would repeat nothing, in silence.
+fn ensure_journal(folder: &ClusterFolder, journal: &Journal, survey: &Survey) -> Result<()> {
+    // Up to 0.9.0, the folder that `cluster init` wrote had no journal until there was an entry for it.
+    let has_never_had_one = folder.node_key(0).exists() && !Journal::was_begun(&folder.0)?;
+    ensure!(
+        journal.latest_ms().is_some() || has_never_had_one || survey.closure().is_empty(),
+        "nothing was opened: {} has no journal, so no revocation or deletion can be repeated; copy journal/ from the folder \
+         in which those were made. If it is lost, or none has been made, repeat them by hand, and give --accept-loss",
+        folder.0.display()
+    );
+    Ok(())
+}
+
+/// Disks that were rolled back close nothing. What such spaces have lost of the journal is repeated once it has been shown.
+async fn repeat_in_open_spaces(folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<()> {
+    let audit = Audit::new(folder, client, survey)?;
+    let findings = audit.look().await;
+    let shown = ShownLosses::read(folder);
+    ShownLosses::keep(folder, &findings.losses);
+    let new = findings.losses.iter().filter(|loss| !loss.gap.intent.is_limit() && !shown.has(loss));
+    let new = String::from_iter(new.map(|loss| format!("\n  {}", loss.advice)));
+    ensure!(new.is_empty(), "nothing was opened, since this had not been shown:{new}");
+    for failure in findings.failures {
+        note(format_args!("warning: {failure}"));
+    }
+    for loss in findings.losses {
+        if loss.gap.intent == Intent::DeleteSpace {
+            note(format_args!("warning: {}", loss.advice));
+        } else {
+            audit.repeat(loss).await?;
+        }
+    }
+    Ok(())
 }
 
 fn ensure_all_is_restored(folder: &ClusterFolder, survey: &Survey) -> Result<()> {

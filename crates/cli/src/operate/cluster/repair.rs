@@ -1,4 +1,5 @@
-//! `instep cluster repair`: removes the nodes that have long been dead, so that the others make new copies of their spaces.
+//! `instep cluster repair`: keeps the cluster and its journal in step, and removes the nodes that have long been dead, so that
+//! the others make new copies of their spaces.
 //!
 //! It runs unattended, so it does only what cannot make matters worse, and leaves the rest to an operator.
 
@@ -8,13 +9,14 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::Args;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, Usage};
-use instep_net::read_key;
+use instep_net::{Client, ClusterFolder, read_key};
 use serde::{Deserialize, Serialize};
 
 use super::proposing::steady_map;
 use super::request::Reshape;
 use super::safeguards::{ensure_fit, ensure_no_loss};
 use super::{Folder, Waiting, admin_client, notes, reshape};
+use crate::operate::journal::{audit::Audit, deletions};
 use crate::operate::survey::{Depth, Survey};
 use crate::output::{note, print};
 
@@ -32,6 +34,26 @@ pub struct Repair {
 pub async fn run(Repair { folder, after, waiting }: Repair) -> Result<()> {
     let folder = folder.files();
     let client = admin_client(&folder)?;
+    // Neither job's failure stops the other.
+    let kept = keep_journal(&folder, &client).await;
+    let removed = remove_dead_nodes(&folder, after, waiting).await;
+    if let (Err(error), Err(_)) = (&kept, &removed) {
+        note(format_args!("error: {error:#}"));
+    }
+    removed.and(kept)
+}
+
+async fn keep_journal(folder: &ClusterFolder, client: &Client) -> Result<()> {
+    let survey = Survey::take(client, Depth::Spaces).await;
+    let findings = Audit::new(folder, client, &survey)?.mend().await?;
+    let doubts = deletions::settle(folder, client).await?;
+    let left = String::from_iter(findings.lines().chain(&doubts).map(|line| format!("\n  {line}")));
+    ensure!(left.is_empty(), "the cluster and its journal may differ:{left}");
+    Ok(())
+}
+
+async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Waiting) -> Result<()> {
+    let client = admin_client(folder)?;
     let survey = Survey::take(&client, Depth::Nodes).await;
     let silent = survey.silent_in(survey.require_newest()?);
     let Ok(map) = steady_map(&survey) else { return print("nothing was repaired: the map is being changed") };
@@ -62,7 +84,7 @@ pub async fn run(Repair { folder, after, waiting }: Repair) -> Result<()> {
     if !leavers.is_empty() {
         note(format_args!("Removing nodes {leavers:?}."));
         notes::write(&sizes_file, &Sizes { full: limits.full_size, repaired: map.nodes.len() - leavers.len() })?;
-        reshape::run(&folder, Reshape::Remove(leavers), false, !waiting.no_wait).await?;
+        reshape::run(folder, Reshape::Remove(leavers), false, !waiting.no_wait).await?;
     }
     let line = |(why, nodes)| format!("\n  nodes {nodes:?}: {why}");
     let left = String::from_iter(left.into_iter().map(line));

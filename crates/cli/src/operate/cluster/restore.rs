@@ -9,10 +9,10 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use instep_backup::{Intent, Journal, Plan, Restored, Source};
+use instep_backup::{Entry, Intent, Journal, Plan, Reach, Restored, Source};
 use instep_disk::ShadowDisk;
-use instep_model::{Deletion, DeviceId, Members, SpaceId};
-use instep_net::{Client, ClusterFolder};
+use instep_model::{Deletion, DeviceId, Members, Root, SpaceId};
+use instep_net::{Client, ClusterFolder, clock_ms};
 use instep_wire::Record;
 
 use super::listing::Listing;
@@ -21,7 +21,7 @@ use super::unfinished::Undertaking;
 use super::{Folder, admin_client};
 use crate::exit::bad_input;
 use crate::operate::connections::with_connections;
-use crate::operate::journal::{self, JournalFolder, Membership, SPACES_AT_ONCE};
+use crate::operate::journal::{self, Comparison, Membership, SPACES_AT_ONCE};
 use crate::operate::retain::span;
 use crate::operate::survey::{Depth, Survey};
 use crate::output::{count, is_answered_yes, note, print, spinner};
@@ -54,7 +54,7 @@ fn parse_time(text: &str) -> Result<u64> {
 pub async fn run(restore: Restore) -> Result<()> {
     let folder = restore.folder.files();
     let client = admin_client(&folder)?;
-    let journal = journal::read(&folder)?;
+    let mut journal = journal::read(&folder)?;
     let sources = restore.sources.iter().map(|path| open_source(path, client.id(), restore.until));
     let sources = sources.collect::<Result<Vec<_>>>()?;
     let survey = started(&client).await?;
@@ -64,8 +64,18 @@ pub async fn run(restore: Restore) -> Result<()> {
     let mut plan = Plan::read(sources, client.id()).context("cannot read the sources")?;
     drop(bar);
     let others = choose_spaces(&mut plan, &restore.spaces, client.id())?;
-    let deleted = show_plan(&client, &plan, &journal).await?;
-    plan.spaces.retain(|space, _| !deleted.contains(space));
+    let present = memberships(&client, &plan).await?;
+    plan.spaces.retain(|space, _| present.contains_key(space));
+    let mut undoings = Vec::new();
+    if let Some(until_ms) = restore.until {
+        for (&space, membership) in &present {
+            ensure_nothing_is_later(&client, &journal, space, membership, until_ms).await?;
+            undoings.extend(undoing(&journal, space, until_ms));
+        }
+        journal.suppose(undoings.clone());
+    }
+    ensure_no_open_space_is_deleted(&journal, &survey, &present)?;
+    show_plan(&folder, &client, &plan, &journal, present).await?;
     let spaces = BTreeSet::from_iter(plan.spaces.keys().copied());
     ensure!(
         !spaces.is_empty(),
@@ -87,16 +97,13 @@ pub async fn run(restore: Restore) -> Result<()> {
         left_out: left_out(&others, &client, &journal),
     };
     undertaking.begin(&folder).await?;
+    Journal::record(&folder.0, &undoings).context("nothing was restored: cannot write the journal")?;
     let restored = with_connections(&client, move |network| {
         let bar = spinner("restoring");
         Ok(plan.restore(network, &mut |changes| bar.set_message(count(changes, "change")))?)
     });
     let restored = restored.await.context("the restore has stopped, and can be run again")?;
-    if let Some(until_ms) = restore.until {
-        undo_later_deletions(&folder, &journal, &spaces, until_ms)?;
-        undo_later_erasures(&folder, &client, &journal, &spaces, until_ms).await?;
-    }
-    journal::replay(&folder, &client, |space| spaces.contains(space)).await?;
+    journal::replay(&folder, &client, &spaces).await?;
     let survey = settled(&client).await;
     undertaking.end(&folder, &Survey::take(&client, Depth::Nodes).await.closure()).await?;
     // What was shown above counts as their listing, once two owners serve each.
@@ -150,7 +157,7 @@ fn left_out(others: &BTreeMap<SpaceId, Vec<Record>>, client: &Client, journal: &
     }
     for (&space, edits) in others {
         let members = members_from(space, edits, client);
-        if !members.is_deleted() && !journal.lacking(space, &members, &BTreeSet::new()).contains(&Intent::DeleteSpace) {
+        if !members.is_deleted() && !journal.deletes(space) {
             labels.insert(space, label(space, &members));
         }
     }
@@ -169,31 +176,101 @@ fn label(space: SpaceId, members: &Members) -> String {
     members.name().map_or(space.to_string(), |name| format!("{name:?}"))
 }
 
-/// Shows what each space would gain, and gives those that the cluster has deleted.
-async fn show_plan(client: &Client, plan: &Plan, journal: &Journal) -> Result<BTreeSet<SpaceId>> {
+/// What the cluster has of each space's members, unless it has deleted the space.
+async fn memberships(client: &Client, plan: &Plan) -> Result<BTreeMap<SpaceId, Membership>> {
     let look = async |space: &SpaceId| anyhow::Ok((*space, journal::membership(client, *space).await?));
-    let present: BTreeMap<_, _> =
-        stream::iter(plan.spaces.keys()).map(look).buffer_unordered(SPACES_AT_ONCE).try_collect().await?;
-    let mut deleted = BTreeSet::new();
-    for (space, membership) in present {
+    let mut answers = stream::iter(plan.spaces.keys()).map(look).buffered(SPACES_AT_ONCE);
+    let mut present = BTreeMap::new();
+    while let Some((space, membership)) = answers.try_next().await? {
         match membership {
-            Some(membership) => note(describe(space, membership, plan, journal)),
-            None => {
-                note(format_args!("space {space} is deleted, and stays so"));
-                deleted.insert(space);
-            }
+            Some(membership) => _ = present.insert(space, membership),
+            None => note(format_args!("space {space} is deleted, and stays so")),
         }
     }
-    Ok(deleted)
+    Ok(present)
+}
+
+/// A restore takes nothing away, so the journal must not forget what the cluster still has.
+async fn ensure_nothing_is_later(
+    client: &Client,
+    journal: &Journal,
+    space: SpaceId,
+    Membership { members, edits }: &Membership,
+    until_ms: u64,
+) -> Result<()> {
+    if members.name().is_none() {
+        return Ok(());
+    }
+    for Entry { intent, changes, .. } in journal.made_after(space, until_ms) {
+        let is_in_force = match intent {
+            Intent::CutOff { ty, end_ms } => members.has_expired(&ty.in_period(*end_ms)),
+            Intent::Erase(roots) => {
+                let found = client.find_objects(space, &roots.iter().map(Root::id).collect()).await?;
+                found.values().any(|object| object.is_erased)
+            }
+            _ => changes.iter().any(|change| edits.contains(change)),
+        };
+        ensure!(
+            !is_in_force,
+            bad_input(format!(
+                "nothing was restored: {} already has {} from after that time, and a restore takes nothing away; \
+                 restore into a new cluster from `instep cluster rebuild --separate`",
+                label(space, members),
+                journal::describe(intent)
+            ))
+        );
+    }
+    Ok(())
+}
+
+/// Without this entry, the journal would delete again what `--until` has brought back.
+fn undoing(journal: &Journal, space: SpaceId, until_ms: u64) -> Option<Entry> {
+    let name = journal.names_of(space).next()?.into();
+    Some(Entry { space, name, time_ms: clock_ms(), intent: Intent::RestoredTo { until_ms }, changes: Vec::new() })
+}
+
+/// Devices may have saved in such a space since the journal's entry.
+fn ensure_no_open_space_is_deleted(
+    journal: &Journal,
+    survey: &Survey,
+    present: &BTreeMap<SpaceId, Membership>,
+) -> Result<()> {
+    let closure = survey.closure();
+    for (&space, Membership { members, .. }) in present {
+        let is_open = members.name().is_some() && !closure.closes(&space);
+        ensure!(
+            !is_open || !journal.deletes(space),
+            "nothing was restored: {} is open to devices, but the journal has the deletion of the space; see `instep \
+             cluster status`",
+            label(space, members)
+        );
+    }
+    Ok(())
+}
+
+/// Shows what each space would gain, from the sources and from the journal.
+async fn show_plan(
+    folder: &ClusterFolder,
+    client: &Client,
+    plan: &Plan,
+    journal: &Journal,
+    present: BTreeMap<SpaceId, Membership>,
+) -> Result<()> {
+    let describe = |(space, membership)| describe(Comparison { folder, client, journal, space }, membership, plan);
+    let mut descriptions = stream::iter(present).map(describe).buffered(SPACES_AT_ONCE);
+    while let Some(description) = descriptions.try_next().await? {
+        note(description);
+    }
+    Ok(())
 }
 
 /// A node's folder may have been in other hands, so the operator sees each right and deletion that would be new.
-fn describe(
-    space: SpaceId,
+async fn describe(
+    comparison: Comparison<'_>,
     Membership { members: before, mut edits }: Membership,
     plan: &Plan,
-    journal: &Journal,
-) -> String {
+) -> Result<String> {
+    let space = comparison.space;
     let mut members: Members = before.clone();
     let mut lines = Vec::new();
     for Record { ty, change, .. } in plan.spaces[&space].iter().filter(|it| edits.insert(it.change.id())) {
@@ -214,63 +291,30 @@ fn describe(
     if let purges @ 1.. = plan.purges_in(space) {
         lines.push(format!("erases up to {}", count(purges, "object")));
     }
-    let mut limits = BTreeMap::new();
-    for intent in journal.lacking(space, &members, &edits) {
-        if let Intent::Limit { devices, .. } = &intent {
-            limits.extend(devices.iter().map(|device| (*device, intent.grant())));
+    let title = format!("space {}", label(space, &members));
+    let mut grants = BTreeMap::from_iter(members.iter().map(|(device, _)| (device, members.grant(&device))));
+    let restored = Membership { members, edits };
+    for gap in comparison.gaps(&restored, Reach::Closed).await? {
+        let Intent::Limit { devices, .. } = &gap.intent else {
+            lines.push(format!("repeats from the journal {}", journal::describe(&gap.intent)));
+            continue;
+        };
+        for device in devices {
+            let mut limited = gap.intent.grant();
+            if restored.members.has_named(device) {
+                limited = limited.zip(restored.members.grant(device)).map(|(limit, grant)| grant.within(&limit));
+            }
+            grants.insert(*device, limited);
         }
     }
-    for (device, _) in members.iter() {
-        if let Some(grant) = limits.remove(&device).unwrap_or_else(|| members.grant(&device))
+    for (device, grant) in grants {
+        if let Some(grant) = grant
             && before.grant(&device).is_none_or(|had| grant.within(&had) != grant)
         {
             lines.push(format!("grants {device} {grant}"));
         }
     }
-    let title = format!("space {}", label(space, &members));
-    Vec::from_iter([title].into_iter().chain(lines)).join("\n  ")
-}
-
-/// Otherwise the journal would delete again what `--until` has brought back.
-fn undo_later_deletions(
-    folder: &ClusterFolder,
-    journal: &Journal,
-    spaces: &BTreeSet<SpaceId>,
-    until_ms: u64,
-) -> Result<()> {
-    for entry in spaces.iter().filter_map(|space| journal.0.get(space)).flatten() {
-        if entry.intent == Intent::DeleteSpace && entry.time_ms > until_ms {
-            JournalFolder::At(folder.0.clone()).record(entry.space, &entry.name, Intent::KeepSpace, Vec::new())?;
-        }
-    }
-    for entries in spaces.iter().filter_map(|space| journal.0.get(space)) {
-        let mut later = entries.iter().filter(|entry| entry.time_ms > until_ms);
-        if let Some(entry) = later.find(|it| matches!(it.intent, Intent::Retain { .. } | Intent::CutOff { .. })) {
-            let undo = Intent::KeepPeriods { until_ms };
-            JournalFolder::At(folder.0.clone()).record(entry.space, &entry.name, undo, Vec::new())?;
-        }
-    }
-    Ok(())
-}
-
-/// The same for objects. Where the cluster still has an erasure, that stands, and so stays in the journal.
-async fn undo_later_erasures(
-    folder: &ClusterFolder,
-    client: &Client,
-    journal: &Journal,
-    spaces: &BTreeSet<SpaceId>,
-    until_ms: u64,
-) -> Result<()> {
-    for &space in spaces {
-        let unerased = journal::unerased(client, journal, space).await?.into_iter();
-        let back = Vec::from_iter(unerased.filter(|(_, (_, time_ms))| *time_ms > until_ms).map(|(object, _)| object));
-        if !back.is_empty() {
-            note(format_args!("undid the erasure of {} in space {space}", count(back.len() as u64, "object")));
-            let name = &journal.0[&space][0].name;
-            JournalFolder::At(folder.0.clone()).record(space, name, Intent::KeepObjects(back), Vec::new())?;
-        }
-    }
-    Ok(())
+    Ok(Vec::from_iter([title].into_iter().chain(lines)).join("\n  "))
 }
 
 fn report(Restored { changes, incomplete, lacking_payloads, damage }: &Restored, spaces: usize) -> Result<()> {

@@ -1,25 +1,29 @@
 //! `instep cluster revoke`: takes devices out of every space.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use futures_util::{StreamExt, stream};
+use futures_util::{Stream, StreamExt, stream};
 use instep_api::Code;
 use instep_backup::{Entry, Intent};
-use instep_model::{DeviceId, Members};
+use instep_model::{DeviceId, Members, SpaceId};
 use instep_net::{Client, ClientError, Edited, clock_ms};
 
 use super::{Folder, admin_client};
 use crate::exit::failure;
 use crate::operate::device_list::{self, Devices, name_some};
 use crate::operate::journal::JournalFolder;
-use crate::operate::survey::{Depth, SpaceSummary, Survey};
+use crate::operate::space::{ADMIN_IN_DOUBT, was_any_admin};
+use crate::operate::survey::{Depth, SpaceSummary, Survey, rosters_of};
 use crate::output::{count, note, print};
 
 /// Each has a connection.
 const SPACES_AT_ONCE: usize = 64;
 const FAILURES_NAMED: usize = 10;
+/// How long the spaces that cannot save may hold up the revocation in the others.
+const WAIT_FOR_STUCK: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
 pub struct Revoke {
@@ -41,80 +45,187 @@ pub async fn run(Revoke { folder, devices, timeout }: Revoke) -> Result<()> {
     let newest = survey.require_newest()?;
     client.go_by(survey.in_force().unwrap_or(newest));
     client.avoided = survey.silent_in(&client.map());
-    // Waiting for those that cannot save would leave the devices in all the others meanwhile.
-    let (spaces, stopped): (Vec<_>, Vec<_>) =
-        survey.spaces().into_iter().filter(|space| !space.deleted).partition(SpaceSummary::can_be_checked);
-    let mut failures = Vec::from_iter(survey.unheard_co_owners());
-    failures.extend(stopped.iter().map(|space| format!("{}: too few of its owners serve it", space.label())));
-
-    let asked = device_list::to_look_up(&devices);
-    let mut spaces = in_each(spaces, &mut failures, async |space| client.members_among(space.id, &asked).await).await;
-    let has_all_grants = failures.is_empty() && !spaces.iter().any(|(space, _)| space.closed);
-    check_ids(&client, &devices, &spaces, has_all_grants)?;
-
-    // Elsewhere it is revoked too: a grant may be on its way, or come back after a restore, or an old list may be granted again.
-    let has_any = |members: &Members| devices.iter().any(|device| members.role(device).is_some());
-    spaces.sort_by_cached_key(|(_, members)| !has_any(members));
-    let spaces = spaces.into_iter().map(|(space, _)| space).collect();
-    let revoked = in_each(spaces, &mut failures, async |space| client.set_role(space.id, &devices, None).await).await;
-    let with_members = revoked.iter().filter(|(_, edited)| has_any(&edited.before)).count();
-    let entry = |(space, Edited { before, changes }): (SpaceSummary, Edited)| {
-        let (name, intent) = (before.name().unwrap_or_default().into(), Intent::limit(devices.clone(), None));
-        Entry { space: space.id, name, time_ms: clock_ms(), intent, changes }
+    let mut revocation = Revocation {
+        client,
+        strangers: devices.iter().copied().collect(),
+        devices,
+        failures: Vec::from_iter(survey.unheard_co_owners()),
+        revoked_in: 0,
+        with_members: 0,
+        with_admins: Vec::new(),
     };
-    let entries = Vec::from_iter(revoked.into_iter().map(entry));
-    JournalFolder::At(folder.0).record_all(&entries)?;
-
-    let (devices, spaces) = (count(devices.len() as u64, "device"), count(entries.len() as u64, "space"));
-    let done = format!("revoked {devices} in {spaces}; spaces that had any as a member: {with_members}");
-    let failed = failures.len();
-    failures.truncate(FAILURES_NAMED);
-    ensure!(
-        failed == 0,
-        "{done}. Run this again, since that is not all (failures: {failed}):\n  {}",
-        failures.join("\n  ")
-    );
-    print(done)
-}
-
-/// Does `work` in many spaces at once, and gives its results. A space that has been deleted meanwhile is no failure.
-async fn in_each<T>(
-    spaces: Vec<SpaceSummary>,
-    failures: &mut Vec<String>,
-    work: impl AsyncFn(&SpaceSummary) -> Result<T, ClientError>,
-) -> Vec<(SpaceSummary, T)> {
-    let mut outcomes =
-        stream::iter(spaces).map(async |space| (work(&space).await, space)).buffer_unordered(SPACES_AT_ONCE);
-    let mut results = Vec::new();
-    while let Some((outcome, space)) = outcomes.next().await {
-        match outcome {
-            Ok(result) => results.push((space, result)),
-            Err(ClientError::Deleted(_)) => {}
-            Err(error) => failures.push(format!("{}: {error}", space.label())),
+    let (mut saving, mut stuck, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
+    for space in survey.spaces() {
+        if space.deleted {
+            deleted.push(space);
+        } else if !space.can_be_checked() {
+            revocation.failures.push(format!("{}: too few of its owners serve it", space.label()));
+        } else if space.can_save {
+            saving.push(space);
+        } else {
+            // Full disks still take a revocation, so it is tried, but last.
+            stuck.push(space);
         }
     }
-    results
+
+    if saving.is_empty() && stuck.is_empty() && !revocation.failures.is_empty() {
+        return revocation.report();
+    }
+
+    let in_use = revocation.check_ids(&survey, &saving, &stuck, &deleted).await?;
+    // Elsewhere they are revoked too: a grant may be on its way, or come back after a restore, or an old list may be granted again.
+    saving.sort_by_key(|space| !in_use.contains(&space.id));
+    // A journal that cannot be written must not leave the devices in.
+    let journal = JournalFolder::At(folder.0);
+    let mut recorded = journal.record_all(&[Entry::revoking_everywhere(revocation.devices.clone(), clock_ms())]);
+    for spaces in [saving, stuck] {
+        let entries = revocation.revoke_in(&spaces).await;
+        recorded = recorded.and(journal.record_all(&entries));
+    }
+    recorded?;
+    revocation.hear_all_owners().await;
+    revocation.report()
 }
 
-/// Fails for a secret, and for an id that no space has had, since a mistyped one would leave the real device in.
-fn check_ids(
-    client: &Client,
-    devices: &[DeviceId],
-    spaces: &[(SpaceSummary, Members)],
-    has_all_grants: bool,
-) -> Result<()> {
-    let map = client.map();
-    for (_, members) in spaces {
-        device_list::ensure_public(devices, &map, members)?;
+struct Revocation {
+    client: Client,
+    devices: Vec<DeviceId>,
+    /// Those of them for which no space has shown a grant yet.
+    strangers: BTreeSet<DeviceId>,
+    failures: Vec<String>,
+    revoked_in: u64,
+    /// How many of those spaces had any of the devices as a member.
+    with_members: u64,
+    /// Those in which any has been an admin.
+    with_admins: Vec<SpaceSummary>,
+}
+
+impl Revocation {
+    /// Fails for a secret, and for an id that no space has had, since a mistyped one would leave the real device in.
+    /// Gives the spaces that have any of the devices as a member.
+    async fn check_ids(
+        &mut self,
+        survey: &Survey,
+        saving: &[SpaceSummary],
+        stuck: &[SpaceSummary],
+        deleted: &[SpaceSummary],
+    ) -> Result<BTreeSet<SpaceId>> {
+        let mut in_use = BTreeSet::new();
+        let mut has_all_grants = self.look_up(saving, &mut in_use).await?;
+        if !self.strangers.is_empty() {
+            let looked = tokio::time::timeout(WAIT_FOR_STUCK, self.look_up(stuck, &mut in_use)).await;
+            has_all_grants &= looked.unwrap_or(Ok(false))?;
+        }
+        if !self.strangers.is_empty() {
+            has_all_grants &= self.look_up_in_deleted(survey, deleted).await;
+        }
+        if !self.strangers.is_empty() {
+            has_all_grants &= self.failures.is_empty() && survey.closure().is_empty();
+            let named = name_some(&Vec::from_iter(self.strangers.iter().copied()));
+            let cause =
+                format!("nothing was changed: no space has ever had {named}; `instep cluster devices` shows the ids");
+            ensure!(!has_all_grants, failure(Code::NotFound, cause));
+            note(format_args!("no space that could be checked has a grant for {named}; is an id mistyped?"));
+        }
+        Ok(in_use)
     }
-    let is_stranger = |device: &DeviceId| !spaces.iter().any(|(_, members)| members.has_granted(device));
-    let strangers = Vec::from_iter(devices.iter().copied().filter(is_stranger));
-    if strangers.is_empty() {
-        return Ok(());
+
+    /// Says whether all these `spaces` have answered.
+    async fn look_up(&mut self, spaces: &[SpaceSummary], in_use: &mut BTreeSet<SpaceId>) -> Result<bool> {
+        let (client, map, asked) = (&self.client, self.client.map(), device_list::to_look_up(&self.devices));
+        let ask = async |space| client.members_among(space, &asked).await;
+        let mut answers = in_each(spaces, &ask);
+        let mut have_all_answered = true;
+        while let Some((space, answer)) = answers.next().await {
+            match answer {
+                Ok(members) => {
+                    device_list::ensure_public(&self.devices, &map, &members)?;
+                    self.strangers.retain(|device| !members.has_granted(device));
+                    if has_any(&members, &self.devices) {
+                        in_use.insert(space.id);
+                    }
+                }
+                Err(ClientError::Deleted(_)) => {}
+                Err(_) => have_all_answered = false,
+            }
+        }
+        Ok(have_all_answered)
     }
-    let named = name_some(&strangers);
-    let cause = format!("nothing was changed: no space has ever had {named}; `instep cluster devices` shows the ids");
-    ensure!(!has_all_grants, failure(Code::NotFound, cause));
-    note(format_args!("no space that could be checked has a grant for {named}; is an id mistyped?"));
-    Ok(())
+
+    /// The same for `deleted` spaces, which only list their last members.
+    async fn look_up_in_deleted(&mut self, survey: &Survey, deleted: &[SpaceSummary]) -> bool {
+        let mut unread = BTreeSet::from_iter(deleted.iter().map(|space| space.id));
+        for node in survey.answering() {
+            let owned = deleted.iter().filter(|space| space.owners.contains(&node.index) && unread.contains(&space.id));
+            let owned = owned.map(|space| space.id).collect();
+            for (space, members) in rosters_of(&self.client, node.clone(), owned).await {
+                unread.remove(&space);
+                for member in members {
+                    self.strangers.remove(&member.device);
+                }
+            }
+        }
+        unread.is_empty()
+    }
+
+    /// Gives an entry for the journal for each space in which that is saved.
+    async fn revoke_in(&mut self, spaces: &[SpaceSummary]) -> Vec<Entry> {
+        let (client, devices) = (&self.client, &self.devices);
+        let revoke = async |space| client.set_role(space, devices, None).await;
+        let mut outcomes = in_each(spaces, &revoke);
+        let mut entries = Vec::new();
+        while let Some((space, outcome)) = outcomes.next().await {
+            match outcome {
+                Ok(Edited { before, changes }) => {
+                    self.revoked_in += 1;
+                    if was_any_admin(&before, devices) {
+                        self.with_admins.push(space.clone());
+                    }
+                    self.with_members += u64::from(has_any(&before, devices));
+                    let (name, intent) =
+                        (before.name().unwrap_or_default().into(), Intent::limit(devices.clone(), None));
+                    entries.push(Entry { space: space.id, name, time_ms: clock_ms(), intent, changes });
+                }
+                Err(ClientError::Deleted(_)) => {}
+                Err(error) => self.failures.push(format!("{}: {error}", space.label())),
+            }
+        }
+        entries
+    }
+
+    async fn hear_all_owners(&mut self) {
+        let client = &self.client;
+        let hear = async |space| client.hear_all_owners(space).await;
+        let mut outcomes = in_each(&self.with_admins, &hear);
+        while let Some((space, outcome)) = outcomes.next().await {
+            if let Err(error) = outcome {
+                self.failures.push(format!("{}: {ADMIN_IN_DOUBT}: {error}", space.label()));
+            }
+        }
+    }
+
+    fn report(mut self) -> Result<()> {
+        let (devices, spaces) = (count(self.devices.len() as u64, "device"), count(self.revoked_in, "space"));
+        let done = format!("revoked {devices} in {spaces}; spaces that had any as a member: {}", self.with_members);
+        let failed = self.failures.len();
+        self.failures.truncate(FAILURES_NAMED);
+        ensure!(
+            failed == 0,
+            "{done}. Run this again, since that is not all (failures: {failed}):\n  {}",
+            self.failures.join("\n  ")
+        );
+        print(done)
+    }
+}
+
+fn has_any(members: &Members, devices: &[DeviceId]) -> bool {
+    devices.iter().any(|device| members.role(device).is_some())
+}
+
+/// Does `work` in many spaces at once.
+fn in_each<'a, T>(
+    spaces: &'a [SpaceSummary],
+    work: &'a impl AsyncFn(SpaceId) -> T,
+) -> impl Stream<Item = (&'a SpaceSummary, T)> + Unpin {
+    stream::iter(spaces).map(move |space| async move { (space, work(space.id).await) }).buffer_unordered(SPACES_AT_ONCE)
 }

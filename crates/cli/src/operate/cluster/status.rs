@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use indicatif::HumanBytes;
 use instep_model::{NodeIndex, SpaceId};
-use instep_net::Stopwatch;
+use instep_net::{ClusterFolder, Stopwatch};
 use instep_node::Lack;
 use serde::Serialize;
 
-use super::{Folder, admin_client, listing::Listing, lost_payloads::Accepted, open::why_unsettled};
+use super::listing::{Listing, ShownLosses};
+use super::{Folder, admin_client, lost_payloads::Accepted, open::why_unsettled};
+use crate::operate::journal::audit::{Audit, Findings};
+use crate::operate::journal::deletions;
 use crate::operate::survey::{Depth, Health, NodeRow, SpaceSummary, Survey, ZoneRow};
 use crate::output::count;
 
@@ -55,6 +58,8 @@ struct Report {
     cannot_open: Option<String>,
     /// By node, the spaces that its folder has from a backup, and that their owners may lack.
     kept_spaces: BTreeMap<NodeIndex, Vec<SpaceId>>,
+    /// The deletions that are in doubt, and what open spaces have lost of the journal, in words.
+    journal: Vec<String>,
 }
 
 pub async fn run(show: Show) -> Result<()> {
@@ -67,9 +72,9 @@ pub async fn run(show: Show) -> Result<()> {
         if show.accept_lost_payloads {
             accepted.add(&survey.spaces())?;
         }
-        Report::of(&survey, &accepted).map(|report| (report, Listing::of(&survey)))
+        Report::of(&survey, &accepted).map(|report| (report, survey))
     };
-    let (report, listing) = loop {
+    let (mut report, survey) = loop {
         // The folder is read afresh, because `cluster up` may still be writing it.
         let report = look().await;
         if report.as_ref().is_ok_and(|(report, _)| report.health.is_sound) || waiting.elapsed() >= patience {
@@ -77,15 +82,38 @@ pub async fn run(show: Show) -> Result<()> {
         }
         tokio::time::sleep(LOOK_EVERY).await;
     };
+    let folder = show.folder.files();
+    let findings = compare_with_journal(&folder, &survey, &report.health).await;
+    let findings =
+        findings.unwrap_or_else(|error| Findings { losses: Vec::new(), failures: vec![format!("{error:#}")] });
+    report.journal = findings.lines().cloned().collect();
+    if !report.journal.is_empty() {
+        report.health.is_sound = false;
+        report.health.healthy = false;
+    }
     if show.json {
         writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?;
     } else {
         report.print(&mut io::stdout().lock(), show.all)?;
     }
-    listing.keep(&show.folder.files());
+    Listing::of(&survey).keep(&folder);
+    ShownLosses::keep(&folder, &findings.losses);
+    if let (Some(first), Some(_)) = (report.journal.first(), show.wait) {
+        bail!("the cluster is not healthy: {first}");
+    }
     let cause = if report.health.closed { ": spaces are closed to devices until `instep cluster open`" } else { "" };
     ensure!(report.health.healthy || show.wait.is_none(), "the cluster is not healthy{cause}");
     Ok(())
+}
+
+/// The spaces are asked only if all else is sound, since some could otherwise keep the operator waiting.
+async fn compare_with_journal(folder: &ClusterFolder, survey: &Survey, health: &Health) -> Result<Findings> {
+    let mut findings = Findings::default();
+    if health.is_sound {
+        findings = Audit::new(folder, &admin_client(folder)?, survey)?.look().await;
+    }
+    findings.failures.extend(deletions::in_doubt(folder)?);
+    Ok(findings)
 }
 
 impl Report {
@@ -104,6 +132,7 @@ impl Report {
             closed_spaces,
             closed_spaces_recovering,
             kept_spaces: survey.kept_spaces(),
+            journal: Vec::new(),
         })
     }
 
@@ -150,6 +179,9 @@ impl Report {
         }
         if health.may_miss_spaces {
             writeln!(out, "  A space whose owners are all down is not counted.")?;
+        }
+        for line in &self.journal {
+            writeln!(out, "  {line}")?;
         }
         if health.closed {
             writeln!(

@@ -1,0 +1,105 @@
+//! What the journal says. An entry keeps the intent, since the signed edits may lose their parents.
+
+use instep_model::{ChangeId, DeviceId, Grant, RetentionRule, Role, Root, SpaceId, TreeId, TypeName, TypeRights};
+use serde::{Deserialize, Serialize};
+
+/// What one command has done in one space.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// The space. It is all zeros in an [`Entry::revoking_everywhere`].
+    pub space: SpaceId,
+    /// Its name, by which it is made again if no backup has it.
+    pub name: String,
+    /// When it was first done.
+    pub time_ms: u64,
+    /// What it was for.
+    pub intent: Intent,
+    /// The edits that have done it. A cluster that has them all needs no repeat.
+    pub changes: Vec<ChangeId>,
+}
+
+/// No name hashes to it.
+pub(super) const ALL_SPACES: SpaceId = SpaceId([0; 32]);
+
+impl Entry {
+    /// Revokes `devices` in every space that has no later entry for them, whether or not the cluster has that space yet.
+    pub fn revoking_everywhere(devices: Vec<DeviceId>, time_ms: u64) -> Self {
+        let intent = Intent::limit(devices, None);
+        Self { space: ALL_SPACES, name: String::new(), time_ms, intent, changes: Vec::new() }
+    }
+}
+
+/// What a command was for.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Intent {
+    /// These devices have at most this role, until a later entry says otherwise.
+    Limit {
+        /// The devices.
+        devices: Vec<DeviceId>,
+        /// `None` for a revocation.
+        role: Option<Role>,
+        /// The only types that a writer has.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        rights: Option<TypeRights>,
+        /// Whether it is a plain grant, which ends no revocation. 0.9.0 did not tell those from reinstatements.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        keeps_revocations: bool,
+    },
+    /// The space is deleted.
+    DeleteSpace,
+    /// A type has this retention, until a later entry says otherwise.
+    Retain {
+        /// The type.
+        ty: TypeName,
+        /// `None` for no limit.
+        rule: Option<RetentionRule>,
+    },
+    /// A type's periods that end by this time have expired.
+    CutOff {
+        /// The type.
+        ty: TypeName,
+        /// The time.
+        end_ms: u64,
+    },
+    /// The objects with these roots are erased.
+    Erase(Vec<Root>),
+    /// The space has been restored to this time. Of the entries from then until this one, only the limits still count.
+    RestoredTo {
+        /// The time.
+        until_ms: u64,
+    },
+    /// From 0.9.0: the space has been restored to a time before its deletion.
+    KeepSpace,
+    /// From 0.9.0: it has been restored to a time before some rules and cutoffs, which no longer count.
+    KeepPeriods {
+        /// That time.
+        until_ms: u64,
+    },
+    /// From 0.9.0: these objects have been restored to a time before their erasure.
+    KeepObjects(Vec<TreeId>),
+}
+
+impl Intent {
+    /// These devices have at most this grant, or none. One that has been revoked stays so.
+    pub fn limit(devices: Vec<DeviceId>, grant: Option<&Grant>) -> Self {
+        let rights = grant.and_then(Grant::types).cloned();
+        Self::Limit { devices, role: grant.map(Grant::role), rights, keeps_revocations: grant.is_some() }
+    }
+
+    /// These devices have at most this grant, and are revoked no longer.
+    pub fn reinstate(devices: Vec<DeviceId>, grant: &Grant) -> Self {
+        Self::Limit { devices, role: Some(grant.role()), rights: grant.types().cloned(), keeps_revocations: false }
+    }
+
+    /// The grant in an [`Intent::Limit`].
+    pub fn grant(&self) -> Option<Grant> {
+        let Self::Limit { role, rights, .. } = self else { return None };
+        role.map(|role| rights.clone().map_or(Grant::Role(role), Grant::Types))
+    }
+
+    /// Whether it is an [`Intent::Limit`].
+    pub fn is_limit(&self) -> bool {
+        matches!(self, Self::Limit { .. })
+    }
+}

@@ -1,0 +1,105 @@
+use std::collections::BTreeSet;
+
+use instep_model::{ChangeId, DeviceId, Grant, Members, Role, Root, SpaceId};
+
+use super::{Entry, Intent, Journal, Pending, Reach};
+
+const SPACE: SpaceId = SpaceId([1; 32]);
+const DEVICE: DeviceId = DeviceId([2; 32]);
+const WRITER: Grant = Grant::Role(Role::Writer);
+
+/// Its one edit is named for its time.
+fn entry(time: u8, intent: Intent) -> Entry {
+    Entry { space: SPACE, name: "north".into(), time_ms: time.into(), intent, changes: vec![ChangeId([time; 32])] }
+}
+
+fn journal_of(entries: impl IntoIterator<Item = Entry>) -> Journal {
+    let mut journal = Journal::default();
+    for entry in entries {
+        journal.suppose(vec![entry]);
+    }
+    journal
+}
+
+fn lacking_grants(journal: &Journal, edits: &[u8], reach: Reach) -> Vec<Option<Grant>> {
+    let edits = edits.iter().map(|time| ChangeId([*time; 32])).collect();
+    journal
+        .lacking_limits(SPACE, &Members::new(SPACE, DeviceId([3; 32])), &edits, reach)
+        .iter()
+        .map(|gap| gap.intent.grant())
+        .collect()
+}
+
+fn root(name: &str) -> Root {
+    Root::named(SPACE, "note".parse().unwrap(), &name.parse().unwrap())
+}
+
+#[test]
+fn only_a_reinstatement_ends_a_revocation() {
+    let mut journal =
+        journal_of([entry(1, Intent::limit(vec![DEVICE], None)), entry(2, Intent::limit(vec![DEVICE], Some(&WRITER)))]);
+    assert_eq!(lacking_grants(&journal, &[], Reach::Closed), [None]);
+    assert_eq!(lacking_grants(&journal, &[2], Reach::Closed), [None]);
+    assert_eq!(lacking_grants(&journal, &[1], Reach::Closed), [Some(WRITER)]);
+    journal.suppose(vec![entry(3, Intent::reinstate(vec![DEVICE], &WRITER))]);
+    assert_eq!(lacking_grants(&journal, &[], Reach::Closed), [Some(WRITER)]);
+    assert_eq!(lacking_grants(&journal, &[3], Reach::Closed), []);
+}
+
+#[test]
+fn a_revocation_for_all_spaces_is_due_until_a_space_has_a_later_entry_and_is_no_sign_of_loss() {
+    let reinstated = entry(1, Intent::reinstate(vec![DEVICE], &WRITER));
+    let mut journal = journal_of([reinstated, Entry::revoking_everywhere(vec![DEVICE], 2)]);
+    assert_eq!(lacking_grants(&journal, &[1], Reach::Closed), [None]);
+    assert_eq!(lacking_grants(&journal, &[1], Reach::Open), []);
+    journal.suppose(vec![entry(3, Intent::limit(vec![DEVICE], None))]);
+    assert_eq!(lacking_grants(&journal, &[1, 3], Reach::Closed), []);
+}
+
+#[test]
+fn a_restore_to_a_time_undoes_the_later_erasures_and_the_later_restores() {
+    let [meant, mistaken] = ["meant", "mistaken"].map(root);
+    for too_early in [Intent::RestoredTo { until_ms: 5 }, Intent::KeepObjects(vec![meant.id(), mistaken.id()])] {
+        let mut journal = journal_of([
+            entry(10, Intent::Erase(vec![meant.clone()])),
+            entry(20, Intent::Erase(vec![mistaken.clone()])),
+            entry(30, too_early),
+            entry(40, Intent::RestoredTo { until_ms: 35 }),
+        ]);
+        assert_eq!(journal.erased(SPACE), BTreeSet::new());
+        journal.suppose(vec![entry(50, Intent::RestoredTo { until_ms: 15 })]);
+        assert_eq!(journal.erased(SPACE), [meant.id()].into());
+    }
+}
+
+#[test]
+fn a_deletion_that_was_repeated_counts_from_its_first_time() {
+    for (until_ms, is_deleted) in [(5, false), (15, true)] {
+        let restored = entry(30, Intent::RestoredTo { until_ms });
+        let journal = journal_of([entry(10, Intent::DeleteSpace), entry(20, Intent::DeleteSpace), restored]);
+        assert_eq!(journal.deletes(SPACE), is_deleted);
+    }
+}
+
+#[test]
+fn a_copy_is_dropped_if_a_command_has_made_an_entry_meanwhile() {
+    let folder = tempfile::tempdir().unwrap();
+    let read = || Journal::read(folder.path()).unwrap();
+    let (before, copies) = (read(), [entry(1, Intent::reinstate(vec![DEVICE], &WRITER))]);
+    Journal::record(folder.path(), &[entry(2, Intent::limit(vec![DEVICE], None))]).unwrap();
+    assert!(!before.record_copies(folder.path(), &copies).unwrap());
+    assert_eq!(lacking_grants(&read(), &[], Reach::Closed), [None]);
+    assert!(read().record_copies(folder.path(), &copies).unwrap());
+}
+
+#[test]
+fn a_pending_deletion_is_interrupted_once_its_command_is_gone_and_is_never_repeated() {
+    let folder = tempfile::tempdir().unwrap();
+    let interrupted = || Pending::interrupted(folder.path()).unwrap();
+    let running = Pending::begin(folder.path(), entry(1, Intent::DeleteSpace), 7).unwrap();
+    assert!(interrupted().is_empty());
+    drop(running);
+    assert!(!Journal::read(folder.path()).unwrap().deletes(SPACE));
+    interrupted().remove(0).end().unwrap();
+    assert!(interrupted().is_empty());
+}

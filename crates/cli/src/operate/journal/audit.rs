@@ -1,0 +1,240 @@
+//! Comparing the open spaces with the journal.
+//!
+//! Nodes cannot tell disks that were rolled back from a restart, but such a space lacks entries of the journal. The journal in
+//! turn lacks what a space's own admins have revoked and erased, until that is copied.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, stream};
+use instep_backup::{Entry, Gap, Intent, Journal, Reach};
+use instep_model::{ChangeId, Members, SpaceId};
+use instep_net::{Client, ClientError, ClusterFolder, clock_ms};
+use serde::{Deserialize, Serialize};
+
+use super::{Comparison, SPACES_AT_ONCE, describe, read};
+use crate::operate::cluster::notes;
+use crate::operate::survey::{SpaceSummary, Survey};
+
+/// In the cluster's folder. It spares reading all edits of members that have not changed.
+const AGREED_FILE: &str = "journal/.agreed.json";
+
+/// The state of a space's members, and of its part of the journal.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct State {
+    heads: Vec<ChangeId>,
+    last_file: Option<u64>,
+}
+
+/// An entry that an open space has lost.
+pub struct Loss {
+    pub space: SpaceId,
+    pub gap: Gap,
+    /// What is lost, and what to do.
+    pub advice: String,
+}
+
+/// What a comparison has found.
+#[derive(Default)]
+pub struct Findings {
+    pub losses: Vec<Loss>,
+    /// The spaces that could not be compared, each with the cause.
+    pub failures: Vec<String>,
+}
+
+impl Findings {
+    pub fn lines(&self) -> impl Iterator<Item = &String> {
+        self.losses.iter().map(|loss| &loss.advice).chain(&self.failures)
+    }
+}
+
+/// What there is to say of one space.
+#[derive(Default)]
+struct Visit {
+    gaps: Vec<Gap>,
+    copies: Vec<Entry>,
+    /// The state in which its members and the journal agree, if they do.
+    agreed: Option<State>,
+}
+
+/// One comparison of a cluster with its journal.
+pub struct Audit<'a> {
+    folder: &'a ClusterFolder,
+    client: Client,
+    journal: Journal,
+    agreed: BTreeMap<SpaceId, State>,
+    /// The open spaces that can be read. The others count against the cluster's health anyway.
+    spaces: Vec<SpaceSummary>,
+    has_all_spaces: bool,
+}
+
+impl<'a> Audit<'a> {
+    pub fn new(folder: &'a ClusterFolder, client: &Client, survey: &Survey) -> Result<Self> {
+        let mut client = client.clone();
+        client.go_by(survey.in_force().context("no node answers")?);
+        client.avoided = survey.silent_in(&client.map());
+        let live = survey.spaces().into_iter().filter(|space| !space.deleted);
+        let (spaces, others): (Vec<_>, Vec<_>) =
+            live.partition(|space| !space.closed && space.can_save && space.can_be_checked());
+        Ok(Self {
+            folder,
+            client,
+            journal: read(folder)?,
+            agreed: notes::read(&folder.0.join(AGREED_FILE)).unwrap_or_default(),
+            spaces,
+            has_all_spaces: others.is_empty() && survey.closure().is_empty() && survey.unheard_co_owners().is_none(),
+        })
+    }
+
+    /// Finds what the spaces have lost, and changes nothing.
+    pub async fn look(&self) -> Findings {
+        let look = async |space| match self.journal.last_file_of(space) {
+            Some(_) => self.visit(space).await,
+            None => Ok(Visit::default()),
+        };
+        self.visit_all(look).await.0
+    }
+
+    /// Repeats the lost revocations and limits, and copies what the journal lacks. It deletes nothing.
+    pub async fn mend(&self) -> Result<Findings> {
+        let (findings, visits) = self.visit_all(async |space| self.mend_space(space).await).await;
+        let (mut copies, mut agreed) = (Vec::new(), BTreeMap::new());
+        for (space, visit) in visits {
+            copies.extend(visit.copies);
+            agreed.extend(visit.agreed.map(|state| (space, state)));
+        }
+        let is_copied = self.journal.record_copies(&self.folder.0, &copies)?;
+        if self.journal.latest_ms().is_none() && is_copied && self.has_all_spaces && findings.failures.is_empty() {
+            Journal::begin(&self.folder.0, clock_ms())?;
+        }
+        if agreed != self.agreed && self.journal.latest_ms().is_some() {
+            notes::write(&self.folder.0.join(AGREED_FILE), &agreed)?;
+        }
+        Ok(findings)
+    }
+
+    /// Signs afresh what a space has lost.
+    pub async fn repeat(&self, Loss { space, gap, .. }: Loss) -> Result<()> {
+        self.comparison(space).repeat(&self.client.members_among(space, &[]).await?, vec![gap]).await
+    }
+
+    fn comparison(&self, space: SpaceId) -> Comparison<'_> {
+        Comparison { folder: self.folder, client: &self.client, journal: &self.journal, space }
+    }
+
+    async fn visit_all(&self, visit: impl AsyncFn(SpaceId) -> Result<Visit>) -> (Findings, BTreeMap<SpaceId, Visit>) {
+        let (mut findings, mut visits) = (Findings::default(), BTreeMap::new());
+        let visit = |space: &SpaceSummary| visit(space.id);
+        let mut outcomes =
+            stream::iter(&self.spaces).map(async |space| (space, visit(space).await)).buffer_unordered(SPACES_AT_ONCE);
+        while let Some((space, outcome)) = outcomes.next().await {
+            match outcome {
+                Ok(mut visit) => {
+                    findings.losses.extend(visit.gaps.drain(..).map(|gap| self.loss(space, gap)));
+                    visits.insert(space.id, visit);
+                }
+                Err(error)
+                    if matches!(error.downcast_ref(), Some(ClientError::Deleted(_) | ClientError::NoSuchSpace)) => {}
+                Err(error) => {
+                    findings.failures.push(format!("{} cannot be compared with the journal: {error:#}", space.label()));
+                }
+            }
+        }
+        (findings, visits)
+    }
+
+    async fn visit(&self, space: SpaceId) -> Result<Visit> {
+        let (excerpt, heads) = self.client.membership(space, &[]).await?;
+        let mut visit = Visit { gaps: self.comparison(space).lacking_erasures(&excerpt).await?, ..Visit::default() };
+        let state = State { heads: heads.iter().copied().collect(), last_file: self.journal.last_file_of(space) };
+        if self.agreed.get(&space) != Some(&state) {
+            let (members, edits) = self.client.members_and_edits(space).await?;
+            // A lost cutoff needs no repeat, since `cluster expire` signs whatever is due.
+            let lacking = self.journal.lacking(space, &members, &edits, Reach::Open).into_iter();
+            visit.gaps.extend(lacking.filter(|gap| !matches!(gap.intent, Intent::CutOff { .. })));
+            if !visit.gaps.iter().any(|gap| gap.intent.is_limit()) {
+                visit.copies = self.copies_of_limits(space, &members).await?;
+            }
+        }
+        if visit.gaps.is_empty() && visit.copies.is_empty() {
+            visit.agreed = Some(state);
+        }
+        Ok(visit)
+    }
+
+    async fn mend_space(&self, space: SpaceId) -> Result<Visit> {
+        let mut visit = self.visit(space).await?;
+        let limits = Vec::from_iter(visit.gaps.extract_if(.., |gap| gap.intent.is_limit()));
+        if !limits.is_empty() {
+            self.comparison(space).repeat(&self.client.members_among(space, &[]).await?, limits).await?;
+        }
+        visit.copies.extend(self.copy_of_erasures(space).await?);
+        Ok(visit)
+    }
+
+    async fn copies_of_limits(&self, space: SpaceId, members: &Members) -> Result<Vec<Entry>> {
+        let intents = self.journal.unrecorded_limits(space, members);
+        if intents.is_empty() {
+            return Ok(Vec::new());
+        }
+        // A cluster that has these heads has all the edits that are copied.
+        let (_, heads) = self.client.membership(space, &[]).await?;
+        let name = members.name().unwrap_or_default();
+        let copy = |intent| Entry {
+            space,
+            name: name.into(),
+            time_ms: clock_ms(),
+            intent,
+            changes: heads.iter().copied().collect(),
+        };
+        Ok(intents.into_iter().map(copy).collect())
+    }
+
+    async fn copy_of_erasures(&self, space: SpaceId) -> Result<Option<Entry>> {
+        let recorded = self.journal.erased(space);
+        let unrecorded = &self.comparison(space).purged(&recorded).await? - &recorded;
+        if unrecorded.is_empty() {
+            return Ok(None);
+        }
+        let found = self.client.find_objects(space, &unrecorded).await?;
+        let roots = Vec::from_iter(found.into_values().filter(|object| object.is_erased).map(|object| object.root));
+        if roots.is_empty() {
+            return Ok(None);
+        }
+        let name = self.client.members_among(space, &[]).await?.name().unwrap_or_default().into();
+        Ok(Some(Entry { space, name, time_ms: clock_ms(), intent: Intent::Erase(roots), changes: Vec::new() }))
+    }
+
+    fn loss(&self, space: &SpaceSummary, gap: Gap) -> Loss {
+        // Devices may have saved in the space since, so only the operator deletes it again.
+        let command = if gap.intent == Intent::DeleteSpace { "space delete" } else { "cluster open" };
+        let advice = format!(
+            "{} has lost {}, as after disks were rolled back. Repeat it with `instep {command}` or, if it is not \
+             wanted, take it out of {}",
+            space.label(),
+            describe(&gap.intent),
+            Journal::path(&self.folder.0, gap.file).display()
+        );
+        Loss { space: space.id, gap, advice }
+    }
+}
+
+/// Fails if a space with this `excerpt` of its members has lost a rule of retention. An earlier one may keep less.
+pub async fn ensure_no_rule_is_lost(
+    client: &Client,
+    journal: &Journal,
+    space: SpaceId,
+    excerpt: &Members,
+) -> Result<()> {
+    let differs =
+        |gap: &Gap| matches!(&gap.intent, Intent::Retain { ty, rule } if excerpt.retention(ty).rule() != *rule);
+    // Reading all edits takes long in an old space.
+    if !journal.lacking(space, excerpt, &BTreeSet::new(), Reach::Open).iter().any(differs) {
+        return Ok(());
+    }
+    let (members, edits) = client.members_and_edits(space).await?;
+    if let Some(gap) = journal.lacking(space, &members, &edits, Reach::Open).into_iter().find(differs) {
+        bail!("nothing expires, since it has lost {}; see `instep cluster status`", describe(&gap.intent));
+    }
+    Ok(())
+}
