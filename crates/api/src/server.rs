@@ -41,6 +41,8 @@ pub const OFFLINE_HEADER: &str = "instep-offline";
 pub const IMPORT_HEADER: &str = "instep-import";
 /// This program's version.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
+/// The open files that connections leave to the store, the tables and the links.
+const OTHER_FILES: u64 = 320;
 
 /// How long requests in progress get to finish when the server stops.
 const STOP_GRACE: Duration = Duration::from_secs(2);
@@ -116,7 +118,9 @@ impl Server {
             .with_state(api);
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-        let serving = runtime.spawn(instep_net::serve_http(listener, router, stopping.clone().cancelled_owned()));
+        let (open_files, _) = rlimit::Resource::NOFILE.get()?;
+        let most = open_files.saturating_sub(OTHER_FILES).max(open_files / 4).try_into().unwrap_or(usize::MAX);
+        let serving = runtime.spawn(instep_net::serve_http(listener, router, most, stopping.clone().cancelled_owned()));
         Ok(Self { writes, stopping, running: Some((runtime, serving)) })
     }
 

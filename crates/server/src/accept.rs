@@ -100,8 +100,7 @@ pub(crate) async fn accept_all(
     {
         match listener.accept().await {
             Ok((stream, from)) => {
-                let answering = links.clone().answer(stream, from, handshake);
-                tokio::spawn(async move { (answering.await, socket).0 });
+                tokio::spawn(links.clone().answer(stream, from, handshake, socket));
             }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
@@ -127,6 +126,8 @@ pub struct OpenFiles {
 impl OpenFiles {
     /// Threads, listeners, HTTP, and files that are open for a moment.
     const OTHERS: usize = 64;
+    /// How many of those are connections to the status port.
+    pub(crate) const HTTP: usize = 24;
     /// Each peer has a link either way, and copies have their own.
     const PER_PEER: usize = 4;
     const LEAST_CALLERS: usize = 32;

@@ -200,7 +200,14 @@ impl Links {
         }
     }
 
-    pub(crate) async fn answer(self: Arc<Self>, stream: TcpStream, from: SocketAddr, handshake: OwnedSemaphorePermit) {
+    /// A caller keeps the permit for its `socket` until that closes, unless it is a peer, for which files are set aside.
+    pub(crate) async fn answer(
+        self: Arc<Self>,
+        stream: TcpStream,
+        from: SocketAddr,
+        handshake: OwnedSemaphorePermit,
+        socket: OwnedSemaphorePermit,
+    ) {
         if let Err(error) = instep_net::tune(&stream) {
             return debug!(%from, %error, "a caller left at once");
         }
@@ -217,7 +224,11 @@ impl Links {
             runtime.spawn(async move { self.run(connection, Lane::Peers, None).await });
         } else {
             let links = self.clone();
-            self.sockets.places.spawn(async move { links.run(connection, Lane::Devices, None).await }, mover);
+            let serving = async move {
+                links.run(connection, Lane::Devices, None).await;
+                drop(socket);
+            };
+            self.sockets.places.spawn(serving, mover);
         }
     }
 

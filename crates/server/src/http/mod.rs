@@ -88,7 +88,7 @@ pub(crate) async fn serve(listener: TcpListener, view: View) {
         .route("/v1/spaces/{space}", get(space))
         .fallback(async || Failure(StatusCode::NOT_FOUND, "not_found", "no such route".into()))
         .with_state(view);
-    instep_net::serve_http(listener, routes, std::future::pending()).await;
+    instep_net::serve_http(listener, routes, crate::OpenFiles::HTTP, std::future::pending()).await;
 }
 
 async fn health(State(view): State<View>) -> Result<&'static str, Failure> {

@@ -2,16 +2,22 @@
 //!
 //! `axum::serve` gives hyper no timer, so it keeps for ever each connection whose client is idle or has vanished.
 
+mod places;
+
 use std::io::ErrorKind;
 use std::pin::pin;
 use std::time::Duration;
 
-use axum::Router;
+use axum::{Router, body::Body, response::Response};
+use http_body_util::BodyExt;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
+
+use self::places::{Busy, Idleness, Places};
 
 /// A connection ends if the head of its next request takes this long. Most clients give up an idle one sooner, so they
 /// do not race with that. An answer may take any time.
@@ -20,9 +26,12 @@ const IDLE: Duration = Duration::from_secs(120);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(250);
 
 /// Serves `routes` until `stop` has come, and then until the requests in progress have been answered.
-pub async fn serve_http(listener: TcpListener, routes: Router, stop: impl Future<Output = ()>) {
+///
+/// It serves `most` connections at a time. A further one takes the place of an idle one, or waits.
+pub async fn serve_http(listener: TcpListener, routes: Router, most: usize, stop: impl Future<Output = ()>) {
     let (mut builder, connections, mut stop) = (http1::Builder::new(), GracefulShutdown::new(), pin!(stop));
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE);
+    let mut places = Places::new(most);
     loop {
         let accepted = tokio::select! {
             accepted = listener.accept() => accepted,
@@ -32,8 +41,16 @@ pub async fn serve_http(listener: TcpListener, routes: Router, stop: impl Future
             Ok((stream, _)) => {
                 // A streamed answer leaves in several writes, which Nagle's algorithm would hold back.
                 _ = stream.set_nodelay(true);
-                let service = TowerToHyperService::new(routes.clone());
-                tokio::spawn(connections.watch(builder.serve_connection(TokioIo::new(stream), service)));
+                let (routes, idleness) = (TowerToHyperService::new(routes.clone()), Idleness::begin());
+                let service = service_fn({
+                    let idleness = idleness.clone();
+                    move |request| answer_while(idleness.interrupt(), routes.call(request))
+                });
+                let connection = connections.watch(builder.serve_connection(TokioIo::new(stream), service));
+                tokio::select! {
+                    () = places.admit(idleness, async { _ = connection.await }) => {}
+                    () = &mut stop => break,
+                }
             }
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
             Err(error) => {
@@ -44,6 +61,15 @@ pub async fn serve_http(listener: TcpListener, routes: Router, stop: impl Future
     }
     drop(listener);
     connections.shutdown().await;
+}
+
+/// The connection stays `busy` until the whole body has been sent, which for a stream may be never.
+async fn answer_while<E>(busy: Busy, answer: impl Future<Output = Result<Response, E>>) -> Result<Response, E> {
+    let keep_busy = move |error| {
+        let _busy = &busy;
+        error
+    };
+    Ok(answer.await?.map(|body| Body::new(body.map_err(keep_busy))))
 }
 
 #[cfg(test)]
@@ -65,7 +91,7 @@ mod tests {
             "late"
         };
         let routes = Router::new().route("/", get(async || "soon")).route("/slow", get(slow));
-        tokio::spawn(serve_http(listener, routes, std::future::pending()));
+        tokio::spawn(serve_http(listener, routes, 8, std::future::pending()));
         let (began, mut answer) = (Instant::now(), Vec::new());
         // A paused clock jumps to the next timer, so short waits let the sockets keep up with it.
         while began.elapsed() < 10 * IDLE {
@@ -74,6 +100,45 @@ mod tests {
             }
         }
         (String::from_utf8(answer).unwrap(), None)
+    }
+
+    #[tokio::test]
+    async fn the_longest_idle_connections_give_way_and_one_that_waits_for_its_answer_does_not() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let step = std::sync::Arc::new(tokio::sync::Barrier::new(2));
+        let slow = {
+            let step = step.clone();
+            move || async move {
+                step.wait().await;
+                step.wait().await;
+                "late"
+            }
+        };
+        let routes = Router::new().route("/", get(async || "soon")).route("/slow", get(slow));
+        tokio::spawn(serve_http(listener, routes, 3, std::future::pending()));
+        let send = async |request: &str| {
+            let mut client = TcpStream::connect(address).await.unwrap();
+            client.write_all(request.as_bytes()).await.unwrap();
+            client
+        };
+        let rest_of = async |client: &mut TcpStream| {
+            let mut answer = String::new();
+            tokio::time::timeout(IDLE / 2, client.read_to_string(&mut answer)).await.unwrap().unwrap();
+            answer
+        };
+        let mut waiting = send("GET /slow HTTP/1.0\r\n\r\n").await;
+        step.wait().await;
+        let mut idle = Vec::new();
+        for _ in 0..6 {
+            idle.push(send("").await);
+        }
+        assert!(rest_of(&mut send("GET / HTTP/1.0\r\n\r\n").await).await.ends_with("soon"));
+        for client in &mut idle[..4] {
+            assert_eq!(rest_of(client).await, "");
+        }
+        step.wait().await;
+        assert!(rest_of(&mut waiting).await.ends_with("late"));
     }
 
     #[tokio::test(start_paused = true)]
