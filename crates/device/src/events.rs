@@ -207,6 +207,10 @@ impl EventLog {
         );
     }
 
+    pub(crate) fn wait_for_closing(&self, timeout: Duration) {
+        drop(self.grown.wait_timeout_while(locked(&self.kept), timeout, |kept| !kept.closed));
+    }
+
     pub(crate) fn after(
         &self,
         space: SpaceId,

@@ -180,7 +180,7 @@ impl Space {
         on_durable: impl FnOnce(Result<&Written>) + Send + 'static,
     ) -> Result<Written> {
         let batch = self.stage(None, [write])?;
-        self.driver.update(|core, now| {
+        self.driver.update_for_app(|core, now| {
             let (commit, mut written) = batch.commit(&mut core.replica, now)?;
             let told = written[0].clone();
             core.when_durable(commit, Effect::Change, Box::new(move |outcome| on_durable(outcome.map(|()| &told))));
@@ -325,12 +325,25 @@ impl Space {
     /// The entries of some objects of one type, such as those of an [`Event::Changed`](crate::Event::Changed): `None`
     /// for one that [`Space::list`] lacks. Several times quicker than [`Space::entry`] for each, most of all in order of id.
     pub fn entries(&self, ty: &TypeName, objects: &[TreeId]) -> Result<Vec<Option<Entry>>> {
-        let mut entries = Vec::with_capacity(objects.len());
-        for some in objects.chunks(LOOK_UP_STEP) {
-            let read = || self.driver.read(|replica| replica.entries(self.id, ty, some));
-            entries.extend(self.driver.read_lasting(self.id, read, |_| some.to_vec())?);
-        }
-        Ok(entries)
+        let pass = || {
+            let mut entries = Vec::with_capacity(objects.len());
+            for some in objects.chunks(LOOK_UP_STEP) {
+                entries.extend(self.driver.read(|replica| replica.entries(self.id, ty, some))?);
+            }
+            Ok(entries)
+        };
+        let read = || if objects.len() <= LOOK_UP_STEP { pass() } else { self.read_whole(pass) };
+        self.driver.read_lasting(self.id, read, |_| objects.to_vec())
+    }
+
+    /// Repeats `pass` until it has seen each of the device's own batches whole, under one selection. The app's writes may
+    /// wait for the last pass, so a pass must make none.
+    #[doc(hidden)]
+    pub fn read_whole<T, E: From<Error>>(
+        &self,
+        pass: impl FnMut() -> std::result::Result<T, E>,
+    ) -> std::result::Result<T, E> {
+        self.driver.read_whole(pass)
     }
 
     /// For checkers: a type's heads as they are now, to be read later without holding up the device.
@@ -402,7 +415,8 @@ impl Space {
 
     /// Lists objects. Only the last page is short.
     pub fn list(&self, query: &Query) -> Result<Page<Entry, TreeId>> {
-        self.driver.read_lasting(self.id, || self.list_now(query), |page| page.items.iter().map(|it| it.id).collect())
+        let read = || self.read_whole(|| self.list_now(query));
+        self.driver.read_lasting(self.id, read, |page| page.items.iter().map(|it| it.id).collect())
     }
 
     /// [`Space::list`], with whether each object is [deleted](Object::deleted).
@@ -411,7 +425,7 @@ impl Space {
         let step = |replica: &Replica, after, limit: usize| {
             replica.list_with_deleted(self.id, &filter, after, limit.min(LIST_STEP))
         };
-        let read = || self.fill(query.after, query.limit, step);
+        let read = || self.read_whole(|| self.fill(query.after, query.limit, step));
         self.driver.read_lasting(self.id, read, |page| page.items.iter().map(|(entry, _)| entry.id).collect())
     }
 
@@ -427,13 +441,23 @@ impl Space {
     pub fn conflicted(
         &self,
         ty: Option<TypeName>,
-        mut after: Option<TreeId>,
+        after: Option<TreeId>,
         limit: usize,
     ) -> Result<Page<Object, TreeId>> {
         check_limit(limit)?;
-        let (filter, mut items) = (Filter { ty, state: Some(State::Present), may_conflict: true }, Vec::new());
+        let filter = Filter { ty, state: Some(State::Present), may_conflict: true };
+        self.read_whole(|| self.find_conflicted(&filter, after, limit))
+    }
+
+    fn find_conflicted(
+        &self,
+        filter: &Filter,
+        mut after: Option<TreeId>,
+        limit: usize,
+    ) -> Result<Page<Object, TreeId>> {
+        let mut items = Vec::new();
         loop {
-            let page = self.list_by(&filter, after, LIST_STEP)?;
+            let page = self.list_by(filter, after, LIST_STEP)?;
             for entry in page.items {
                 match self.get(entry.id) {
                     Ok(object) if object.entry.state == State::Present && !object.conflicts.is_empty() => {

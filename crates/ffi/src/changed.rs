@@ -22,8 +22,10 @@ pub struct FeedItem {
     pub type_name: String,
     /// Its current heads; empty if it no longer exists.
     pub heads: Vec<String>,
-    /// Whether a tombstone is held.
+    /// Whether a tombstone is held, or it is erased.
     pub deleted: bool,
+    /// Whether an admin has erased it. Remove whatever was copied from it.
+    pub erased: bool,
     /// Whether the device no longer keeps it.
     pub gone: bool,
     /// If values were asked for, and it is not gone. A pending object has an older value or none, and is listed again.
@@ -44,6 +46,7 @@ impl From<(Changed, Option<HeldValue>)> for FeedItem {
             type_name: changed.ty.to_string(),
             heads: texts(&changed.heads),
             deleted: changed.deleted,
+            erased: changed.erased,
             gone: changed.gone,
             state,
             name: name.flatten(),

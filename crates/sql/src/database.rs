@@ -2,11 +2,12 @@
 
 use std::{
     fs, io,
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{
         Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::{Duration, Instant},
 };
 
 use instep_device::{Derived, Error, Space};
@@ -18,13 +19,16 @@ use crate::{
     Rows, Table,
     error::{Failure, Result},
     reader::Reader,
-    schema,
+    shortage::Shortage,
     writer::Writer,
 };
 
 /// The database comes last, so that its log is never left without it.
-const FILES: [&str; 4] = [COPY, "rows.sqlite-shm", "rows.sqlite-wal", FILE];
+const FILES: [&str; 4] = [COPY, "rows.sqlite-shm", LOG, FILE];
 const FILE: &str = "rows.sqlite";
+const LOG: &str = "rows.sqlite-wal";
+/// Twice the size at which SQLite itself tries to start the log afresh.
+const LOG_BYTES: u64 = 8 << 20;
 /// It takes the place of the database, after an erasure.
 const COPY: &str = "rows.copy";
 /// Each holds up to 2 MB of pages.
@@ -39,6 +43,7 @@ pub(crate) struct Database {
     is_closed: Arc<AtomicBool>,
     /// Calls share it. Closing, and removing the files, take it alone.
     connections: RwLock<Connections>,
+    shortage: Mutex<Option<Shortage>>,
 }
 
 #[derive(Default)]
@@ -50,53 +55,103 @@ struct Connections {
 
 impl Database {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, is_closed: Arc::default(), connections: RwLock::default() }
+        Self { folder, is_closed: Arc::default(), connections: RwLock::default(), shortage: Mutex::default() }
     }
 
     pub fn define(&self, space: &Space, ty: &TypeName, table: Option<&Table>) -> instep_device::Result<()> {
-        match self.mending(|connections| self.write(connections, |writer| writer.define(space, ty, table))) {
+        let outcome = self.mending(|connections| self.write(connections, |writer| writer.define(space, ty, table)));
+        match outcome {
             // Dropping a table takes room, and removing the database does not.
-            Err(Error::StorageFull) if table.is_none() => {
+            Err(Failure::NoRoom) if table.is_none() => {
                 self.discard()?;
-                self.mending(|connections| self.write(connections, |writer| writer.forget(ty)))
+                return Ok(self.mending(|connections| self.write(connections, |writer| writer.forget(ty)))?);
             }
-            outcome => outcome,
+            Err(Failure::NoRoom) => self.remove_log()?,
+            _ => self.limit_log()?,
         }
+        Ok(outcome?)
     }
 
-    pub fn query(&self, space: &Space, sql: &str, params: &[Value]) -> instep_device::Result<Rows> {
-        self.mending(|connections| {
-            // What is not pending by now has its row after the catch-up.
-            let status = space.status()?;
-            let is_pending = |ty: &&TypeName| status.by_type.iter().any(|(of, counts)| of == *ty && counts.pending > 0);
-            let incomplete = self.write(connections, |writer| {
-                writer.catch_up(space, &status)?;
-                let types = writer.types().filter(|ty| !status.index_complete || is_pending(ty));
-                Ok(Vec::from_iter(types.flat_map(|ty| [ty.as_str().to_owned(), schema::search_table(ty)])))
-            })?;
-            let idle = locked(&connections.readers).pop();
-            let reader = idle.map_or_else(|| Reader::open(&self.folder.join(FILE), self.is_closed.clone()), Ok)?;
-            let rows = reader.query(sql, params, &incomplete);
-            let mut readers = locked(&connections.readers);
-            if readers.len() < IDLE_READERS {
-                readers.push(reader);
+    /// The result, and how long the statement itself has taken.
+    pub fn query(&self, space: &Space, sql: &str, params: &[Value]) -> instep_device::Result<(Rows, Duration)> {
+        let is_short = locked(&self.shortage).as_ref().is_some_and(|shortage| shortage.lasts(self.parent()));
+        if is_short && !self.folder.join(FILE).exists() {
+            return Err(Error::StorageFull);
+        }
+        self.limit_log()?;
+        // Changing rows takes room beside the old ones. A new database does not, so it may fit where that has not.
+        for _ in 0..2 {
+            match self.mending(|connections| self.query_on(connections, space, sql, params)) {
+                Err(Failure::NoRoom) => self.discard()?,
+                outcome => {
+                    *locked(&self.shortage) = None;
+                    return Ok(outcome?);
+                }
             }
-            rows
-        })
+        }
+        let mut shortage = locked(&self.shortage);
+        *shortage = Some(Shortage::following(shortage.take(), self.parent()));
+        Err(Error::StorageFull)
+    }
+
+    /// Unlike the space's folder, this outlasts leaving.
+    fn parent(&self) -> &Path {
+        durable::parent_of(&self.folder)
+    }
+
+    fn query_on(
+        &self,
+        connections: &Connections,
+        space: &Space,
+        sql: &str,
+        params: &[Value],
+    ) -> Result<(Rows, Duration)> {
+        let mut guard = locked(&connections.writer);
+        let incomplete = self.writer(&mut guard)?.catch_up(space)?;
+        let idle = locked(&connections.readers).pop();
+        let mut reader = idle.map_or_else(|| Reader::open(&self.folder.join(FILE), self.is_closed.clone()), Ok)?;
+        let began = Instant::now();
+        // Another call's commits can have half of a batch, so the reader takes its snapshot before there is one.
+        let rows = reader.on_snapshot(|reader| {
+            drop(guard);
+            reader.query(sql, params, &incomplete)
+        });
+        let mut readers = locked(&connections.readers);
+        if readers.len() < IDLE_READERS {
+            readers.push(reader);
+        }
+        Ok((rows?, began.elapsed()))
+    }
+
+    /// SQLite starts its log afresh only at a moment when nobody reads, which overlapping queries never give it.
+    fn limit_log(&self) -> instep_device::Result<()> {
+        let is_long = fs::metadata(self.folder.join(LOG)).is_ok_and(|log| log.len() > LOG_BYTES);
+        if is_long { self.remove_log() } else { Ok(()) }
+    }
+
+    /// Gives the log's room back, with that of any failed transaction. If the database cannot take the log in, both go.
+    fn remove_log(&self) -> instep_device::Result<()> {
+        let _alone = self.disconnect()?;
+        if self.folder.join(LOG).exists() { self.remove_files(&FILES) } else { Ok(()) }
     }
 
     fn write<T>(&self, connections: &Connections, work: impl FnOnce(&mut Writer) -> Result<T>) -> Result<T> {
-        match &mut *locked(&connections.writer) {
-            Some(writer) => work(writer),
+        work(self.writer(&mut locked(&connections.writer))?)
+    }
+
+    fn writer<'a>(&self, slot: &'a mut Option<Writer>) -> Result<&'a mut Writer> {
+        match slot {
+            Some(writer) => Ok(writer),
             absent => {
                 durable::make_folder(&self.folder)?;
-                work(absent.insert(Writer::open(&self.folder, &self.folder.join(FILE), self.is_closed.clone())?))
+                let opened = Writer::open(&self.folder, &self.folder.join(FILE), self.is_closed.clone());
+                Ok(absent.insert(opened.map_err(Failure::of_our_own)?))
             }
         }
     }
 
     /// Does `work`, and once more on a new database if this one turns out to be damaged.
-    fn mending<T>(&self, work: impl Fn(&Connections) -> Result<T>) -> instep_device::Result<T> {
+    fn mending<T>(&self, work: impl Fn(&Connections) -> Result<T>) -> Result<T> {
         let attempt = || {
             let connections = self.connections.read().unwrap_or_else(PoisonError::into_inner);
             self.ensure_open()?;
@@ -104,33 +159,43 @@ impl Database {
             work(&connections).map_err(|failure| self.ensure_open().map_or_else(Failure::from, |()| failure))
         };
         match attempt() {
-            Err(Failure::Damaged(_)) => self.discard().and_then(|()| Ok(attempt()?)),
-            outcome => Ok(outcome?),
+            Err(Failure::Damaged(_)) => {
+                self.discard()?;
+                attempt()
+            }
+            outcome => outcome,
         }
     }
 
     fn discard(&self) -> instep_device::Result<()> {
-        self.remove_files(&FILES).map(drop)
+        let _alone = self.disconnect()?;
+        self.remove_files(&FILES)
     }
 
     fn replace_with_live_rows(&self, space: &Space) -> instep_device::Result<()> {
         let copy = self.folder.join(COPY);
         self.mending(|connections| self.write(connections, |writer| writer.copy_live_rows(space, &copy)))?;
-        let _alone = self.remove_files(&FILES[1..])?;
+        let _alone = self.disconnect()?;
+        self.remove_files(&FILES[1..])?;
         Ok(fs::rename(copy, self.folder.join(FILE))?)
     }
 
-    fn remove_files(&self, names: &[&str]) -> instep_device::Result<RwLockWriteGuard<'_, Connections>> {
+    /// Waits for the calls that are running, closes the connections, and keeps further calls out.
+    fn disconnect(&self) -> instep_device::Result<RwLockWriteGuard<'_, Connections>> {
         let mut connections = self.connections.write().unwrap_or_else(PoisonError::into_inner);
         self.ensure_open()?;
         *connections = Connections::default();
+        Ok(connections)
+    }
+
+    fn remove_files(&self, names: &[&str]) -> instep_device::Result<()> {
         for name in names {
             match fs::remove_file(self.folder.join(name)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
                 _ => {}
             }
         }
-        Ok(connections)
+        Ok(())
     }
 
     fn ensure_open(&self) -> instep_device::Result<()> {
@@ -142,6 +207,12 @@ impl Derived for Database {
     fn wipe(&self, space: &Space) -> instep_device::Result<()> {
         // A copy takes room, and removing the database does not.
         self.replace_with_live_rows(space).or_else(|_| self.discard())
+    }
+
+    fn rest(&self) -> bool {
+        let Ok(mut connections) = self.connections.try_write() else { return false };
+        *connections = Connections::default();
+        true
     }
 
     fn close(&self) {

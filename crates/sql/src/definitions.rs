@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, io, path::Path};
 
-use instep_disk::durable;
+use instep_disk::{durable, is_bad_sector};
 use instep_model::TypeName;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +36,7 @@ pub(crate) type Definitions = BTreeMap<TypeName, Table>;
 /// `None` if the file is missing or damaged.
 pub(crate) fn load(folder: &Path) -> io::Result<Option<Definitions>> {
     match fs::read(folder.join(FILE)) {
+        read if is_bad_sector(&read) => Ok(None),
         Ok(bytes) => Ok(serde_json::from_slice(&bytes).ok()),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error),

@@ -3,7 +3,7 @@
 use std::io;
 
 use instep_device::Error;
-use rusqlite::ErrorCode;
+use rusqlite::{ErrorCode, ffi};
 
 pub(crate) type Result<T> = std::result::Result<T, Failure>;
 
@@ -11,21 +11,40 @@ pub(crate) type Result<T> = std::result::Result<T, Failure>;
 pub(crate) enum Failure {
     /// The database has to be made again.
     Damaged(rusqlite::Error),
+    /// The disk has not taken a write.
+    NoRoom,
     Other(Error),
+    /// SQLite has refused a statement. That is damage if the statement is one that always works.
+    Statement(rusqlite::Error),
 }
 
 impl From<rusqlite::Error> for Failure {
     fn from(error: rusqlite::Error) -> Self {
-        Self::Other(match error.sqlite_error_code() {
-            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => return Self::Damaged(error),
-            Some(ErrorCode::DiskFull) => Error::StorageFull,
-            Some(ErrorCode::TooBig | ErrorCode::OutOfMemory) => Error::TooLarge(format!("SQL: {error}")),
-            None | Some(ErrorCode::Unknown) if error.to_string().starts_with("no such table") => {
-                Error::Invalid(format!("SQL: {error}; a type has one only after `keep_table` or `instep table`"))
+        let is_failed_write = error.sqlite_extended_error_code() == Some(ffi::SQLITE_IOERR_WRITE);
+        match error.sqlite_error_code() {
+            Some(ErrorCode::DiskFull) => Self::NoRoom,
+            // SQLite says no more than this of a quota that is used up.
+            Some(ErrorCode::SystemIoFailure) if is_failed_write => Self::NoRoom,
+            Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::SystemIoFailure) => {
+                Self::Damaged(error)
             }
-            None | Some(ErrorCode::Unknown | ErrorCode::TypeMismatch) => Error::Invalid(format!("SQL: {error}")),
-            Some(_) => Error::Io(io::Error::other(format!("the database of tables failed: {error}"))),
-        })
+            Some(ErrorCode::TooBig | ErrorCode::OutOfMemory) => Error::TooLarge(format!("SQL: {error}")).into(),
+            None
+            | Some(
+                ErrorCode::Unknown | ErrorCode::TypeMismatch | ErrorCode::ConstraintViolation | ErrorCode::ReadOnly,
+            ) => Self::Statement(error),
+            Some(_) => Error::Io(io::Error::other(format!("the database of tables failed: {error}"))).into(),
+        }
+    }
+}
+
+impl Failure {
+    /// For the failure of a statement that works on any sound database.
+    pub fn of_our_own(self) -> Self {
+        match self {
+            Self::Statement(error) => Self::Damaged(error),
+            other => other,
+        }
     }
 }
 
@@ -45,7 +64,12 @@ impl From<Failure> for Error {
     fn from(failure: Failure) -> Self {
         match failure {
             Failure::Damaged(error) => Self::Io(io::Error::new(io::ErrorKind::InvalidData, error)),
+            Failure::NoRoom => Self::StorageFull,
             Failure::Other(error) => error,
+            Failure::Statement(error) if error.to_string().starts_with("no such table") => {
+                Self::Invalid(format!("SQL: {error}; a type has one only after `keep_table` or `instep table`"))
+            }
+            Failure::Statement(error) => Self::Invalid(format!("SQL: {error}")),
         }
     }
 }

@@ -21,12 +21,10 @@ mod definitions;
 mod error;
 mod reader;
 mod schema;
+mod shortage;
 mod writer;
 
-use std::{
-    thread,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use instep_device::{Error, Result, Space};
 use serde_json::Value;
@@ -39,6 +37,8 @@ pub use crate::{
 
 /// A waiting query rests this many times as long as its last run took, so that a busy space cannot make it take a core.
 const REST_RATIO: u32 = 4;
+/// A longer one, such as the making of a table, does not lengthen that rest.
+const USUAL_CATCH_UP: Duration = Duration::from_secs(1);
 
 /// Tables and queries. All of it works offline.
 pub trait Sql {
@@ -70,7 +70,7 @@ impl Sql for Space {
     }
 
     fn query(&self, sql: &str, params: &[Value]) -> Result<Rows> {
-        self.derived(Database::new)?.query(self, sql, params)
+        self.derived(Database::new)?.query(self, sql, params).map(|(rows, _)| rows)
     }
 
     fn query_after(&self, sql: &str, params: &[Value], after: &str, timeout: Duration) -> Result<Rows> {
@@ -79,17 +79,18 @@ impl Sql for Space {
         loop {
             let cursor = self.event_cursor();
             let run_started = Instant::now();
-            let rows = self.query(sql, params)?;
-            let rested_at = Instant::now() + REST_RATIO * run_started.elapsed();
+            let (rows, statement_took) = self.derived(Database::new)?.query(self, sql, params)?;
+            let run_took = run_started.elapsed().min(statement_took + USUAL_CATCH_UP);
+            let rested_at = Instant::now() + REST_RATIO * run_took;
             if rows.next != after || left().is_zero() {
                 return Ok(rows);
             }
+            // After a time-out it runs once more too, since a result can depend on the clock.
             match self.events(cursor, left()) {
-                Ok(events) if events.is_empty() => return Ok(rows),
                 Ok(_) | Err(Error::EventsMissed) => {}
                 Err(error) => return Err(error),
             }
-            thread::sleep(rested_at.saturating_duration_since(Instant::now()).min(left()));
+            self.pause(rested_at.saturating_duration_since(Instant::now()).min(left()))?;
         }
     }
 }

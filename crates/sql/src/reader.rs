@@ -66,12 +66,16 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub fn open(file: &Path, is_closed: Arc<AtomicBool>) -> Result<Self> {
-        let connection = connect(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        let mut connection = connect(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, RESULT_BYTES as i32)?;
         // Otherwise a misspelt "column" is taken for text.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
         connection.authorizer(Some(|context: AuthContext<'_>| match context.action {
             AuthAction::Pragma { pragma_name, .. } if PRAGMAS.contains(&pragma_name) => Authorization::Allow,
+            // It takes a pointer from a parameter.
+            AuthAction::Function { function_name } if function_name.eq_ignore_ascii_case("fts3_tokenizer") => {
+                Authorization::Deny
+            }
             // SQLite counts these as reading, but they open other files or outlast the statement.
             AuthAction::Pragma { .. }
             | AuthAction::Attach { .. }
@@ -80,16 +84,25 @@ impl Reader {
             | AuthAction::Savepoint { .. }
             | AuthAction::Unknown { .. } => Authorization::Deny,
             _ => Authorization::Allow,
-        }));
+        }))?;
         Ok(Self { connection, is_closed })
     }
 
-    /// `incomplete` names the tables that lack objects.
-    pub fn query(&self, sql: &str, params: &[Value], incomplete: &[String]) -> Result<Rows> {
+    /// Runs `read`, to which the database stays as it is now.
+    pub fn on_snapshot<T>(&mut self, read: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
         let deadline = Instant::now() + QUERY_TIME;
         let is_closed = self.is_closed.clone();
         let must_stop = move || is_closed.load(Relaxed) || Instant::now() > deadline;
-        self.connection.progress_handler(STEPS_PER_LOOK, Some(must_stop));
+        self.connection.progress_handler(STEPS_PER_LOOK, Some(must_stop))?;
+        let mut statement = self.connection.prepare_cached("SELECT 1 FROM sqlite_schema")?;
+        // A snapshot lasts while any statement is unfinished.
+        let mut unfinished = statement.raw_query();
+        unfinished.next()?;
+        read(self)
+    }
+
+    /// Call this [on a snapshot](Self::on_snapshot). `incomplete` names the tables that lack objects.
+    pub fn query(&self, sql: &str, params: &[Value], incomplete: &[String]) -> Result<Rows> {
         if sql.contains('\0') {
             return Err(Error::Invalid("SQL cannot have a NUL character: pass such text as a parameter".into()).into());
         }
@@ -97,7 +110,7 @@ impl Reader {
         if !statement.readonly() || statement.column_count() == 0 {
             return Err(not_a_read());
         }
-        let columns = Vec::from_iter(statement.column_names().into_iter().map(String::from));
+        let columns = Vec::from_iter(statement.column_names().map(String::from));
         let mut found = statement.query(params_from_iter(params.iter().map(cell_of))).map_err(explain)?;
         let mut rows = Vec::new();
         let mut bytes = 0;
@@ -125,10 +138,8 @@ impl Reader {
         let mut schema =
             self.connection.prepare("SELECT tbl_name, rootpage FROM sqlite_schema WHERE type IN ('table', 'index')")?;
         let mut parts = schema.raw_query();
-        // From its first row on, this keeps one version of the schema, in which pages and handles mean the same throughout.
-        let mut next = parts.next()?;
         let read = self.sources_of(sql.trim_start_matches([';', ' ', '\n']))?;
-        while let Some(part) = next {
+        while let Some(part) = parts.next()? {
             let table: String = part.get(0)?;
             if tables.contains(&table) {
                 let sources = match part.get(1)? {
@@ -139,7 +150,6 @@ impl Reader {
                     return Ok(true);
                 }
             }
-            next = parts.next()?;
         }
         Ok(false)
     }
@@ -171,12 +181,17 @@ fn not_a_read() -> Failure {
 
 fn explain(error: rusqlite::Error) -> Failure {
     match error.sqlite_error_code() {
+        None if error == rusqlite::Error::Empty => not_a_read(),
         Some(ErrorCode::AuthorizationForStatementDenied | ErrorCode::ReadOnly) => not_a_read(),
         Some(ErrorCode::OperationInterrupted) => {
             Error::Invalid(format!("the query was stopped after {QUERY_TIME:?}: it may never end, or lack an index"))
                 .into()
         }
-        _ => error.into(),
+        // A reader writes only what it sorts, so the database is not at fault.
+        _ => match error.into() {
+            Failure::NoRoom => Error::StorageFull.into(),
+            failure => failure,
+        },
     }
 }
 

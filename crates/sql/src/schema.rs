@@ -7,6 +7,8 @@ use crate::Table;
 
 /// The most indexes of a table, and the most fields of an index or a search.
 const MOST: usize = 16;
+/// It changes with these statements, so that the tables of another release are made afresh.
+pub(crate) const VERSION: u32 = 1;
 
 pub(crate) fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
@@ -89,11 +91,20 @@ pub(crate) fn create_indexes(ty: &TypeName, definition: &Table) -> Vec<String> {
     statements
 }
 
+/// A list or an object is searched by what it holds. Its JSON text has escapes, and the names of its fields.
+fn searched_text(row: &str, field: &str) -> String {
+    let path = path(field);
+    format!(
+        "CASE WHEN json_type({row}.value, {path}) IN ('array', 'object')
+         THEN (SELECT group_concat(atom, ' ') FROM json_tree({row}.value, {path}) WHERE type IN ('text', 'integer', 'real'))
+         ELSE {row}.value->>{path} END"
+    )
+}
+
 fn create_search(ty: &TypeName, fields: &[String]) -> [String; 5] {
     let (table, search) = (quoted(ty.as_str()), quoted(&search_table(ty)));
     let columns = Vec::from_iter(fields.iter().map(|field| quoted(field))).join(", ");
-    let values =
-        |row: &str| Vec::from_iter(fields.iter().map(|field| format!("{row}.value->>{}", path(field)))).join(", ");
+    let values = |row: &str| Vec::from_iter(fields.iter().map(|field| searched_text(row, field))).join(", ");
     let (old, new) = (values("old"), values("new"));
     let insert = format!("INSERT INTO {search} (rowid, id, {columns}) SELECT new.rowid, new.id, {new}");
     let delete = format!("DELETE FROM {search} WHERE rowid = old.rowid");

@@ -31,6 +31,8 @@ const PAGE: usize = 8192;
 const REMAKE_SHARE: u64 = 5;
 /// unless they are fewer than this.
 const REMAKE_ROWS: u64 = 256;
+/// How often one query makes the tables afresh, because the device has forgotten what has changed meanwhile.
+const FRESH_STARTS: u32 = 4;
 /// Steps of SQLite's machine between two looks at whether to stop.
 pub(crate) const STEPS_PER_LOOK: i32 = 200;
 
@@ -68,13 +70,13 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn open(folder: &Path, file: &Path, is_closed: Arc<AtomicBool>) -> Result<Self> {
-        let connection = connect(file, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?;
+        let mut connection = connect(file, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?;
         // It writes, which would keep a database on a full disk from opening.
         if file.metadata()?.len() == 0 {
             connection.execute_batch("PRAGMA auto_vacuum = FULL")?;
         }
         connection.execute_batch(SETUP)?;
-        connection.progress_handler(STEPS_PER_LOOK, Some(move || is_closed.load(Relaxed)));
+        connection.progress_handler(STEPS_PER_LOOK, Some(move || is_closed.load(Relaxed)))?;
         let state = connection.query_row(r#"SELECT cursor, tables FROM "$state""#, [], |row| {
             Ok((row.get::<_, String>(0)?, row.get::<_, String>(1)?))
         });
@@ -82,15 +84,13 @@ impl Writer {
             Some((cursor, tables)) => (cursor.parse().ok(), serde_json::from_str(&tables).map_err(damaged)?),
             None => (None, Definitions::new()),
         };
+        let version: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        let cursor = cursor.filter(|_| version == schema::VERSION);
         let wanted = match definitions::load(folder)? {
             Some(wanted) => wanted,
             None => definitions::store(folder, &built).map(|()| built.clone())?,
         };
         Ok(Self { connection, folder: folder.into(), wanted, built, cursor, saves: None })
-    }
-
-    pub fn types(&self) -> impl Iterator<Item = &TypeName> {
-        self.built.keys()
     }
 
     /// Makes, changes or drops a table. Only a definition that SQLite has accepted is stored.
@@ -100,7 +100,10 @@ impl Writer {
             Some(table) => wanted.insert(ty.clone(), schema::check(table).map(|()| table.clone())?),
             None => wanted.remove(ty),
         };
-        self.build(space, &wanted)?;
+        if table.is_some() && wanted != self.wanted {
+            rehearse(&wanted)?;
+        }
+        self.build(space, &wanted).map_err(Failure::of_our_own)?;
         self.want(wanted)
     }
 
@@ -119,21 +122,40 @@ impl Writer {
         Ok(())
     }
 
-    /// Brings all tables up to what the device had at the call. Their sizes are taken from a recent `status`.
-    pub fn catch_up(&mut self, space: &Space, status: &Status) -> Result<()> {
-        let saves = space.saves()?;
-        loop {
-            if self.cursor.is_none() || self.built != self.wanted {
-                self.build(space, &self.wanted.clone())?;
+    /// Brings all tables up to what the device had at the call, with its own batches whole. Names those that lack objects.
+    pub fn catch_up(&mut self, space: &Space) -> Result<Vec<String>> {
+        let mut fresh_starts = 0;
+        let status = loop {
+            // Writes may wait for a pass, so this comes before.
+            self.build(space, &self.wanted.clone()).map_err(Failure::of_our_own)?;
+            let pass = || {
+                // What is not pending by now has its row after the pass.
+                let status = space.status()?;
+                self.pass(space, &status).map(|()| status)
+            };
+            match space.read_whole(pass) {
+                Err(Failure::Other(Error::CursorExpired(_))) if fresh_starts < FRESH_STARTS => self.cursor = None,
+                Err(Failure::Other(Error::CursorExpired(_))) => {
+                    return Err(
+                        Error::NotHeld("objects are arriving faster than their tables can be made".into()).into()
+                    );
+                }
+                outcome => break outcome.map_err(Failure::of_our_own)?,
             }
-            if self.built.is_empty() {
-                return Ok(());
-            }
-            match self.apply_changes(space, status) {
-                Err(Failure::Other(Error::CursorExpired(_))) => self.cursor = None,
-                outcome => break outcome?,
-            }
+            fresh_starts += 1;
+        };
+        let is_pending = |ty: &TypeName| status.by_type.iter().any(|(of, counts)| of == ty && counts.pending > 0);
+        let types = self.built.keys().filter(|ty| !status.index_complete || is_pending(ty));
+        Ok(types.flat_map(|ty| [ty.as_str().to_owned(), schema::search_table(ty)]).collect())
+    }
+
+    /// The tables' sizes are taken from a recent `status`.
+    fn pass(&mut self, space: &Space, status: &Status) -> Result<()> {
+        if self.built.is_empty() {
+            return Ok(());
         }
+        let saves = space.saves()?;
+        self.apply_changes(space, status)?;
         if self.saves != Some(saves) {
             self.clear_saved(space)?;
             self.saves = Some(saves);
@@ -143,7 +165,7 @@ impl Writer {
 
     /// Writes a database with only the rows of now to a new `file`. This one has old ones in free space and in its search indexes.
     pub fn copy_live_rows(&mut self, space: &Space, file: &Path) -> Result<()> {
-        self.catch_up(space, &space.status()?)?;
+        self.catch_up(space)?;
         for (ty, _) in self.built.iter().filter(|(_, table)| !table.search.is_empty()) {
             let search = quoted(&schema::search_table(ty));
             self.connection.execute(&format!("INSERT INTO {search} ({search}) VALUES ('rebuild')"), [])?;
@@ -169,6 +191,7 @@ impl Writer {
         for (ty, table) in wanted.iter().filter(|(ty, _)| !stays(ty)) {
             make_table(&transaction, space, ty, table)?;
         }
+        transaction.pragma_update(None, "user_version", schema::VERSION)?;
         commit(transaction, &cursor, wanted)?;
         self.built = wanted.clone();
         self.cursor = Some(cursor);
@@ -236,6 +259,18 @@ impl Writer {
         }
         Ok(transaction.commit()?)
     }
+}
+
+/// Fails if SQLite does not accept these tables. After that, no failure to make them is the app's fault.
+fn rehearse(tables: &Definitions) -> Result<()> {
+    let empty = Connection::open_in_memory()?;
+    for ty in tables.keys() {
+        empty.execute_batch(&schema::create_table(ty))?;
+    }
+    for (ty, table) in tables {
+        empty.execute_batch(&schema::create_indexes(ty, table).join(";"))?;
+    }
+    Ok(())
 }
 
 fn damaged(cause: impl std::error::Error + Send + Sync + 'static) -> Failure {

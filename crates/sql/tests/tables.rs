@@ -223,6 +223,7 @@ fn what_is_no_plain_read_fails_by_name_and_changes_nothing() {
         (&format!("VACUUM INTO '{}'", other.display()), "only reads"),
         ("SELECT 1; DROP TABLE 'order'", "Multiple statements"),
         ("SELEC 1", "syntax error"),
+        ("SELECT FTS3_tokenizer('simple')", "not authorized"),
         ("SELECT * FROM photo", "no such table: photo; a type has one only after `keep_table`"),
         ("SELECT ?", "number of parameters"),
         (&format!("{endless} SELECT count(*) FROM n"), "stopped after 10s"),
@@ -322,4 +323,130 @@ fn an_erased_row_leaves_the_database_its_log_and_its_search_index_without_a_quer
         let found = tablet.rows("SELECT id FROM order_search('roof') ORDER BY id");
         assert_eq!(found, tablet.rows(r#"SELECT id FROM "order" ORDER BY id"#));
     }
+}
+
+#[test]
+fn a_read_that_has_met_a_write_or_a_refusal_is_made_again() {
+    let (cluster, mut tablet) = start();
+    tablet.restart();
+    let space = &tablet.space;
+    cluster.grant(space.id(), &[tablet.device.id()], Role::Reader);
+    let mut counts = Vec::new();
+    let pass = || {
+        counts.push(space.list(&Query::default())?.items.len());
+        if counts == [0] {
+            space.create("order", order("clip"))?;
+        }
+        Ok::<_, Error>(())
+    };
+    space.read_whole(pass).unwrap();
+    let pass = || {
+        counts.push(space.list(&Query::default())?.items.len());
+        tablet.device.go_online();
+        space.sync(PATIENCE)
+    };
+    space.read_whole(pass).unwrap();
+    assert_eq!(counts, [0, 1, 1, 0]);
+}
+
+#[test]
+fn queries_and_lists_see_each_batch_whole_beside_a_busy_writer() {
+    let (_cluster, mut tablet) = start();
+    tablet.restart();
+    let clips = |count: i64| Content::json(&json!({"clips": count}));
+    let new = |ty: &str, count| Vec::from_iter((0..count).map(|_| Write::create(ty.parse().unwrap(), clips(50))));
+    let bins = tablet.space.batch(new("order", 20)).unwrap();
+    tablet.space.batch(new("note", 4000)).unwrap();
+    let notes = Query { ty: "note".parse().ok(), limit: usize::MAX, ..Query::default() };
+    std::thread::scope(|scope| {
+        let read = || {
+            for _ in 0..60 {
+                assert_eq!(tablet.rows(r#"SELECT sum(value->>'clips') FROM "order""#), json!([[1000]]));
+                assert_eq!(tablet.space.list(&notes).unwrap().items.len() % 10, 0);
+            }
+        };
+        let readers = [(); 2].map(|()| scope.spawn(read));
+        for moved in (1..600).take_while(|_| !readers.iter().all(|reader| reader.is_finished())) {
+            let counts = [50 - moved, 50 + moved].into_iter().cycle();
+            let moves = bins.iter().zip(counts).map(|(bin, count)| Write::change(bin.id, clips(count)));
+            tablet.space.batch(moves.chain(new("note", 10))).unwrap();
+        }
+    });
+}
+
+#[test]
+fn an_index_changes_no_result() {
+    let (_cluster, tablet) = start();
+    tablet.space.create("order", Content::json(&json!({"crew": 7, "parts": ["clip"]}))).unwrap();
+    let sql =
+        "SELECT json_group_array(json_extract(value, '$.parts')) FROM 'order' GROUP BY json_extract(value, '$.crew')";
+    for table in [Table::default(), Table::default().index(["crew", "parts"])] {
+        tablet.space.keep_table("order", &table).unwrap();
+        assert_eq!(tablet.rows(sql), json!([[r#"[["clip"]]"#]]));
+    }
+}
+
+#[test]
+fn a_search_finds_the_words_in_lists_and_objects_and_nothing_of_their_json() {
+    let (_cluster, tablet) = start();
+    let id = tablet.space.create("order", order("first")).unwrap().id;
+    let finds = |word| tablet.rows(&format!("SELECT count(*) FROM order_search('{word}')")) == json!([[1]]);
+    assert!(finds("first"));
+    tablet
+        .space
+        .change(id, Content::json(&json!({"title": ["worn\nreplace", {"note": "a\tclip", "km": 12}]})))
+        .unwrap();
+    assert_eq!(["replace", "clip", "12"].map(finds), [true; 3]);
+    assert_eq!(["nreplace", "note", "first"].map(finds), [false; 3]);
+}
+
+#[test]
+fn a_database_whose_schema_makes_no_sense_is_made_again() {
+    let (_cluster, mut tablet) = start();
+    tablet.device.close().unwrap();
+    let file = tablet.derived().join("rows.sqlite");
+    let mut bytes = fs::read(&file).unwrap();
+    let module = bytes.windows(4).position(|word| word == b"fts5").unwrap();
+    bytes[module] ^= 2;
+    fs::write(file, bytes).unwrap();
+    tablet.restart();
+    tablet.space.create("order", order("clip")).unwrap();
+    assert_eq!(tablet.check().len(), 1);
+}
+
+#[test]
+fn a_wait_that_times_out_gives_the_result_of_that_moment() {
+    let (_cluster, mut tablet) = start();
+    tablet.restart();
+    let due = [(tablet.rows("SELECT unixepoch()")[0][0].as_i64().unwrap() + 2).into()];
+    let (sql, wait) = ("SELECT unixepoch() >= ?", Duration::from_secs(3));
+    let first = tablet.space.query(sql, &due).unwrap();
+    assert_eq!(json!(tablet.space.query_after(sql, &due, &first.next, wait).unwrap().rows), json!([[1]]));
+}
+
+#[cfg(unix)]
+#[test]
+fn no_other_user_can_reach_the_tables_also_in_a_folder_that_was_open_to_them() {
+    use std::os::unix::fs::PermissionsExt;
+    let (_cluster, mut tablet) = start();
+    let folder = tablet.folder.path().join("derived");
+    let mode = || fs::metadata(&folder).unwrap().permissions().mode() & 0o777;
+    assert_eq!(mode(), 0o700);
+    fs::set_permissions(&folder, fs::Permissions::from_mode(0o755)).unwrap();
+    tablet.restart();
+    assert_eq!(mode(), 0o700);
+}
+
+#[test]
+fn only_the_spaces_that_were_used_last_keep_their_databases_open() {
+    let (_cluster, mut tablet) = start();
+    tablet.restart();
+    let spaces = Vec::from_iter((1..=12).map(|at| tablet.device.join(SpaceId([at; 32]), Selection::All).unwrap()));
+    for space in &spaces {
+        space.keep_table("order", &Table::default()).unwrap();
+    }
+    // SQLite removes a log when its last connection closes.
+    let is_open = |space: &Space| tablet.folder.path().join(format!("derived/{}/rows.sqlite-wal", space.id())).exists();
+    assert!(!spaces[..4].iter().any(is_open) && spaces[4..].iter().all(is_open));
+    assert_eq!(json!(spaces[0].query("SELECT count(*) FROM 'order'", &[]).unwrap().rows), json!([[0]]));
 }

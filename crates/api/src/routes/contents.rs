@@ -32,38 +32,51 @@ pub async fn get_content(space: Joined, Path(path): Path<ObjectPath>) -> Result<
 )]
 pub async fn list_contents(space: Joined, filter: Query<Filter>, paging: Query<Paging>) -> Result<Json<Contents>> {
     let query = filter.0.query(&paging.0)?;
-    let list = move |space: Space| {
-        // Damage can take objects from the index at any time, and they can be back soon after.
-        let was_complete = space.status()?.index_complete;
-        let page = space.list(&query)?;
-        let index_complete = was_complete && space.status()?.index_complete;
-        let mut contents = Contents { objects: Vec::new(), index_complete, next: page.next };
-        let mut carried = 0;
-        for entry in page.items {
-            if carried >= limits::CONTENT_PAGE_BYTES {
-                contents.next = contents.objects.last().map(|last| last.id);
-                break;
-            }
-            let id = entry.id;
-            let content = match content(&space, entry) {
-                // Its creation has been refused since it was listed.
-                Err(_) if matches!(space.entry(id), Err(device::Error::NotFound(_))) => continue,
-                Err(error) if error.error == Code::Erased => {
-                    let device::Entry { ty, state, .. } = space.entry(id)?;
-                    Content { id, ty, state, deleted: true, json: None, bytes: None }
-                }
-                content => content?,
-            };
-            carried += content.json.as_ref().map_or(0, |json| json.0.len());
-            carried += content.bytes.as_ref().and_then(|bytes| bytes.data.as_ref()).map_or(0, |data| data.0.len());
-            contents.objects.push(content);
-        }
-        Ok(Json(contents))
-    };
-    space.call(list).await
+    space.call(move |space| space.read_whole(|| page_of_contents(&space, &query)).map(Json)).await
 }
 
+fn page_of_contents(space: &Space, query: &device::Query) -> Result<Contents> {
+    // Damage can take objects from the index at any time, and they can be back soon after.
+    let was_complete = space.status()?.index_complete;
+    let page = space.list(query)?;
+    let index_complete = was_complete && space.status()?.index_complete;
+    let mut contents = Contents { objects: Vec::new(), index_complete, next: page.next };
+    let mut carried = 0;
+    for entry in page.items {
+        if carried >= limits::CONTENT_PAGE_BYTES {
+            contents.next = contents.objects.last().map(|last| last.id);
+            break;
+        }
+        let id = entry.id;
+        let content = match content(space, entry) {
+            // Its creation has been refused since it was listed.
+            Err(_) if matches!(space.entry(id), Err(device::Error::NotFound(_))) => continue,
+            Err(error) if error.error == Code::Erased => {
+                let device::Entry { ty, state, .. } = space.entry(id)?;
+                Content { id, ty, state, deleted: true, json: None, bytes: None }
+            }
+            content => content?,
+        };
+        carried += content.json.as_ref().map_or(0, |json| json.0.len());
+        carried += content.bytes.as_ref().and_then(|bytes| bytes.data.as_ref()).map_or(0, |data| data.0.len());
+        contents.objects.push(content);
+    }
+    Ok(contents)
+}
+
+/// The device may have given the content up since `entry` was read, as it does once an on-demand object is saved.
 fn content(space: &Space, entry: device::Entry) -> Result<Content> {
+    let id = entry.id;
+    match content_at(space, entry) {
+        Err(error) if error.error == Code::NotHeld => match space.entry(id)? {
+            entry if entry.state == device::State::Skipped => content_at(space, entry),
+            _ => Err(error),
+        },
+        outcome => outcome,
+    }
+}
+
+fn content_at(space: &Space, entry: device::Entry) -> Result<Content> {
     let (entry, history, value) = at_one_instant(space, entry)?;
     let Entry { id, ty, state, .. } = entry.into();
     let of_kind = |kind| history.iter().filter(move |change| change.kind == Some(kind));

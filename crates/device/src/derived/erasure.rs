@@ -7,7 +7,7 @@ use std::{
     fs, io,
     sync::{Arc, Mutex, OnceLock, Weak},
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use instep_disk::durable;
@@ -25,6 +25,8 @@ const STAMP: &str = "last-erasure";
 const ROWS: &str = "rows.";
 /// The thread rests this many times as long as it has worked, so that a run of erasures leaves time for queries.
 const REST_RATIO: u32 = 4;
+/// A wipe that has failed is tried again after this long.
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// A thread that runs only while there is something to wipe.
 #[derive(Default)]
@@ -53,19 +55,24 @@ impl Derivations {
         due.get_or_insert_default().insert(space);
     }
 
-    fn next_due(&self) -> Option<SpaceId> {
+    /// The thread has to end if there are none.
+    fn take_due(&self) -> Option<BTreeSet<SpaceId>> {
         let mut due = locked(&self.wiper.due);
         due.take_if(|due| due.is_empty());
-        due.as_mut()?.pop_first()
+        due.as_mut().map(std::mem::take)
     }
 
     fn wipe_all_due(&self) {
-        while let Some(space) = self.next_due() {
+        for space in std::iter::from_fn(|| self.take_due()).flatten() {
             let began = Instant::now();
             let Some(driver) = self.wiper.driver.wait().upgrade() else { return };
             match self.wipe(&Space::new(driver, space)) {
                 Ok(()) | Err(Error::Closed | Error::NotJoined(_)) => {}
-                Err(error) => tracing::warn!(%error, "cannot wipe erased objects from the tables' files"),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot wipe erased objects from the tables' files yet");
+                    locked(&self.wiper.due).get_or_insert_default().insert(space);
+                    thread::sleep(RETRY_PAUSE);
+                }
             }
             thread::sleep(REST_RATIO * began.elapsed());
         }

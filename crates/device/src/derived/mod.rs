@@ -5,22 +5,29 @@ mod erasure;
 
 use std::{
     any::Any,
-    collections::{HashMap, hash_map::Entry},
+    collections::{HashMap, VecDeque, hash_map::Entry},
     fs, io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
+use instep_disk::durable;
 use instep_model::{SpaceId, TreeId};
 
 use crate::{ChangedCursor, Error, Result, Space, driver::locked};
 
 const FOLDER: &str = "derived";
+/// Only the spaces that were used last keep their files open.
+const SPACES_AWAKE: usize = 8;
 
 /// The open files of what is derived from one space.
 pub trait Derived: Any + Send + Sync {
     /// Ends all work in its folder, for good. It may wait for calls on the device.
     fn close(&self);
+
+    /// Closes its files until its next use, and says whether it has. It does not while it is in use.
+    fn rest(&self) -> bool;
 
     /// Returns once none of its files has anything of the objects that were erased before the call.
     ///
@@ -35,6 +42,8 @@ pub(crate) struct Derivations {
     wiper: erasure::Wiper,
     /// `None` once the device is closing.
     open: Mutex<Option<HashMap<SpaceId, Arc<dyn Derived>>>>,
+    /// Those that may have open files. The last was used last.
+    awake: Mutex<VecDeque<Arc<dyn Derived>>>,
 }
 
 impl Derivations {
@@ -47,8 +56,34 @@ impl Derivations {
         self.folder.join(space.to_string())
     }
 
-    /// Finishes for the spaces whose leaving a crash has cut short.
+    /// SQLite makes files that any user can read, so their folder keeps other users out.
+    fn make_private_folder(&self) -> io::Result<()> {
+        durable::make_folder(&self.folder)?;
+        self.shut_others_out();
+        Ok(())
+    }
+
+    fn shut_others_out(&self) {
+        // This fails if there is no folder, or if its file system has no modes. Then the store's files have none either.
+        #[cfg(unix)]
+        fs::set_permissions(&self.folder, std::os::unix::fs::PermissionsExt::from_mode(0o700)).ok();
+    }
+
+    fn note_use(&self, used: &Arc<dyn Derived>) {
+        let mut awake = locked(&self.awake);
+        awake.retain(|other| !Arc::ptr_eq(other, used));
+        awake.push_back(used.clone());
+        let surplus = awake.len().saturating_sub(SPACES_AWAKE);
+        let oldest = Vec::from_iter(awake.drain(..surplus));
+        drop(awake);
+        for busy in oldest.into_iter().filter(|derived| !derived.rest()) {
+            locked(&self.awake).push_front(busy);
+        }
+    }
+
+    /// Finishes for the spaces whose leaving a crash has cut short. The folder may have been copied with another mode.
     pub fn keep_only(&self, joined: &[SpaceId]) -> io::Result<()> {
+        self.shut_others_out();
         for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
             if let Ok(space) = entry.file_name().to_string_lossy().parse()
                 && !joined.contains(&space)
@@ -84,14 +119,26 @@ impl Space {
     pub fn derived<T: Derived>(&self, open: impl FnOnce(PathBuf) -> T) -> Result<Arc<T>> {
         self.driver.ensure_writable()?;
         let derivations = &self.driver.derivations;
-        let mut all = locked(&derivations.open);
-        let all = all.as_mut().ok_or(Error::Closed)?;
+        let mut guard = locked(&derivations.open);
+        let all = guard.as_mut().ok_or(Error::Closed)?;
         if let Entry::Vacant(entry) = all.entry(self.id()) {
-            derivations.prepare(self.id(), self.driver.read(|replica| replica.last_erasure(self.id()))?)?;
+            let last_erasure = self.driver.read(|replica| replica.last_erasure(self.id()))?;
+            derivations.make_private_folder()?;
+            derivations.prepare(self.id(), last_erasure)?;
             entry.insert(Arc::new(open(derivations.folder_of(self.id()))));
         }
-        let derived: Arc<dyn Any + Send + Sync> = all[&self.id()].clone();
+        let derived = all[&self.id()].clone();
+        drop(guard);
+        derivations.note_use(&derived);
+        let derived: Arc<dyn Any + Send + Sync> = derived;
         Ok(derived.downcast().expect("only one kind of thing is derived"))
+    }
+
+    /// Sleeps, but not past the device's closing.
+    pub fn pause(&self, time: Duration) -> Result<()> {
+        self.driver.ensure_unforked()?;
+        self.driver.events.wait_for_closing(time);
+        Ok(())
     }
 
     /// A cursor from which [`Space::changed`] lists only what changes after this call.

@@ -12,6 +12,7 @@ mod jobs;
 mod links;
 mod turns;
 mod waiters;
+mod whole_reads;
 
 use std::{
     cell::Cell,
@@ -87,6 +88,7 @@ pub(crate) struct Driver {
     /// The process that has the threads. A fork has a copy of the memory, in which any lock may be held for ever.
     process: u32,
     read_only: bool,
+    gate: whole_reads::Gate,
     pub(crate) stager: Stager,
     pub(crate) put_turns: turns::Turns,
     pub(crate) events: Arc<EventLog>,
@@ -190,6 +192,7 @@ impl Driver {
             thread_id,
             process: process::id(),
             read_only: options.read_only,
+            gate: whole_reads::Gate::new(),
             stager,
             put_turns: Default::default(),
             events,
@@ -270,6 +273,16 @@ impl Driver {
         result
     }
 
+    /// [`Driver::update`], for a change that reads can see.
+    pub(crate) fn update_for_app<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
+        self.ensure_writable()?;
+        let passage = self.gate.enter();
+        self.update(|core, now| {
+            passage.count_change();
+            change(core, now)
+        })
+    }
+
     /// Holds up a write while the disk is far behind. If that lasts, the write goes ahead: its fsync then shows whether
     /// the disk is slow or hung.
     pub(crate) fn wait_for_disk(&self) -> Result<()> {
@@ -306,7 +319,11 @@ impl Driver {
         let (tell, told) = mpsc::sync_channel(1);
         let shared = &*self.shared;
         shared.calls.fetch_add(1, Relaxed);
+        let passage = (effect == Effect::Change).then(|| self.gate.enter());
         let made = shared.update(|core, now| {
+            if let Some(passage) = passage {
+                passage.count_change();
+            }
             let (commit, value) = change(core, now)?;
             core.when_durable(commit, effect, Box::new(move |outcome| drop(tell.send(outcome))));
             Ok((

@@ -24,6 +24,7 @@ impl Local {
         if let Some(tree) = self.outbox.changes.get(&seq).map(|queued| queued.tree) {
             self.outbox.upset(tree);
         }
+        core.taken_back += 1;
         self.unqueue(core, seq)
     }
 

@@ -197,6 +197,11 @@ impl Replica {
         self.core.lately_saved.count()
     }
 
+    /// How many local changes have ceased to count since the replica was opened, as when they were refused.
+    pub fn taken_back(&self) -> u64 {
+        self.core.taken_back
+    }
+
     /// Moves the cursor a bounded step, past at most `limit` objects. It stays as it is once there are no more.
     /// A crash can take back what it has passed, so give it out only once [`Replica::make_durable`] is.
     pub fn changed(&self, space: SpaceId, cursor: &mut ChangedCursor, limit: usize) -> Result<Vec<Changed>> {

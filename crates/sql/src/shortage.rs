@@ -1,0 +1,35 @@
+//! When tables that have not fitted on the disk are tried again. Each try fills the disk for a moment, and so stops syncing.
+
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use instep_disk::{Disk, RealDisk};
+use instep_wire::Backoff;
+
+const PAUSES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
+/// A pause ends early once the free space has doubled, and has grown by this much too.
+const MORE_BYTES: u64 = 1 << 20;
+
+/// The last failure to make the tables.
+pub(crate) struct Shortage {
+    at: Instant,
+    pause: Duration,
+    free_bytes: u64,
+}
+
+impl Shortage {
+    pub fn following(last: Option<Self>, folder: &Path) -> Self {
+        let pause = PAUSES.following(last.map_or(Duration::ZERO, |last| last.pause));
+        Self { at: Instant::now(), pause, free_bytes: free_bytes(folder) }
+    }
+
+    pub fn lasts(&self, folder: &Path) -> bool {
+        self.at.elapsed() < self.pause && free_bytes(folder).saturating_sub(MORE_BYTES) / 2 <= self.free_bytes
+    }
+}
+
+fn free_bytes(folder: &Path) -> u64 {
+    RealDisk::open(folder).map_or(0, |disk| disk.room().free_bytes)
+}
