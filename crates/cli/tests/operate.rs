@@ -4,6 +4,7 @@ mod backups;
 mod erasing;
 mod fleet;
 mod journal;
+mod late_cutoffs;
 mod reshaping;
 mod restoring;
 mod retention;

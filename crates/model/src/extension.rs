@@ -50,6 +50,15 @@ pub enum Extension {
     },
     /// Gives devices names for people. It is optional.
     Label(Vec<(DeviceId, String)>),
+    /// Announces a cutoff. Writes to its periods wait until a later time is told. It is optional.
+    Seal {
+        /// The type, by its plain name.
+        ty: TypeName,
+        /// The signer's time.
+        now_ms: u64,
+        /// The periods that end by this time are sealed.
+        end_ms: u64,
+    },
 }
 
 /// An extension that this version cannot parse.
@@ -62,7 +71,7 @@ pub struct UnknownExtension {
 impl Extension {
     /// The extension as the payload of a change.
     pub fn payload(&self) -> Payload {
-        let first = if matches!(self, Self::Label(_)) { OPTIONAL } else { CRITICAL };
+        let first = if matches!(self, Self::Label(_) | Self::Seal { .. }) { OPTIONAL } else { CRITICAL };
         let bytes = postcard::to_extend(self, vec![first]).expect("an extension has no part that fails to encode");
         Payload::Inline(bytes.into())
     }

@@ -103,7 +103,7 @@ impl TypeRights {
 }
 
 /// All that a member is given.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Grant {
     /// A role, in every type.
     Role(Role),

@@ -194,6 +194,9 @@ impl Members {
             Extension::Expire { ty, now_ms, .. } if ty.is_plain() => {
                 self.retention.entry(ty).or_default().tell_time(now_ms);
             }
+            Extension::Seal { ty, now_ms, end_ms } if ty.is_plain() => {
+                self.retention.entry(ty).or_default().seal(now_ms, end_ms);
+            }
             _ => {}
         }
         match Deletion::of(self.space, &TypeName::members(), change.tree(), change) {
@@ -315,6 +318,11 @@ impl Members {
     /// How many devices any grant or revocation has named.
     pub fn named(&self) -> usize {
         self.members.len()
+    }
+
+    /// Those devices, in order of id.
+    pub fn named_devices(&self) -> impl Iterator<Item = DeviceId> {
+        self.members.keys().copied()
     }
 
     /// The space's name, once it has been created.

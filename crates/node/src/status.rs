@@ -345,6 +345,8 @@ pub enum AdminRequest {
     },
     /// Answered by [`AdminReply::Clock`]. Any key may ask it, since a space's own admins set retention too.
     Clock,
+    /// Answered by [`AdminReply::Safeguards`].
+    Safeguards,
 }
 
 /// The answer, in `ToDevice::Admin`.
@@ -364,6 +366,9 @@ pub enum AdminReply {
     Roster(Roster),
     /// The node's time of day, in milliseconds since 1970.
     Clock(u64),
+    /// What has to be signed afresh in the spaces that the node has closed for it. A device holds those edits, but cannot
+    /// bring them back.
+    Safeguards(BTreeMap<SpaceId, Vec<instep_rules::Safeguard>>),
 }
 
 impl AdminRequest {

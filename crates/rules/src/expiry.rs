@@ -68,7 +68,7 @@ impl PeriodWatch {
         let Some((rule, due_ms)) = retention.rule().zip(retention.due_ms(now_ms)) else { return expiry };
         for (end_ms, seen) in self.0.range(..=due_ms) {
             let mut quiet_ms = if rule.even_if_edited { 0 } else { seen.since_ms.saturating_add(rule.period_ms()) };
-            if let Some(grown_ms) = seen.grown_ms.filter(|_| *end_ms == retention.undated_end_ms()) {
+            if let Some(grown_ms) = seen.grown_ms.filter(|_| retention.is_undated(*end_ms)) {
                 quiet_ms = quiet_ms.max(grown_ms.saturating_add(rule.keep_ms));
             }
             if now_ms < quiet_ms {

@@ -6,11 +6,13 @@
 //!
 //! [`Agreement`] chooses the next map, and [`Change`] moves spaces to other owners.
 //! [`OpenOffers`] is a device's rule: when it may call a refusal final.
-//! [`Deletions`] says what is dead, and when its records may go. [`PeriodWatch`] says when a period may expire.
+//! [`Deletions`] says what is dead, and when its records may go. [`PeriodWatch`] says when a period may expire,
+//! and [`Cutoff`] when an owner may log that.
 //! [`Contest`] lets at most one first put of a name be logged.
 
 mod agreement;
 mod claims;
+mod cutoffs;
 mod deletions;
 mod expiry;
 mod holding;
@@ -26,6 +28,7 @@ mod voting;
 
 pub use agreement::{Agreement, Step, Tally, Told, Witness};
 pub use claims::{Claimer, Contest};
+pub use cutoffs::{Cutoff, Safeguard};
 pub use deletions::{Cause, Deletions, Departure, Listing, Reliance, Subject};
 pub use expiry::{Expiry, PeriodWatch};
 pub use holding::{Finding, Holders, Holding, Search};

@@ -341,7 +341,8 @@ pub enum Verdict {
     NoRoom,
     /// Its sender's role has been edited since the offer's standing. If it is still wanted, offer it again with this one.
     Outdated(crate::Standing),
-    /// Another first put has a claim to one of its names, and is not yet saved or given up. Offer it again after a pause.
+    /// Another first put has a claim to one of its names, and is not yet saved or given up. Or one of its periods is
+    /// sealed. Offer it again after a pause.
     Contested,
 }
 

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
 use instep_backup::Intent;
@@ -14,7 +14,7 @@ use serde_json::json;
 use super::cluster::expire::note_before_rule;
 use super::journal::JournalFolder;
 use super::space::{Access, in_space, space_id, space_to_read};
-use super::survey::{Depth, Survey};
+use super::survey::{ClusterClock, Depth, Survey};
 use crate::exit::bad_input;
 use crate::output::{Format, count, is_answered_yes, note, plain};
 
@@ -89,21 +89,22 @@ pub async fn run(Retain { space: given, ty, keep, even_if_edited, yes, access, f
             rules.len() < RETAINED_TYPES || rules.contains_key(&ty),
             bad_input(format!("at most {RETAINED_TYPES} of a space's types can ever have retention"))
         );
+        let clock = ClusterClock::read(&client).await?;
         if let Some(keep_ms) = keep_ms {
-            let rule = periods.members.retention(&ty).next_rule(keep_ms, even_if_edited, clock_ms());
+            let rule = periods.members.retention(&ty).next_rule(keep_ms, even_if_edited, clock.now_ms());
             forecast(&client, space, &ty, &periods, rule).await?;
             if !yes {
                 note("Expired objects are deleted for good, on nodes and devices. Go on? [y/N]");
                 ensure!(is_answered_yes()?, bad_input("nothing was changed: answer y, or give --yes"));
             }
-        } else {
-            ensure!(rules.contains_key(&ty), bad_input(format!("the type {ty:?} has never had retention")));
+        } else if !rules.contains_key(&ty) {
+            ensure_rule_may_exist(&client, space, &ty).await?;
         }
-        let members = client.members_among(space, &[]).await.map_err(in_space(&given))?;
+        let members = client.members(space).await.map_err(in_space(&given))?;
         let retention = members.retention(&ty);
-        let rule = keep_ms.map(|keep_ms| retention.next_rule(keep_ms, even_if_edited, clock_ms()));
-        let edit = retention.edit_to(&ty, rule, &[]);
-        let change = client.extend(space, &edit).await.map_err(in_space(&given))?;
+        let rule = keep_ms.map(|keep_ms| retention.next_rule(keep_ms, even_if_edited, clock.now_ms()));
+        let edits = retention.edits_to(&ty, rule, clock.now_ms());
+        let changes = client.extend_by_all(space, &edits).await.map_err(in_space(&given))?;
         let journal = access.journal(&client);
         if let JournalFolder::At(folder) = &journal
             && retention.rule().is_none()
@@ -112,10 +113,32 @@ pub async fn run(Retain { space: given, ty, keep, even_if_edited, yes, access, f
             note(format_args!("warning: {error:#}, so the objects so far age from the next `cluster expire`"));
         }
         let (name, intent) = (members.name().unwrap_or_default(), Intent::Retain { ty, rule });
-        journal.record(space, name, intent, vec![change])?;
+        journal.record(space, name, intent, changes)?;
+        if retention.was_ever_due(clock.now_ms()) && !is_shortened(retention.rule(), rule) {
+            client.hear_all_owners(space).await.context(
+                "the new rule is saved, but objects that were due under an earlier one may still expire: an absent owner \
+                 may hold the cutoff of an interrupted `cluster expire`. Run this again once it is back or replaced",
+            )?;
+        }
         periods = client.periods(space).await.map_err(in_space(&given))?;
     }
     show(&periods, format)
+}
+
+/// An absent owner may hold a first rule that no other shows. A lift outranks that too.
+async fn ensure_rule_may_exist(client: &Client, space: SpaceId, ty: &TypeName) -> Result<()> {
+    if client.hear_all_owners(space).await.is_err() {
+        note(format_args!("No owner that answers has a rule for {ty:?}. This lifts any that an absent one holds."));
+        return Ok(());
+    }
+    let has_had_rule = client.members_among(space, &[]).await?.retentions().contains_key(ty);
+    ensure!(has_had_rule, bad_input(format!("the type {ty:?} has never had retention")));
+    Ok(())
+}
+
+/// Whether the `new` rule spares nothing that the `old` one lets expire. The same rule again may repeat a command that failed.
+fn is_shortened(old: Option<RetentionRule>, new: Option<RetentionRule>) -> bool {
+    old.zip(new).is_some_and(|(old, new)| new != old && old.safer(new) == old)
 }
 
 fn objects_of(periods: &Periods, ty: &TypeName) -> u64 {

@@ -10,7 +10,8 @@ use instep_store::Result;
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
 use super::{
-    Intake, Load, deleting, last_id, retention,
+    Intake, Load, deleting, last_id,
+    retention::{self, Origin},
     run::Run,
     verdicts::{Decided, Ruling},
 };
@@ -187,7 +188,7 @@ impl Intake {
     }
 
     fn decide<'a>(
-        &self,
+        &mut self,
         log: &mut Log,
         ledger: &mut Ledger,
         ready: &mut Ready,
@@ -256,6 +257,7 @@ impl Intake {
         if orphan.is_some() {
             return Ok(Outcome::Now(Verdict::ParentMissing));
         }
+        let is_sealed = !is_restore && records().any(|record| retention::is_sealed(members, record));
         let creates = |record: &Record| record.ty.is_members() && members.is_creation(&record.change);
         if members.name().is_none() && !records().all(creates) {
             return refuse(Refusal::NotPermitted);
@@ -266,10 +268,33 @@ impl Intake {
                 returning::close_returning_space(log, ledger, ready, space, now)?;
             }
         }
-        for record in records().filter(|record| !brings_back && sender.is_none_or(|it| it == record.change.author)) {
-            if let Some(why) = retention::refusal(log, space, record, clock_ms, is_closed)? {
-                return refuse(why);
+        for record in records().filter(|_| !is_restore) {
+            let origin = match sender {
+                Some(sender) if brings_back || sender != record.change.author => Origin::BroughtBack(sender),
+                Some(_) if is_from_admin && is_closed => Origin::Replay,
+                // With its connection the sender is forgotten, and a lost cutoff would pass for a new one.
+                None if retention::is_edit(record) => return Ok(Outcome::Now(Verdict::Unavailable)),
+                _ => Origin::Fresh,
+            };
+            match (retention::refusal(log, space, record, origin, clock_ms)?, origin) {
+                (None, _) => {}
+                // This node's clock may be the wrong one, and the device would give up all its later edits.
+                (Some(Refusal::AheadOfClock), Origin::BroughtBack(_)) => return Ok(Outcome::Now(Verdict::Unavailable)),
+                (Some(Refusal::NotDue), Origin::BroughtBack(_)) => {
+                    if !is_closed && self.stranded.review(space, &log.members(space)?.logged) {
+                        returning::close_by_name(log, ledger, ready, space, now);
+                    }
+                    // It is for this reason alone that a device shows its later edits, and then asks again.
+                    return match ledger.is_closed(space) {
+                        true => Ok(Outcome::Now(Verdict::Unavailable)),
+                        false => refuse(Refusal::NotPermitted),
+                    };
+                }
+                (Some(why), _) => return refuse(why),
             }
+        }
+        if is_sealed {
+            return Ok(Outcome::Now(Verdict::Contested));
         }
         // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
         let most_types = TYPES_PER_SPACE * if brings_back { OWNERS } else { 1 };

@@ -24,6 +24,7 @@ mod retention;
 mod room;
 mod run;
 mod second_copies;
+mod stranded;
 mod turnaround;
 mod uploads;
 mod verdicts;
@@ -45,6 +46,7 @@ use naming::Naming;
 use restorers::Restorers;
 use room::Doubts;
 pub(crate) use room::RoomAnswer;
+use stranded::Stranded;
 use turnaround::Turnaround;
 use uploads::Uploads;
 use verdicts::{Decided, Ruling};
@@ -115,6 +117,7 @@ struct Load {
 pub(crate) struct Intake {
     pub answers: Answers,
     pub restorers: Restorers,
+    pub stranded: Stranded,
     gathering: Gathering,
     waiting: BTreeMap<SpaceId, VecDeque<Waiting>>,
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
@@ -162,6 +165,14 @@ impl Intake {
             && let Ok(members) = log.members(space)
         {
             self.vouched.note(space, &members.logged, &signed.records);
+            // A device shows its lost edits with no standing.
+            for record in signed.records.iter().filter(|record| record.ty.is_members() && standing.is_none()) {
+                if members.logged.may_write(&record.change.author, &record.ty)
+                    || self.vouched.voucher(space, &members.logged, record).is_some()
+                {
+                    self.stranded.note(from.conn, space, record);
+                }
+            }
         }
         let cost = weight(bytes, signed.records.len() + 1);
         let arrival = Arrival { from, space, standing, offered: Arc::new(signed), cost };
@@ -273,6 +284,7 @@ impl Intake {
             if is_backlogged { 0 } else { replication.passed_round(ledger, &place) }
         };
         self.admitted = 0;
+        self.stranded.safeguards.retain(|space, _| ledger.is_closed(*space));
         let rounds: Vec<_> = self.waiting.keys().map(passed_round).collect();
         let ready_changes = |(queue, passed): (&VecDeque<Waiting>, &Round)| {
             queue.iter().take(allowance).take_while(|it| it.round <= *passed).map(|it| it.offered.records.len()).sum()
@@ -376,6 +388,7 @@ impl Intake {
     pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
         self.loads.remove(&conn);
         self.restorers.remove(conn);
+        self.stranded.closed(conn);
         self.uploads.closed(conn);
         std::mem::take(&mut self.uploads.dropped)
     }

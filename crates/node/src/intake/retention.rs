@@ -1,6 +1,7 @@
 //! What intake asks of rules of retention, of cutoffs, and of new objects of the types that have them.
 
-use instep_model::{Extension, Mark, Members, SpaceId, TypeName, limits::RETAINED_TYPES};
+use instep_model::{DeviceId, Extension, Members, SpaceId, TypeName, limits::RETAINED_TYPES};
+use instep_rules::Cutoff;
 use instep_store::Result;
 use instep_wire::{Record, Refusal};
 
@@ -9,48 +10,85 @@ use crate::log::Log;
 /// How far an admin's clock may be ahead of the node's, if a period is no shorter than that.
 const CLOCK_SLACK_MS: u64 = 60_000;
 
-/// Whether the record is a well-formed rule or cutoff.
+/// Whether the record is a well-formed rule, seal or cutoff.
 pub(super) fn is_edit(Record { ty, change, .. }: &Record) -> bool {
     let is_sound = |extension| match extension {
         Ok(Extension::Retain { ty, rule, .. }) => ty.is_plain() && rule.is_none_or(|rule| rule.keep_ms > 0),
         Ok(Extension::Expire { ty, now_ms, cutoff_ms }) => ty.is_plain() && cutoff_ms < Some(now_ms),
+        Ok(Extension::Seal { ty, now_ms, end_ms }) => ty.is_plain() && end_ms < now_ms,
         _ => false,
     };
     ty.is_members() && Extension::of(change).is_some_and(is_sound)
 }
 
-/// Why a record that has never been saved may not be, when the node's clock shows `clock_ms`.
-///
-/// While a space `is_closed`, the cutoffs that a restore has lost are signed afresh, whatever the rule has become since.
+/// How a record comes to be offered, unless that is by `cluster restore`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// Its author has just signed it.
+    Fresh,
+    /// The cluster's admin has, in a closed space. Lost cutoffs are signed afresh there, whatever the rule has become.
+    Replay,
+    /// This sender says that it was saved before a restore. Any sender can say so.
+    BroughtBack(DeviceId),
+}
+
+/// Why a record may not be logged, when the node's clock shows `clock_ms`.
 pub(super) fn refusal(
     log: &mut Log,
     space: SpaceId,
     Record { ty, change, .. }: &Record,
+    origin: Origin,
     clock_ms: u64,
-    is_closed: bool,
 ) -> Result<Option<Refusal>> {
-    if let Some(Mark::Name(_)) = change.mark {
-        let has_periods = !ty.is_plain() || log.members(space)?.logged.retention(ty).has_periods();
-        return Ok(has_periods.then_some(Refusal::Named));
+    if change.has_name() {
+        return Ok((!takes_names(log, space, ty, origin)?).then_some(Refusal::Named));
     }
-    let (ty, time_ms, rule, cutoff_ms) = match Extension::of(change) {
+    let (ty, now_ms, rule, end_ms) = match Extension::of(change) {
         Some(Ok(Extension::Retain { ty, rule, .. })) => (ty, rule.map_or(0, |rule| rule.since_ms), rule, None),
         Some(Ok(Extension::Expire { ty, now_ms, cutoff_ms })) => (ty, now_ms, None, cutoff_ms),
+        Some(Ok(Extension::Seal { ty, now_ms, end_ms })) => (ty, now_ms, None, Some(end_ms)),
         _ => return Ok(None),
     };
-    // Owners decide side by side, so a name can get in beside a rule. The cutoff that would delete it is refused then.
-    if (rule.is_some() || cutoff_ms.is_some()) && log.store.has_names(space, &ty) {
-        return Ok(Some(Refusal::Named));
-    }
+    let has_names = log.store.has_names(space, &ty);
+    let periods =
+        Vec::from_iter(log.types(space).filter(|it| it.plain_str() == ty.as_str()).map(TypeName::period_end_ms));
     let members = &log.members(space)?.logged;
-    if members.retentions().len() >= RETAINED_TYPES && !members.retentions().contains_key(&ty) {
-        return Ok(Some(Refusal::TooManyTypes));
+    let retention = members.retention(&ty);
+    // A refusal of a lost edit takes all later ones with it, so only what deletes is refused then.
+    if !matches!(origin, Origin::BroughtBack(_)) {
+        // Owners decide side by side, so a name can get in beside a rule. The cutoff that would delete it is refused then.
+        if has_names && (rule.is_some() || end_ms.is_some()) {
+            return Ok(Some(Refusal::Named));
+        } else if members.retentions().len() >= RETAINED_TYPES && !members.retentions().contains_key(&ty) {
+            return Ok(Some(Refusal::TooManyTypes));
+        }
     }
-    if !is_closed && cutoff_ms > members.retention(&ty).due_ms(time_ms) {
+    let is_allowed = |end_ms| match origin {
+        Origin::Fresh => Cutoff { now_ms, end_ms }.may_be_made(retention),
+        Origin::Replay => true,
+        Origin::BroughtBack(_) => Cutoff { now_ms, end_ms }.may_come_back(retention, periods),
+    };
+    if !end_ms.is_none_or(is_allowed) {
         return Ok(Some(Refusal::NotDue));
     }
-    let period_ms = members.retention(&ty).rule().map_or(CLOCK_SLACK_MS, |rule| rule.period_ms());
-    Ok((time_ms > clock_ms.saturating_add(period_ms.min(CLOCK_SLACK_MS))).then_some(Refusal::AheadOfClock))
+    let slack_ms = retention.rule().map_or(CLOCK_SLACK_MS, |rule| rule.period_ms().min(CLOCK_SLACK_MS));
+    Ok((now_ms > retention.next_time_ms(clock_ms.saturating_add(slack_ms))).then_some(Refusal::AheadOfClock))
+}
+
+/// A named object keeps its whole type from expiring. So only a full writer is believed that one was saved before.
+fn takes_names(log: &mut Log, space: SpaceId, ty: &TypeName, origin: Origin) -> Result<bool> {
+    let has_names = log.store.has_names(space, ty);
+    let members = &log.members(space)?.logged;
+    let retention = members.retention(ty);
+    let is_believed = matches!(origin, Origin::BroughtBack(sender) if members.may_write(&sender, ty));
+    // Its names have kept every cutoff out.
+    let is_lifted_for_names = has_names && retention.rule().is_none();
+    Ok(ty.is_plain() && (!retention.has_periods() || is_lifted_for_names || is_believed))
+}
+
+/// Whether the record has to wait, since its period is about to be cut off.
+pub(super) fn is_sealed(members: &Members, Record { ty, change, .. }: &Record) -> bool {
+    members.retention(ty).sealed_ms().is_some_and(|end_ms| ty.period_end_ms() <= end_ms) && !change.is_purge()
 }
 
 /// Whether devices whose clocks are right, or behind, now put new objects in this period, or will next. It is admitted

@@ -304,13 +304,18 @@ impl Log {
         self.store.types(space).any(|(_, summary)| summary.trees > 0)
     }
 
+    /// The space's types and periods, saved or not.
+    pub fn types(&self, space: SpaceId) -> impl Iterator<Item = &TypeName> {
+        let new = self.unsaved.get(&space).into_iter().flat_map(|unsaved| &unsaved.new_types);
+        self.store.types(space).map(|(ty, _)| ty).chain(new).filter(|ty| !ty.is_members())
+    }
+
     /// Whether trees of these `types` would leave the space no more than the `most` types.
     pub fn has_room_for<'a>(&self, space: SpaceId, types: impl Iterator<Item = &'a TypeName>, most: usize) -> bool {
         let new_types = self.unsaved.get(&space).map(|unsaved| &unsaved.new_types);
         let is_known = |ty| self.store.summary(space, ty).trees > 0 || new_types.is_some_and(|it| it.contains(ty));
         let more = types.filter(|ty| !is_known(*ty) && !ty.is_members()).collect::<BTreeSet<_>>().len();
-        let known = || self.store.types(space).map(|(ty, _)| ty).chain(new_types.into_iter().flatten());
-        more == 0 || known().filter(|ty| !ty.is_members()).count() + more <= most
+        more == 0 || self.types(space).count() + more <= most
     }
 
     /// Frees memory that only `busy` spaces need.

@@ -298,6 +298,7 @@ impl Saver {
             Err(why) => Err(why),
             Ok(AdminRequest::Status) => Ok(status(self)),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
+            Ok(AdminRequest::Safeguards) => Ok(AdminReply::Safeguards(self.intake.stranded.safeguards.clone())),
             Ok(_) if self.is_stuck() => Err("this node's disk does not answer; ask another".into()),
             Ok(AdminRequest::LastSeen(after)) => {
                 self.sightings.add(feed.take_sightings(after.is_none(), self.now));

@@ -1,13 +1,15 @@
 //! Which rules, cutoffs and periods an owner takes. Its clock starts at 1970 here.
 
 use instep_model::{
-    Change, Extension, Heads, Kind, Mark, Payload, RetentionRule, Role, Root, SpaceId, TypeName, Unsigned,
+    Change, Extension, Heads, Kind, Mark, Payload, RetentionRule, Role, Root, SecretKey, SpaceId, TypeName, Unsigned,
     limits::TYPES_PER_SPACE,
 };
+use instep_node::{AdminReply, AdminRequest};
+use instep_rules::Safeguard;
 use instep_wire::{Record, Refusal, Verdict};
 
 use crate::{
-    client::{first, writer},
+    client::{child, first, writer},
     network::{Cluster, admin, key, seconds},
 };
 
@@ -30,6 +32,15 @@ fn expire(now_ms: u64, cutoff_ms: Option<u64>) -> Extension {
     Extension::Expire { ty: photo(), now_ms, cutoff_ms }
 }
 
+fn seal(now_ms: u64, end_ms: u64) -> Extension {
+    Extension::Seal { ty: photo(), now_ms, end_ms }
+}
+
+fn edit_after(Record { change: parent, .. }: &Record, edit: &Extension) -> Record {
+    let change = Change::sign(&admin(), parent.tree(), Heads::one(parent.id()), 0, Kind::Extension, edit.payload());
+    Record { ty: TypeName::members(), nonce: None, change: change.unwrap() }
+}
+
 impl Operator {
     fn new() -> Self {
         let mut cluster = Cluster::new(3);
@@ -40,12 +51,22 @@ impl Operator {
     }
 
     fn offer(&mut self, edit: &Extension) -> Verdict {
-        let (tree, parents) = (self.last_edit.change.tree(), Heads::one(self.last_edit.change.id()));
-        let change = Change::sign(&admin(), tree, parents, 0, Kind::Extension, edit.payload()).unwrap();
-        let record = Record { ty: TypeName::members(), nonce: None, change };
-        let conn = self.cluster.offer_as(&admin(), 0, self.space, std::slice::from_ref(&record));
-        self.cluster.until("the verdict", seconds(5), |it| it.verdict(conn, &record).is_some());
-        self.cluster.verdict(conn, &record).unwrap()
+        self.offer_as(&admin(), &edit_after(&self.last_edit, edit))
+    }
+
+    fn offer_as(&mut self, sender: &SecretKey, record: &Record) -> Verdict {
+        let conn = self.cluster.offer_as(sender, 0, self.space, std::slice::from_ref(record));
+        self.cluster.until("the verdict", seconds(5), |it| it.verdict(conn, record).is_some());
+        self.cluster.verdict(conn, record).unwrap()
+    }
+
+    fn named(&self, name: &str) -> Record {
+        let name = name.parse().unwrap();
+        let root = Root::named(self.space, photo(), &name);
+        let (tree, mark, payload) = (root.id(), Some(Mark::Name(name)), Payload::Inline("{}".into()));
+        let put =
+            Unsigned { tree, parents: Heads::one(tree.as_change()), time_ms: 0, kind: Kind::Patch, mark, payload };
+        Record { ty: photo(), nonce: Some(root.nonce), change: put.sign(&writer()).unwrap() }
     }
 
     fn object(&self, ty: TypeName) -> Record {
@@ -81,11 +102,7 @@ fn the_present_period_and_the_next_are_admitted_although_wrong_clocks_have_fille
 #[test]
 fn a_type_with_named_objects_gets_no_retention_on_a_restarted_or_refilled_owner_either() {
     let mut operator = Operator::new();
-    let name = "WO-1".parse().unwrap();
-    let root = Root::named(operator.space, photo(), &name);
-    let (tree, mark, payload) = (root.id(), Some(Mark::Name(name)), Payload::Inline("{}".into()));
-    let put = Unsigned { tree, parents: Heads::one(tree.as_change()), time_ms: 0, kind: Kind::Patch, mark, payload };
-    let record = Record { ty: photo(), nonce: Some(root.nonce), change: put.sign(&writer()).unwrap() };
+    let record = operator.named("WO-1");
     operator.cluster.save(0, operator.space, &[record]);
     for harm in [Cluster::stop, Cluster::wipe] {
         operator.cluster.agree(operator.space);
@@ -93,5 +110,106 @@ fn a_type_with_named_objects_gets_no_retention_on_a_restarted_or_refilled_owner_
         operator.cluster.start(0);
         operator.cluster.until_ready();
         assert_eq!(operator.offer(&keep(1000)), Verdict::Refused(Refusal::Named));
+    }
+}
+
+const GIVE_IT_UP: Verdict = Verdict::Refused(Refusal::NotPermitted);
+
+#[test]
+fn a_device_brings_back_no_cutoff_that_the_rule_forbids_or_that_reaches_objects_of_no_known_age() {
+    for has_undated_object in [false, true] {
+        let mut operator = Operator::new();
+        operator.cluster.run(seconds(5));
+        let object = operator.object(photo().in_period(if has_undated_object { 0 } else { 250 }));
+        assert_eq!(operator.offer_as(&writer(), &object), Verdict::Saved);
+        let [rule, cutoff] = [keep(1000), expire(2000, Some(1000))].map(|it| edit_after(&operator.last_edit, &it));
+        assert_eq!(operator.offer_as(&writer(), &cutoff), GIVE_IT_UP);
+        assert_eq!(operator.offer_as(&writer(), &rule), Verdict::Saved);
+        assert_eq!(operator.offer_as(&writer(), &cutoff), if has_undated_object { GIVE_IT_UP } else { Verdict::Saved });
+        assert_eq!(operator.cluster.agree(operator.space), u64::from(has_undated_object));
+
+        // It does no harm once it has been signed afresh, whatever the rule is.
+        assert_eq!(operator.offer(&expire(3000, Some(1000))), Verdict::Saved);
+        assert_eq!(operator.offer(&keep(9000)), Verdict::Saved);
+        assert_eq!(operator.offer_as(&writer(), &cutoff), Verdict::Saved);
+    }
+}
+
+#[test]
+fn a_revocation_and_a_lift_behind_a_refused_cutoff_close_the_space_until_they_are_signed_afresh() {
+    let mut operator = Operator::new();
+    let space = operator.space;
+    operator.cluster.run(seconds(5));
+    assert_eq!(operator.offer(&keep(9000)), Verdict::Saved);
+    let lift = Extension::Retain { ty: photo(), rule: None, replaces: Vec::new() };
+    let revocation = operator.cluster.client.set_role(space, &key(9), None);
+    let cutoff = edit_after(&operator.last_edit, &expire(2000, Some(1000)));
+    let lost_lift = edit_after(&cutoff, &lift);
+    let shown = [child(&admin(), &lost_lift, revocation.change.payload.clone()), lost_lift];
+    let come_back = |operator: &mut Operator| {
+        operator.cluster.offer_as(&writer(), 0, space, &shown);
+        let verdict = operator.offer_as(&writer(), &cutoff);
+        let AdminReply::Safeguards(mut lacking) = operator.cluster.ask(0, &admin(), &AdminRequest::Safeguards) else {
+            panic!("no safeguards");
+        };
+        assert_eq!(operator.cluster.status(0).closure.closes(&space), !lacking.is_empty());
+        (verdict, lacking.remove(&space).unwrap_or_default())
+    };
+
+    let limit = Safeguard::Limit { device: key(9).id(), grant: None };
+    let both = vec![limit.clone(), Safeguard::Keep { ty: photo(), rule: None }];
+    assert_eq!(come_back(&mut operator), (Verdict::Unavailable, both));
+    assert_eq!(operator.offer(&lift), Verdict::Saved);
+    operator.cluster.open();
+    assert_eq!(come_back(&mut operator), (Verdict::Unavailable, vec![limit]));
+    assert_eq!(operator.offer_as(&admin(), &revocation), Verdict::Saved);
+    operator.cluster.open();
+    assert_eq!(come_back(&mut operator), (GIVE_IT_UP, Vec::new()));
+}
+
+#[test]
+fn no_device_brings_back_a_time_that_is_ahead_and_only_a_full_writer_a_name_beside_a_rule() {
+    let mut operator = Operator::new();
+    assert_eq!(operator.offer(&keep(1000)), Verdict::Saved);
+    let (far, named) = (edit_after(&operator.last_edit, &expire(u64::MAX, None)), operator.named("WO-1"));
+    assert_eq!(operator.offer_as(&writer(), &far), Verdict::Unavailable);
+    assert_eq!(operator.offer_as(&key(9), &named), Verdict::Refused(Refusal::Named));
+    let promotion = operator.cluster.client.set_role(operator.space, &key(9), Some(Role::Writer));
+    assert_eq!(operator.offer_as(&admin(), &promotion), Verdict::Saved);
+    assert_eq!(operator.offer_as(&key(9), &named), Verdict::Saved);
+}
+
+#[test]
+fn a_write_to_a_sealed_period_waits_and_once_it_is_saved_the_cutoff_of_that_seal_is_refused() {
+    for ending in [expire(2001, None), keep(1500)] {
+        let mut operator = Operator::new();
+        operator.cluster.run(seconds(5));
+        let [old, young] = [1000, 1250].map(|end_ms| operator.object(photo().in_period(end_ms)));
+        assert_eq!(operator.offer(&keep(1000)), Verdict::Saved);
+        assert_eq!(operator.offer(&seal(2000, 1250)), Verdict::Refused(Refusal::NotDue));
+        assert_eq!(operator.offer(&seal(2000, 1000)), Verdict::Saved);
+        assert_eq!(operator.offer_as(&writer(), &old), Verdict::Contested);
+        assert_eq!(operator.offer_as(&writer(), &young), Verdict::Saved);
+
+        assert_eq!(operator.offer(&ending), Verdict::Saved);
+        assert_eq!(operator.offer_as(&writer(), &old), Verdict::Saved);
+        assert_eq!(operator.offer(&expire(2001, Some(1000))), Verdict::Refused(Refusal::NotDue));
+
+        assert_eq!(operator.offer(&seal(3000, 1000)), Verdict::Saved);
+        assert_eq!(operator.offer(&expire(3001, Some(1000))), Verdict::Saved);
+        assert_eq!(operator.cluster.agree(operator.space), 1);
+    }
+}
+
+#[test]
+fn a_lifted_type_takes_names_only_if_no_absent_owner_can_hold_a_cutoff() {
+    for (lifted_ms, verdict) in [(999, Verdict::Saved), (1000, Verdict::Refused(Refusal::Named))] {
+        let mut operator = Operator::new();
+        operator.cluster.run(seconds(2));
+        let lift = Extension::Retain { ty: photo(), rule: None, replaces: Vec::new() };
+        for edit in [keep(1000), expire(lifted_ms, None), lift] {
+            assert_eq!(operator.offer(&edit), Verdict::Saved);
+        }
+        assert_eq!(operator.offer_as(&writer(), &operator.named("WO-1")), verdict);
     }
 }

@@ -11,7 +11,7 @@ use crate::{
     core::Core,
     links::Links,
     outage::Outage,
-    outbox::{Evidence, Outbox, Seq, read_encoded},
+    outbox::{Evidence, Outbox, Reason, Seq, read_encoded},
     route::Route,
     status::Monitor,
     upload::{Facts, Io, Outcome, Uploader},
@@ -149,7 +149,7 @@ impl Space {
                     Outcome::Gone(last) => space.local.note_gone(last),
                     Outcome::Saved(last) => outbox.confirm(last),
                     Outcome::SavedAgain(seqs) => space.local.note_saved_again(seqs),
-                    Outcome::Refused(seqs, reason) => space.local.refuse(core, seqs, reason)?,
+                    Outcome::Refused(seqs, reason) => space.refuse(core, seqs, reason)?,
                 }
             }
             space.local.mark_confirmed(core);
@@ -157,6 +157,16 @@ impl Space {
             uploader.end_verdicts(&mut io, outbox, answers);
             Ok(())
         });
+    }
+
+    /// A lost cutoff that is given up no longer hides its periods, which the session has passed over so far.
+    fn refuse(&mut self, core: &mut Core, seqs: Vec<Seq>, reason: Reason) -> Result<()> {
+        let has_cutoff = self.local.trees().members().retentions().values().any(|it| it.cutoff_ms().is_some());
+        if has_cutoff && self.local.outbox().lost_member_edits().any(|seq| seqs.contains(&seq)) {
+            self.local.change_trees(core, |trees, core| trees.forget_lost_members(core))?;
+            self.stream.forget_cursors(core)?;
+        }
+        self.local.refuse(core, seqs, reason)
     }
 
     /// Takes in how much of a batch a node has: so many changes, and so many bytes of the next.

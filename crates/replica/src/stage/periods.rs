@@ -41,6 +41,10 @@ impl Periods {
         let retention = spaces.get(&space).and_then(|types| types.get(ty.plain_str()));
         let Some(retention) = retention.filter(|retention| retention.has_periods()) else { return Ok(ty.plain()) };
         if derived.is_some_and(|derived| matches!(derived.mark, Mark::Name(_))) {
+            // Only the nodes know whether names have kept all cutoffs out.
+            if retention.rule().is_none() && retention.cutoff_ms().is_none() {
+                return Ok(ty.plain());
+            }
             return Err(Error::Invalid(format!("the type {ty:?} has retention, and so takes no named objects")));
         }
         let Some((rule, time_ms)) = retention.rule().zip(derived.and_then(|derived| derived.time_ms)) else {

@@ -8,10 +8,11 @@
 //! state, and `steps` what they do. `properties` says what must hold, and `flaws` takes one part of the rule out.
 //! `payloads` is a world of its own, for when a node may go on without a payload. So is `refusals`, for when a refusal is final.
 //! And so is `deletions`, for when a dead record may go, and `claims`, for rival puts of one name.
-//! `agreement` is for choosing a map, and `moving` for changes of map that leave other groups alone.
+//! `agreement` is for choosing a map, and `moving` for changes of map that leave other groups alone. `cutoffs` is for late ones.
 
 mod agreement;
 mod claims;
+mod cutoffs;
 mod deletions;
 mod explore;
 mod flaws;

@@ -1,22 +1,25 @@
 //! `instep cluster expire`: telling each space with retention the time, and signing the cutoffs that are due.
 
+mod visit;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt, stream};
-use instep_backup::{Intent, Journal};
-use instep_model::{OWNERS, Retention, SpaceId, TypeName};
-use instep_net::{Client, ClusterFolder, Periods, clock_ms};
-use instep_rules::{Expiry, PeriodWatch};
+use instep_backup::Journal;
+use instep_model::{OWNERS, SpaceId, TypeName};
+use instep_net::Periods;
+use instep_rules::PeriodWatch;
 use serde_json::json;
+use visit::{Finding, Signer, Visit};
 
 use super::{Folder, admin_client, notes};
 use crate::exit::bad_input;
 use crate::operate::journal::{self, JournalFolder, SPACES_AT_ONCE};
 use crate::operate::retain::date;
-use crate::operate::survey::{Depth, SpaceSummary, Survey};
+use crate::operate::survey::{ClusterClock, Depth, SpaceSummary, Survey};
 use crate::output::{Format, count, is_answered_yes, note};
 
 #[derive(Args)]
@@ -44,77 +47,9 @@ pub fn note_before_rule(folder: &Path, space: SpaceId, ty: &TypeName, periods: &
     notes::write(&path, &notes)
 }
 
-/// One type with a rule, as it was last looked at.
-struct Finding {
-    retention: Retention,
-    expiry: Expiry,
-    /// How many objects each period has.
-    objects: BTreeMap<u64, u64>,
-}
-
-impl Finding {
-    fn objects_in(&self, periods: &[u64]) -> u64 {
-        periods.iter().map(|end_ms| self.objects[end_ms]).sum()
-    }
-}
-
-/// The run in one space.
-struct Visit {
-    space: SpaceSummary,
-    watches: BTreeMap<TypeName, PeriodWatch>,
-    findings: BTreeMap<TypeName, Finding>,
-    failure: Option<anyhow::Error>,
-}
-
-impl Visit {
-    async fn look(&mut self, client: &Client, journal: &Journal) -> Result<()> {
-        self.findings.clear();
-        let members = client.members_among(self.space.id, &[]).await?;
-        if members.retentions().values().any(|retention| retention.rule().is_some()) {
-            let periods = client.periods(self.space.id).await?;
-            journal::audit::ensure_no_rule_is_lost(client, journal, self.space.id, &periods.members).await?;
-            for (ty, retention) in periods.members.retentions().iter().filter(|(_, it)| it.rule().is_some()) {
-                let states = periods.of(ty);
-                let digests = states.iter().map(|(end_ms, state)| (*end_ms, state.digest, state.trees));
-                let expiry = self.watches.entry(ty.clone()).or_default().look(retention, digests, clock_ms());
-                let objects = states.iter().map(|(end_ms, state)| (*end_ms, state.trees)).collect();
-                self.findings.insert(ty.clone(), Finding { retention: retention.clone(), expiry, objects });
-            }
-        }
-        self.watches.retain(|ty, _| self.findings.contains_key(ty));
-        Ok(())
-    }
-
-    /// Signs what was found. The operator, or other spaces, may have taken long, so a period has to be due still.
-    async fn sign(&mut self, client: &Client, folder: &ClusterFolder, journal: &Journal) -> Result<()> {
-        if self.findings.values().any(|finding| !finding.expiry.expiring.is_empty()) {
-            let shown = std::mem::take(&mut self.findings);
-            self.look(client, journal).await?;
-            for (ty, finding) in &mut self.findings {
-                let last = shown.get(ty).and_then(|shown| shown.expiry.expiring.last());
-                finding.expiry.expiring.retain(|end_ms| Some(end_ms) <= last);
-            }
-        }
-        let (space, name) = (self.space.id, self.space.name.as_deref().unwrap_or_default());
-        for (ty, Finding { retention, expiry, .. }) in &self.findings {
-            let mut changes = Vec::new();
-            if let Some(edit) = expiry.edit(ty, retention, clock_ms()) {
-                changes.push(client.extend(space, &edit).await.with_context(|| format!("type {ty:?}"))?);
-            }
-            // An earlier run may have been killed before it wrote the journal.
-            let cutoff_ms = expiry.expiring.last().copied().or(retention.cutoff_ms());
-            let intent = cutoff_ms.map(|end_ms| Intent::CutOff { ty: ty.clone(), end_ms });
-            if let Some(intent) = intent.filter(|intent| !journal.has_retention(space, intent)) {
-                JournalFolder::At(folder.0.clone()).record(space, name, intent, changes)?;
-            }
-        }
-        Ok(())
-    }
-}
-
 pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
     let folder = folder.files();
-    let client = admin_client(&folder)?;
+    let mut client = admin_client(&folder)?;
     let (journal, path) = (journal::read(&folder)?, folder.0.join(NOTES_FILE));
     // Without them, each period is watched anew before it expires.
     let mut notes: Notes = notes::read(&path).unwrap_or_default();
@@ -122,17 +57,21 @@ pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
     notes::write(&path, &notes)?;
     let survey = Survey::take(&client, Depth::Spaces).await;
     survey.require_newest()?;
-    client.go_by(survey.in_force().context("no node answers")?);
+    let map = survey.in_force().context("no node answers")?;
+    client.go_by(map);
+    client.avoided = survey.silent_in(map);
+    let clock = ClusterClock::read(&client).await?;
     if let silent @ OWNERS.. = survey.nodes.len() - survey.answers().count() {
         note(format_args!("warning: {silent} nodes do not answer, so spaces may be left out"));
     }
     let mut visits = Vec::new();
     for space in survey.spaces() {
         let watches = notes.remove(&space.id).unwrap_or_default();
-        visits.extend((!space.deleted).then(|| Visit { space, watches, findings: BTreeMap::new(), failure: None }));
+        visits.extend((!space.deleted).then(|| Visit::new(space, watches)));
     }
 
-    let look = async |visit: &mut Visit| visit.failure = visit.look(&client, &journal).await.err();
+    let signer = Signer { client: &client, clock, journal: &journal, folder: JournalFolder::At(folder.0.clone()) };
+    let look = async |visit: &mut Visit| visit.failure = visit.look(&signer).await.err();
     stream::iter(&mut visits).for_each_concurrent(SPACES_AT_ONCE, look).await;
     let expiring = lines(&visits, "would expire");
     if !yes && !expiring.is_empty() {
@@ -146,7 +85,7 @@ pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
             visit.failure = Some(anyhow::anyhow!("nothing expires while it is closed; see `instep cluster open`"));
         }
     }
-    let sign = async |visit: &mut Visit| visit.failure = visit.sign(&client, &folder, &journal).await.err();
+    let sign = async |visit: &mut Visit| visit.failure = visit.sign(&signer).await.err();
     stream::iter(visits.iter_mut().filter(|it| it.failure.is_none())).for_each_concurrent(SPACES_AT_ONCE, sign).await;
 
     notes.extend(visits.iter().filter(|it| !it.watches.is_empty()).map(|it| (it.space.id, it.watches.clone())));

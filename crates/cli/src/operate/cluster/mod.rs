@@ -21,6 +21,7 @@ mod revoke;
 mod safeguards;
 pub mod space_move;
 mod status;
+mod stranded;
 mod unfinished;
 mod up;
 mod watching;

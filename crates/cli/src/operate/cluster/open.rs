@@ -48,6 +48,7 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
         }
         let journalled = journal.spaces().filter(|space| closure.closes(space));
         journal::replay(folder, &client, &journalled.chain(closed.iter().map(|space| space.id)).collect()).await?;
+        super::stranded::sign_afresh(folder, &client, &survey).await?;
         let map = begin_era(folder, &client, &survey).await?;
         let request = AdminRequest::Open(closure.losses().collect());
         let mut is_open = false;

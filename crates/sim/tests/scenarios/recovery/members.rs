@@ -92,3 +92,31 @@ fn relays_send_their_devices_away_as_soon_as_restored_owners_have_closed_the_spa
     world.run_for(ms(500));
     assert!(statuses(&world).iter().all(|status| status.subscriptions == 0));
 }
+
+/// The cutoff covers the period that all objects go in while the cluster has no rule.
+#[test]
+fn a_tablet_gives_up_a_lost_cutoff_that_would_delete_what_was_saved_since_the_restore() {
+    let (mut world, space, owners) = cluster(Options::small(7));
+    let (sleeper, office) = (world.join(space, &["photo"]), world.join(space, &["photo"]));
+    let backed_up = world.grant(&[office], Some(Role::Writer));
+    world.settle();
+    let backup = world.back_up_cluster();
+    world.isolate(office);
+    crate::retention::retain(&mut world, space, "photo", true);
+    fill(&mut world, sleeper, "photo", 1, None);
+    crate::retention::expire_all(&mut world, space);
+    world.sync(sleeper);
+    world.isolate(sleeper);
+
+    world.restore_closed_cluster(&backup);
+    world.forget_member_edits_after(backed_up);
+    world.open_cluster();
+    world.reconnect(office);
+    world.isolate(sleeper);
+    fill(&mut world, office, "photo", 5, None);
+    world.reconnect(sleeper);
+    world.run_for(secs(60));
+    let (status, shown) = (world.status(sleeper), world.node(owners[0]).space(space).unwrap());
+    assert_eq!((shown.objects, status.counts.present), (5, 5));
+    assert!(status.in_step && status.digest == shown.digest, "{status:?}");
+}

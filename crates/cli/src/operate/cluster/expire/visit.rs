@@ -1,0 +1,166 @@
+//! What `cluster expire` does in one space.
+//!
+//! A cutoff takes three steps, so that it passes over no saved edit. A seal has writes to its periods wait. Then the periods
+//! are read again from each owner. The cutoff covers those that are still due, and ends the seal.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use instep_backup::{Intent, Journal};
+use instep_model::{ChangeId, Extension, Retention, SpaceId, TypeName};
+use instep_net::{Client, ClientError, Periods};
+use instep_rules::{Expiry, PeriodWatch};
+use instep_wire::Refusal;
+
+use crate::operate::journal::{JournalFolder, audit};
+use crate::operate::survey::{ClusterClock, SpaceSummary};
+
+/// One type with a rule, as it was last looked at.
+pub struct Finding {
+    retention: Retention,
+    pub expiry: Expiry,
+    /// How many objects each period has.
+    objects: BTreeMap<u64, u64>,
+}
+
+impl Finding {
+    fn new(watch: &mut PeriodWatch, periods: &Periods, ty: &TypeName, clock: ClusterClock) -> Self {
+        let (retention, states) = (periods.members.retention(ty).clone(), periods.of(ty));
+        let digests = states.iter().map(|(end_ms, state)| (*end_ms, state.digest, state.trees));
+        let expiry = watch.look(&retention, digests, clock.now_ms());
+        Self { retention, expiry, objects: states.iter().map(|(end_ms, state)| (*end_ms, state.trees)).collect() }
+    }
+
+    /// Lets nothing expire beyond what an `earlier` look has found.
+    fn keep_within(&mut self, earlier: Option<&Self>) {
+        let last = earlier.and_then(|earlier| earlier.expiry.expiring.last());
+        self.expiry.expiring.retain(|end_ms| Some(end_ms) <= last);
+    }
+
+    pub fn objects_in(&self, periods: &[u64]) -> u64 {
+        periods.iter().map(|end_ms| self.objects[end_ms]).sum()
+    }
+}
+
+/// The run in one space.
+pub struct Visit {
+    pub space: SpaceSummary,
+    pub watches: BTreeMap<TypeName, PeriodWatch>,
+    pub findings: BTreeMap<TypeName, Finding>,
+    /// Why nothing was done in the space.
+    pub failure: Option<anyhow::Error>,
+    /// Why single types were left out. They have no findings.
+    pub failed_types: Vec<anyhow::Error>,
+}
+
+impl Visit {
+    pub fn new(space: SpaceSummary, watches: BTreeMap<TypeName, PeriodWatch>) -> Self {
+        Self { space, watches, findings: BTreeMap::new(), failure: None, failed_types: Vec::new() }
+    }
+
+    pub async fn look(&mut self, &Signer { client, clock, journal, .. }: &Signer<'_>) -> Result<()> {
+        self.findings.clear();
+        let members = client.members_among(self.space.id, &[]).await?;
+        if members.retentions().values().any(|retention| retention.rule().is_some()) {
+            let periods = client.periods(self.space.id).await?;
+            audit::ensure_no_rule_is_lost(client, journal, self.space.id, &periods.members).await?;
+            for (ty, _) in periods.members.retentions().iter().filter(|(_, it)| it.rule().is_some()) {
+                let watch = self.watches.entry(ty.clone()).or_default();
+                self.findings.insert(ty.clone(), Finding::new(watch, &periods, ty, clock));
+            }
+        }
+        self.watches.retain(|ty, _| self.findings.contains_key(ty));
+        Ok(())
+    }
+
+    /// Signs what was found. The operator, or other spaces, may have taken long, so a period has to be due still.
+    pub async fn sign(&mut self, signer: &Signer<'_>) -> Result<()> {
+        if self.findings.values().any(|finding| !finding.expiry.expiring.is_empty()) {
+            let shown = std::mem::take(&mut self.findings);
+            self.look(signer).await?;
+            for (ty, finding) in &mut self.findings {
+                finding.keep_within(shown.get(ty));
+            }
+        }
+        // An interrupted run may have left such periods sealed, which only the membership's whole history shows.
+        if self.findings.values().any(|finding| !finding.expiry.held.is_empty()) {
+            let members = signer.client.members(self.space.id).await?;
+            for (ty, finding) in &mut self.findings {
+                finding.retention = members.retention(ty).clone();
+            }
+        }
+        for (ty, mut finding) in std::mem::take(&mut self.findings) {
+            let watch = self.watches.entry(ty.clone()).or_default();
+            match signer.see_to(&self.space, &ty, watch, &mut finding).await {
+                Ok(()) => _ = self.findings.insert(ty, finding),
+                Err(error) => self.failed_types.push(error.context(format!("type {ty:?}"))),
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What all spaces of a run share.
+pub struct Signer<'a> {
+    pub client: &'a Client,
+    pub clock: ClusterClock,
+    pub journal: &'a Journal,
+    pub folder: JournalFolder,
+}
+
+impl Signer<'_> {
+    /// Signs and journals what is due in one type. The `finding` then says what was done.
+    async fn see_to(
+        &self,
+        space: &SpaceSummary,
+        ty: &TypeName,
+        watch: &mut PeriodWatch,
+        finding: &mut Finding,
+    ) -> Result<()> {
+        let change = self.cut_off(space.id, ty, watch, finding).await?;
+        // An earlier run may have been killed before it wrote the journal.
+        let cutoff_ms = finding.expiry.expiring.last().copied().or(finding.retention.cutoff_ms());
+        let intent = cutoff_ms.map(|end_ms| Intent::CutOff { ty: ty.clone(), end_ms });
+        if let Some(intent) = intent.filter(|intent| !self.journal.has_retention(space.id, intent)) {
+            self.folder.record(space.id, space.name.as_deref().unwrap_or_default(), intent, Vec::from_iter(change))?;
+        }
+        Ok(())
+    }
+
+    /// Gives the edit that has told the time, with or without a cutoff.
+    async fn cut_off(
+        &self,
+        space: SpaceId,
+        ty: &TypeName,
+        watch: &mut PeriodWatch,
+        finding: &mut Finding,
+    ) -> Result<Option<ChangeId>> {
+        let now_ms = finding.retention.next_time_ms(self.clock.now_ms());
+        let sealed_ms = finding.retention.sealed_ms();
+        let mut ends_seal = finding.expiry.held.first().is_some_and(|end_ms| Some(*end_ms) <= sealed_ms);
+        if ends_seal {
+            let why =
+                "writes to its old objects wait, since an interrupted run may have left their cutoff with one owner";
+            self.client.hear_all_owners(space).await.context(why)?;
+        }
+        if let Some(&end_ms) = finding.expiry.expiring.last() {
+            match self.client.extend(space, &Extension::Seal { ty: ty.clone(), now_ms, end_ms }).await {
+                // A node of 0.9.0 knows no seals.
+                Ok(_) | Err(ClientError::Refused(_, Refusal::Invalid)) => ends_seal = true,
+                Err(error) => return Err(error.into()),
+            }
+            for periods in self.client.periods_by_owner(space).await? {
+                let earlier = std::mem::replace(finding, Finding::new(watch, &periods, ty, self.clock));
+                finding.keep_within(Some(&earlier));
+            }
+        }
+        let cutoff_ms = finding.expiry.expiring.last().copied();
+        let edit = match ends_seal {
+            // With the very next time, owners can tell if another edit has ended the seal meanwhile.
+            true => Some(Extension::Expire { ty: ty.clone(), now_ms: now_ms.saturating_add(1), cutoff_ms }),
+            false => finding.expiry.edit(ty, &finding.retention, now_ms),
+        };
+        let Some(edit) = edit else { return Ok(None) };
+        Ok(Some(self.client.extend(space, &edit).await?))
+    }
+}

@@ -1,0 +1,105 @@
+//! Cutoffs that an absent owner may hold, that an interrupted run has announced, or that a device brings back.
+
+use std::{fs, time::Duration};
+
+use instep_model::{Extension, SpaceId};
+use instep_net::{Client, clock_ms, read_cluster, read_key};
+use instep_server::testing::{block_on, wait_for};
+use serde_json::json;
+
+use super::{
+    ACCESS, Shell,
+    backups::{addresses, enrol, put, rebuild, sync},
+    retention::expire_the_note,
+    three_nodes,
+};
+
+fn admin(shell: &Shell) -> (Client, SpaceId) {
+    let key = read_key(&shell.path("c/admin.key")).unwrap();
+    let space = SpaceId::named(&key.id(), "north");
+    (Client::new(key, read_cluster(&shell.path("c/cluster.toml")).unwrap()), space)
+}
+
+#[test]
+fn beside_an_absent_owner_a_lift_is_saved_and_is_confirmed_only_if_nothing_was_ever_due() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let [_first, _second, third] = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    let retain = |ty: &str, keep: &str| format!("space retain north --type {ty} --keep {keep} --yes {ACCESS}");
+    shell.fails(2, &retain("order", "forever"), "never had retention");
+    shell.run(&retain("note", "1s"));
+    shell.run(&retain("photo", "30d"));
+    std::thread::sleep(Duration::from_secs(1));
+
+    drop(third);
+    shell.run(&retain("order", "forever"));
+    shell.run(&retain("photo", "forever"));
+    for _ in 0..2 {
+        shell.fails(1, &retain("note", "forever"), "may still expire");
+    }
+    assert_eq!(shell.json(&format!("space retain north {ACCESS}")), json!([]));
+    let _third = start(2);
+    shell.run("cluster status c --wait 60");
+    shell.run(&retain("note", "forever"));
+}
+
+#[test]
+fn the_next_run_ends_the_seal_that_an_interrupted_one_has_left_on_an_edited_period() {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c", "ready");
+    shell.run(&format!("space create north {ACCESS}"));
+    enrol(&shell, "ada", "north");
+    put(&shell, "ada", b"in use");
+    sync(&shell, "ada");
+    let ((client, space), ty) = (admin(&shell), "note".parse().unwrap());
+    let retention = || block_on(client.members(space)).unwrap().retention(&ty).clone();
+    let rule = retention().edit(&ty, Some(3_600_000), false, 1);
+    let seal = Extension::Seal { ty: ty.clone(), now_ms: clock_ms(), end_ms: 0 };
+    let time = Extension::Expire { ty: ty.clone(), now_ms: clock_ms() - 1000, cutoff_ms: None };
+    block_on(client.extend_by_all(space, &[rule, time, seal])).unwrap();
+    assert_eq!(retention().sealed_ms(), Some(0));
+
+    assert_eq!(shell.json("cluster expire c --yes")[0]["held_back"], 1);
+    assert_eq!(retention().sealed_ms(), None);
+}
+
+#[test]
+fn a_revocation_behind_a_cutoff_that_may_not_come_back_is_signed_afresh() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    enrol(&shell, "ada", "north");
+    let thief = instep_net::generate_key().id().to_string();
+    shell.run(&format!("space grant north {thief} --role writer {ACCESS}"));
+    put(&shell, "ada", b"a note");
+    sync(&shell, "ada");
+    shell.run("cluster backup c b");
+    let entries = || fs::read_dir(shell.path("c/journal")).into_iter().flatten().map(|entry| entry.unwrap().path());
+    let copied = Vec::from_iter(entries());
+    expire_the_note(&shell);
+    shell.run(&format!("space revoke north {thief} {ACCESS}"));
+    shell.run(&format!("space retain north --type note --keep forever {ACCESS}"));
+    sync(&shell, "ada");
+
+    drop(nodes);
+    for lost in entries().filter(|entry| !copied.contains(entry)) {
+        fs::remove_file(lost).unwrap();
+    }
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.run("cluster restore c b --yes");
+    shell.run("cluster open c");
+    let is_member = || shell.run(&format!("space members north {ACCESS}")).contains(&thief);
+    assert!(is_member());
+    wait_for("the revocation to be signed afresh", || {
+        shell.command("sync --device ada --timeout 3s").output().unwrap();
+        shell.command("cluster status c").output().unwrap();
+        shell.command("cluster open c").output().unwrap();
+        (!is_member()).then_some(())
+    });
+    shell.command("cluster status c").output().unwrap();
+    shell.run("cluster open c");
+    assert_eq!(shell.json(&format!("space retain north {ACCESS}")), json!([]));
+    assert_eq!(shell.json(&format!("space list {ACCESS}"))[0]["objects"], 1);
+}

@@ -1,0 +1,39 @@
+# Cutoffs that come late
+
+**Problem.** A cutoff is checked once, at intake, and counts whenever it is saved. An owner can log one and crash, and a device can hold one that a restore has lost.
+Either may come back days later. Testers lost 50 of 50 new objects that way, [both](bugs/late-cutoff-deletes-what-was-saved-since.md) times.
+
+A returning owner cannot judge its last records again, since a co-owner may have shown them. Nor can a later edit void a cutoff: replicas would disagree on what is dead, by the order in which they heard.
+
+## Decisions
+
+| question | chosen | rejected |
+|---|---|---|
+| where objects go after a lift | in one period that ends just after the latest time told. The lift tells the time | periods by the clock, which pile up for ever |
+| old objects under a longer rule | the command saves the rule, and then hears all three owners or fails | looking first. A cutoff can be logged between the look and the save |
+| when it has to hear them | if any rule of the type has ever been due | if the last rule was. A repeat of the failed command would succeed |
+| names after a lift | refused if a rule was ever due, unless the type has names already | refused once any time was told. A rule that was set by mistake and lifted at once would bar names for good |
+| a cutoff from a device | taken if it is a repeat, or the rule allows it and it reaches no undated period with objects | taken if the rule allows it. The same device brings that rule back just before |
+| the edits behind a refused cutoff | the node closes the space if they limit anything, and `cluster open` signs that afresh | dropping them, which undoes revocations, and lifts too. Holding the cutoff until it is due, which may be never |
+| how the node learns of them | it says "not permitted", on which devices of 0.9.0 too show all their lost edits | a new refusal |
+| what the node stores of them | nothing. The device is told to give up only once nothing is lacking | a section of the ledger |
+| a lost edit that is ahead of the node's clock | turned away for now | refused. One slow clock would cost all later edits |
+| edits while `cluster expire` runs | a seal, a second look at each owner, then the cutoff | digests in the cutoff, which one owner would check once |
+| how a seal ends | any later time that is told ends it. The cutoff bears the very next millisecond, so intake sees whether another edit came between | signing the rule again, which the cluster's journal would not know of |
+
+The seal and the first time at which a rule was due are left out of `Retention`'s encoding, since offers bear a hash of that. Whoever needs them reads the membership's history.
+
+`model::cutoffs` in `crates/rules` plays all stories of ten steps on real members. It finds a loss with each of four parts left out. It has no seals and no roles; the node's tests have those.
+
+## Costs
+
+- A lift or a longer `keep` exits with 1 while an owner is away, although it is saved.
+- A cutoff takes one more edit, and one more read at each owner. An interrupted run leaves writes to the due periods waiting until the next.
+- Grants behind a refused cutoff are lost. A space can close a second time after a restore.
+- `space retain` reads the whole membership.
+
+## What is left
+
+- The objects that were due when an absent owner logged their cutoff still go when it returns.
+- An edit that only an absent owner has logged is not seen by the second look.
+- Devices of 0.9.0 still use the oldest period after a lift, and show a given-up cutoff's periods only after a restart.
