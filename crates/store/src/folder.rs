@@ -6,7 +6,7 @@ use instep_disk::{Disk, ForgivingDisk, Lock, is_bad_sector};
 
 use crate::{
     Error, Result,
-    log::Segments,
+    log::{NodeFiles, Segments},
     spare::{self, Mends, Twins, spare_path},
     table::{seal, unseal},
 };
@@ -105,8 +105,11 @@ impl Folder {
         if layout != wanted {
             return Err(Error::Format(format!("it holds the store of a {layout:?}").to_lowercase()));
         }
-        if version < VERSION && layout == Layout::Device {
-            crate::upgrade::drop_short_segments(&*disk)?;
+        if version < VERSION {
+            match layout {
+                Layout::Device => crate::upgrade::drop_short_segments(&*disk)?,
+                Layout::Node => refuse_mixed_log(&*disk, version)?,
+            }
         }
         // The last process may have died before the names here were durable.
         if stored.is_some() {
@@ -234,6 +237,16 @@ impl Folder {
 /// Takes the folder for this process.
 pub fn lock(disk: &dyn Disk) -> Result<Lock> {
     disk.lock().map_err(|error| if error.kind() == ErrorKind::WouldBlock { Error::Locked } else { error.into() })
+}
+
+/// Fails if a node's store of an earlier `version` has files of this one, which would count in place of its own log.
+/// Both may have saved changes, and nothing here tells which are wanted.
+fn refuse_mixed_log(disk: &dyn Disk, version: u64) -> Result<()> {
+    let Some(name) = NodeFiles::any_named_file(disk, STORE_DIR)? else { return Ok(()) };
+    Err(Error::Format(format!(
+        "it has format {version}, but store/log/{name} is of format {VERSION}, as if a backup had been unpacked over an \
+         upgraded folder. To go on with the earlier release's data, move the files segment-*, copy-* and pack-* out of store/log"
+    )))
 }
 
 /// Why a device does not open that has lost a small file in both copies.

@@ -183,16 +183,26 @@ impl<'a> Walk<'a> {
         let read = match (self.ahead.pop_if(|visited| visited.offset == offset), self.owner) {
             (Some(visited), _) => Ok(visited),
             (None, Some((index, _))) if !index.folder.is_node() => {
-                view.and_then(|view| self.read_chain(index, view, offset))
+                view.and_then(|view| self.read_or_recover(index, view, offset))
             }
             (None, _) => view.and_then(|view| self.read_framed(view, offset)),
         };
         self.note(read)
     }
 
-    /// Reads a device's record, and those before it that its id depends on.
-    fn read_chain(&mut self, index: &Index, view: View<'_>, offset: Offset) -> Result<Visited> {
+    /// Reads a device's record. One that its commit still has is not lost.
+    fn read_or_recover(&mut self, index: &Index, view: View<'_>, offset: Offset) -> Result<Visited> {
         let number = index.catalog.number(self.space, &self.ty).ok_or(LOST)?;
+        match self.read_chain(index, number, view, offset) {
+            Err(Error::Damaged(_)) if index.recover_content(number, offset)? => {
+                self.read_chain(index, number, view, offset)
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Reads a device's record, and those before it that its id depends on.
+    fn read_chain(&mut self, index: &Index, number: u64, view: View<'_>, offset: Offset) -> Result<Visited> {
         let (mut chain, mut next) = (Vec::new(), Some(offset));
         self.ahead.clear();
         while let Some(offset) = next {

@@ -95,11 +95,12 @@ fn a_damaged_change_on_a_node_is_mended_and_stalls_nothing() {
 
 #[test]
 fn a_damaged_change_on_a_device_is_never_read_and_is_fetched_again() {
-    for bytes in [100, 200_000] {
+    // Until enough other orders have brought on a flush, a small change is mended from its commit.
+    for (bytes, others, is_mended) in [(100, 20, true), (100, 400, false), (200_000, 20, false)] {
         let (mut world, space, _) = cluster(Options::small(5));
         let (writer, reader) = (world.join(space, &["order"]), world.join(space, &["order"]));
         let damaged = world.try_create(writer, "order", Some(bytes)).unwrap();
-        fill(&mut world, writer, "order", 20, None);
+        fill(&mut world, writer, "order", others, None);
         world.settle();
         world.flip_payload_byte(reader, damaged.change);
 
@@ -109,11 +110,11 @@ fn a_damaged_change_on_a_device_is_never_read_and_is_fetched_again() {
                 payload.read_to_end(&mut Vec::new()).ok()
             })
         };
-        assert_eq!(read(&mut world), None);
+        assert_eq!(read(&mut world), is_mended.then_some(bytes));
         fill(&mut world, writer, "order", 5, None);
         world.wait_until("it is readable again", secs(15), |world| read(world) == Some(bytes));
         world.settle();
-        assert_eq!(world.status(reader).counts.present, 26);
+        assert_eq!(world.status(reader).counts.present, others as u64 + 6);
     }
 }
 

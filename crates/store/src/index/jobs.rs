@@ -1,6 +1,11 @@
 //! The index's background work: flushing overlays to runs, merging runs, syncing commits, and deleting files.
 
-use std::{collections::BTreeMap, io, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+    sync::{Arc, Mutex},
+};
 
 use instep_disk::{Job, Ticket};
 
@@ -182,6 +187,8 @@ pub struct Jobs {
     generation: u64,
     flushed: Offset,
     content: WrittenContent,
+    /// The types in which a read has failed since then, although their files had all that the commits have.
+    pub intact_content: Mutex<BTreeSet<u64>>,
     /// What [`Flush::recopy`] will be.
     recopy: bool,
     /// How much content has been written since any was last synced, and the job that does that between flushes.
@@ -239,6 +246,15 @@ impl Jobs {
         self.generation += 1;
         self.runs_changed = true;
         (self.generation, self.flushed)
+    }
+
+    /// Where the commits begin that no checkpoint covers, if they have the content at `offset` of the type with this `number`.
+    pub fn commits_with(&self, number: u64, offset: Offset) -> Option<Offset> {
+        let has = |content: &WrittenContent| content.get(&number).is_some_and(|(_, range)| range.contains(&offset));
+        match &self.flush {
+            Some(flush) => (has(&flush.content) || has(&self.content)).then_some(flush.commits.start),
+            None => has(&self.content).then_some(self.flushed),
+        }
     }
 
     pub fn wrote_content(&mut self, number: u64, files: &Arc<Segments>, offset: Offset, len: usize) {
@@ -330,6 +346,7 @@ impl Index {
             let live = Some(Arc::new(starts.chain([(AUTHORS_NUMBER, 0)]).collect()));
             let first = std::mem::replace(&mut jobs.generation, generation) + 1;
             jobs.unsynced_content_bytes = 0;
+            jobs.intact_content = Mutex::default();
             jobs.holes_at_flush = self.tables[TableId::Stubs as usize].holes();
             if let Some(flushes) = &mut jobs.merges_put_off_for {
                 *flushes += 1;
@@ -588,19 +605,12 @@ impl Index {
         // The merge removes the trace of any damage, so what was done about it has to be durable first.
         let save = (self.table(id).holes() > 0).then(|| self.commits.saver());
         let may_wait = !self.folder.is_node() && save.is_none();
-        let (disk, dir) = (self.folder.disk.clone(), index_dir(self.edition));
         Some(start("merge", &self.folder, &mut self.jobs.merging, move || {
             save.map_or(Ok(()), |save| save())?;
-            let run = match rewrite.run() {
-                Err(Error::Full) if may_wait => return Ok(None),
-                outcome => outcome?,
-            };
-            disk.sync_dir(&dir)?;
-            // Opening deletes what this fails to.
-            for path in rewrite.replaced() {
-                drop(disk.remove(&path));
+            match rewrite.merge() {
+                Err(Error::Full) if may_wait => Ok(None),
+                outcome => Ok(Some((id, outcome?))),
             }
-            Ok(Some((id, run)))
         }))
     }
 

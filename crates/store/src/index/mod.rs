@@ -21,6 +21,7 @@ mod recent;
 mod root_range;
 mod roots;
 mod unchecked;
+mod unflushed;
 
 use std::{
     collections::VecDeque,

@@ -155,6 +155,15 @@ impl OutboxFiles {
         (self.dead_files - u64::from(is_last_dead)) * self.file_bytes + last_bytes
     }
 
+    /// The copies that the record at `offset` should be in. None if its file is being deleted.
+    pub fn copies_at(&self, offset: Offset) -> &[Arc<Segments>] {
+        match offset / STRIDE_BYTES {
+            file if !self.files.contains_key(&file) => &[],
+            file if self.single.contains(&file) => &self.copies[..1],
+            _ => &self.copies,
+        }
+    }
+
     pub fn has_lost(&self) -> bool {
         !locked(&self.lost).is_empty()
     }
@@ -489,6 +498,12 @@ impl Index {
             }
         }
         let Some((value, bytes)) = sound.pop() else {
+            if !locked(&outbox.lost).contains_key(key)
+                && let Some(value) = self.recover_outbox_record(offset, len)?.and_then(|bytes| value_of(&bytes))
+            {
+                self.folder.mends.note(DIR);
+                return Ok(Some(value));
+            }
             // A disk that fails its reads may recover.
             if let Some(error) = failure {
                 return Err(error.into());

@@ -162,6 +162,11 @@ impl NodeFiles {
         Ok(Arc::new(files))
     }
 
+    /// One of the files under `dir` that no release before format 6 knows, if there is any.
+    pub fn any_named_file(disk: &dyn Disk, dir: &str) -> io::Result<Option<String>> {
+        Ok(disk.list(&format!("{dir}/log"))?.into_iter().find(|name| Name::parse(name).is_some()))
+    }
+
     fn remove_unfinished_extent(&self, names: &mut Vec<Name>, start: Offset) -> io::Result<()> {
         let Shelf { disk, dir, .. } = &*self.shelf;
         let is_of_it = |name: &mut Name| match name {
@@ -267,9 +272,19 @@ impl NodeFiles {
         let range = pack.name.range.clone();
         let replaced = {
             let mut state = self.state_mut();
+            // A job that failed after its rename may have left a pack that overlaps this one in any way. One that reaches
+            // further has records that this one lacks.
+            let further = match state.holder_at(range.end).0 {
+                Holder::Pack(further) => Some(further.name.range.start),
+                Holder::Raw(_) | Holder::Plain => None,
+            };
+            if further == Some(range.start) {
+                return pack.remove();
+            }
             let earlier = state.holders.range(..range.start).next_back().map(|(_, holder)| holder.clone());
             let cut = earlier.filter(|holder| matches!(holder, Holder::Raw(_)));
-            let starts: Vec<_> = state.holders.range(range.clone()).map(|(start, _)| *start).collect();
+            let covered = state.holders.range(range.clone()).filter(|(start, _)| Some(**start) != further);
+            let starts: Vec<_> = covered.map(|(start, _)| *start).collect();
             let replaced: Vec<_> = starts.iter().filter_map(|start| state.holders.remove(start)).chain(cut).collect();
             state.extents.extend(pack.name.extent.as_ref().map(|extent| (extent.end, extent.start)));
             state.holders.insert(range.start, Holder::Pack(pack));

@@ -128,12 +128,23 @@ impl Rewrite {
         Ok(writer.finish()?)
     }
 
-    /// The files that the new run replaces.
-    pub fn replaced(&self) -> impl Iterator<Item = String> {
-        self.runs
-            .iter()
-            .filter(|run| run.0 != self.generations)
-            .flat_map(|run| self.shape.copies(&self.shape.path(run.0)))
+    /// Durably writes the run of a merge, and then deletes the files that it replaces. Opening deletes any that this fails to.
+    pub fn merge(&self) -> Result<Run> {
+        let Shape { disk, dir, .. } = &*self.shape;
+        let merged = self.run().and_then(|run| Ok(disk.sync_dir(dir).map(|()| run)?));
+        let mut unwanted = Vec::from_iter(self.runs.iter().map(|(generations, _)| *generations));
+        if unwanted == [self.generations] {
+            // A run that is written anew by itself keeps its name.
+            return merged;
+        }
+        if merged.is_err() {
+            // The next try may take other runs, and no erasure would reach this one.
+            unwanted = vec![self.generations];
+        }
+        for path in unwanted.into_iter().flat_map(|generations| self.shape.copies(&self.shape.path(generations))) {
+            disk.remove(&path).ok();
+        }
+        merged
     }
 }
 

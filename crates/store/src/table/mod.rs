@@ -4,12 +4,14 @@
 
 mod block;
 mod borrowed;
+mod chain;
 mod compaction;
 mod cursor;
 mod filter;
 mod gather;
 mod growing;
 mod key;
+mod open;
 mod overlay;
 mod run;
 mod run_cursor;
@@ -19,11 +21,7 @@ mod sieve;
 mod snapshot;
 mod writer;
 
-use std::{
-    cmp::Reverse,
-    collections::BTreeSet,
-    sync::{Arc, atomic::AtomicBool},
-};
+use std::sync::{Arc, atomic::AtomicBool};
 
 pub use block::{Block, seal, stored_len, unseal};
 pub use compaction::{LiveTypes, Remains, Rewrite};
@@ -45,7 +43,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     Result,
-    spare::{self, Mends, spare_path},
+    spare::{Mends, spare_path},
 };
 
 /// The longest key.
@@ -110,58 +108,6 @@ pub struct Table {
 }
 
 impl Table {
-    /// Opens the runs that hold the flushes up to `generation`, and deletes what interrupted jobs left behind.
-    pub fn open(shape: Shape, generation: u64) -> Result<Self> {
-        let (disk, mut stored, mut stale) = (&*shape.disk, Vec::new(), Vec::new());
-        let names = disk.list(&shape.dir)?;
-        // A run is there if either of its copies is.
-        for name in BTreeSet::from_iter(names.iter().map(|name| name.strip_prefix(spare::PREFIX).unwrap_or(name))) {
-            let Some(range) = name.strip_prefix(shape.name).and_then(|rest| rest.strip_prefix('-')) else { continue };
-            match range.split_once('-').map(|(first, last)| (first.parse::<u64>(), last.parse::<u64>())) {
-                Some((Ok(first), Ok(last))) if first <= last && last <= generation => {
-                    stored.push((first, Reverse(last)))
-                }
-                // The commits tell whether it is a growing run.
-                Some((Ok(first), Ok(last))) if first == last && last == generation + 1 => {}
-                _ => stale.push(format!("{}/{name}", shape.dir)),
-            }
-        }
-        stored.sort_unstable();
-        // A gap becomes a run whose file is missing.
-        let (mut ranges, mut next) = (Vec::new(), shape.first_generation);
-        for (first, Reverse(last)) in stored {
-            if first < next {
-                stale.push(shape.path((first, last)));
-                continue;
-            }
-            ranges.extend((first > next).then(|| (next, first - 1)));
-            ranges.push((first, last));
-            next = last + 1;
-        }
-        ranges.extend((next <= generation).then_some((next, generation)));
-        let mut runs = Vec::new();
-        for range in ranges.into_iter().rev() {
-            let file = RunFile::open(disk, &shape.path(range), &shape)?;
-            if file.is_lost() {
-                file.note_hole(0);
-            }
-            file.expect_spare();
-            runs.push(Arc::new(Run::new(range, Arc::new(file))));
-        }
-        if !stale.is_empty() {
-            disk.sync_dir(&shape.dir)?;
-            stale.iter().flat_map(|path| shape.copies(path)).try_for_each(|path| disk.remove(&path))?;
-        }
-        Ok(Self {
-            overlay: Shards::new(shape.is_split),
-            shape: Arc::new(shape),
-            frozen: None,
-            runs,
-            growing: None,
-            merge_through: 0,
-        })
-    }
-
     /// The memory that the overlay takes, without one that is set aside.
     pub fn overlay_bytes(&self) -> usize {
         self.overlay.within(&[]).iter().map(Overlay::bytes).sum()

@@ -115,7 +115,10 @@ fn damaged_content_is_never_returned_and_its_tree_goes_pending() {
         for step in 0..9 {
             hold(&mut store, &root(&order, step % 3), &format!("step {step}")).unwrap();
         }
+        // Until a flush, the commit would mend the damage.
+        store.flush_next();
         store.commit().unwrap();
+        store.run_jobs();
         let (digest, root) = (store.digest(SPACE, &order), root(&order, 1));
         assert_eq!(flip(&disk, "store/content", b"step 4"), 1);
         if met_by_a_read {

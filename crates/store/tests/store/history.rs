@@ -106,7 +106,10 @@ fn the_usual_questions_read_no_old_change() {
     let (disk, root) = (SimDisk::new(0), root(&ty("order"), 0));
     let mut store = device(&disk, 1 << 20);
     let changes: Vec<_> = (0..5).map(|number| hold(&mut store, &root, &format!("step {number}")).unwrap()).collect();
+    // Until a flush, the commit would mend the damage.
+    store.flush_next();
     store.commit().unwrap();
+    store.run_jobs();
     // The last record takes its parent's id from the one before, which names its own.
     assert_eq!(flip(&disk, "store/content", b"step 2"), 1);
     let tip = store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap().held;

@@ -8,6 +8,7 @@ mod crash;
 mod damage;
 mod deletions;
 mod entries;
+mod failed_writes;
 mod format;
 mod heads_runs;
 mod history;

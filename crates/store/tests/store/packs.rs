@@ -323,6 +323,50 @@ fn a_failed_fsync_of_the_draft_leaves_the_segment_as_it_was() {
     assert_eq!((records(&store), files(&disk, "log/")), (before, names));
 }
 
+#[test]
+fn the_pack_of_a_failed_job_costs_no_record_however_later_ones_overlap_it() {
+    let disk = SimDisk::new(0);
+    let (store, ..) = with_doomed_object(&disk);
+    pack_all(&store);
+    let starts = Vec::from_iter(store.packs().map(|pack| pack.unwrap().range.start));
+    let before = records(&store);
+    drop(store);
+    // With longer segments, a pack that is written again takes in the next.
+    let failed = disk.snapshot();
+    run(open(&failed, MIB).repack_job(starts[1])).unwrap();
+    let (leftover, _) = files(&failed, "log/pack-").remove(1);
+    for (segment_bytes, start) in [(MIB, starts[0]), (1500, starts[1]), (MIB, starts[2])] {
+        let disk = disk.snapshot();
+        for segment_bytes in [1500, segment_bytes] {
+            run(open(&disk, segment_bytes).repack_job(start)).unwrap();
+        }
+        disk.replace(&leftover, &failed.read(&leftover).unwrap().unwrap()).unwrap();
+        let store = open(&disk, MIB);
+        assert!(records(&store) == before);
+        pack_all(&store);
+        assert!(records(&store) == before && files(&disk, "log/pack-").len() == 1);
+    }
+}
+
+#[test]
+fn a_backup_of_an_earlier_format_that_is_unpacked_over_packs_is_refused_until_they_are_gone() {
+    let disk = SimDisk::new(0);
+    load(&fixture_dir(1, "node"), "store", &disk);
+    let store = open(&disk, 3000);
+    let before = records(&store);
+    pack_all(&store);
+    drop(store);
+    load(&fixture_dir(1, "node"), "store", &disk);
+    let log = files(&disk, "log/");
+    let refusal = try_open(&disk, 3000).unwrap_err().to_string();
+    assert!(refusal.contains("a backup had been unpacked over"), "{refusal}");
+    assert_eq!(files(&disk, "log/"), log);
+    for (path, _) in log.iter().filter(|(path, _)| path.contains('-')) {
+        disk.remove(path).unwrap();
+    }
+    assert!(records(&open(&disk, 3000)) == before);
+}
+
 /// One long segment of JSON, as an earlier format has left it.
 fn long_log(bytes: u64) -> SimDisk {
     let disk = SimDisk::new(0);

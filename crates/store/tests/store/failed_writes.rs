@@ -1,0 +1,146 @@
+//! What a failed write-back, or a job that has failed half way, leaves behind.
+
+use std::collections::BTreeSet;
+
+use instep_disk::SimDisk;
+use instep_store::device::Store;
+
+use crate::world::{Model, device, hold, root, scrub_all, ty};
+
+const OVERLAY_BYTES: usize = 8 << 20;
+
+/// Leaves these files as the system shows them once it has failed to write their pages back, and has dropped those.
+fn lose_pages(disk: &SimDisk) {
+    for (path, len) in disk.files() {
+        if path.contains("outbox/") || path.contains("content/") {
+            disk.shared().open(&path).unwrap().write_at(0, &vec![0; len as usize]).unwrap();
+        }
+    }
+}
+
+fn begin_flush(store: &mut Store) {
+    store.flush_next();
+    store.commit_durably().unwrap();
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Moment {
+    AfterTheWrites,
+    AfterARestart,
+    AfterAFailedFlush,
+    OnAFullDisk,
+}
+
+#[test]
+fn records_and_content_that_only_their_commits_still_have_are_not_lost() {
+    for moment in [Moment::AfterTheWrites, Moment::AfterARestart, Moment::AfterAFailedFlush, Moment::OnAFullDisk] {
+        let disk = SimDisk::new(0);
+        let mut store = device(&disk, OVERLAY_BYTES);
+        for number in 0..20 {
+            store.put_meta(&[b'o', number], &[number; 300]).unwrap();
+            hold(&mut store, &root(&ty("order"), u64::from(number % 7)), "text").unwrap();
+            store.commit_durably().unwrap();
+        }
+        let written = Model::read(&store);
+        match moment {
+            Moment::AfterTheWrites => {}
+            Moment::AfterARestart => {
+                drop(store);
+                store = device(&disk, OVERLAY_BYTES);
+            }
+            Moment::AfterAFailedFlush => {
+                begin_flush(&mut store);
+                disk.fail_syncs(1);
+                store.next_job().unwrap().run();
+                assert!(store.take_job_error().is_some());
+            }
+            Moment::OnAFullDisk => {
+                for path in ["store/outbox/00000000", "store/spare-outbox/00000000"] {
+                    disk.shared().open(path).unwrap().truncate(0).unwrap();
+                }
+                disk.set_capacity(Some(disk.used_bytes()));
+            }
+        }
+        for _ in 0..2 {
+            lose_pages(&disk);
+            assert!(Model::read(&store) == written, "{moment:?}");
+        }
+        disk.set_capacity(None);
+        scrub_all(&mut store);
+        assert_eq!(store.take_damage(), [], "{moment:?}");
+        for _ in 0..3 {
+            begin_flush(&mut store);
+            store.run_jobs();
+        }
+        assert_eq!(store.unflushed_bytes(), 0);
+        disk.lose_unsynced();
+        drop(store);
+        assert!(Model::read(&device(&disk, OVERLAY_BYTES)) == written, "{moment:?}");
+    }
+}
+
+/// Makes a run of the metadata that has one value of `len` bytes, and merges nothing.
+fn add_run(store: &mut Store, number: u8, len: usize) {
+    store.put_meta(&[b'k', number], &vec![number; len]).unwrap();
+    begin_flush(store);
+    store.next_job().unwrap().run();
+    assert!(store.take_job_error().is_none() && !store.is_flushing());
+}
+
+/// A store with 25 runs of the metadata, of which a merge takes the newest four.
+fn before_a_partial_merge(disk: &SimDisk) -> Store {
+    let mut store = device(disk, OVERLAY_BYTES);
+    for number in 1..=25 {
+        let len = match number {
+            1 => 500_000,
+            21 | 22 => 20_000,
+            _ => 10,
+        };
+        add_run(&mut store, number, len);
+    }
+    store
+}
+
+fn runs_of_metadata(disk: &SimDisk) -> BTreeSet<String> {
+    disk.shared().list("store/index-1").unwrap().into_iter().filter(|name| name.contains("meta-")).collect()
+}
+
+/// The file that the merge of those four runs writes.
+fn merged_run() -> Vec<u8> {
+    let disk = SimDisk::new(0);
+    before_a_partial_merge(&disk).run_jobs();
+    disk.shared().read("store/index-1/meta-22-25").unwrap().unwrap()
+}
+
+#[test]
+fn the_run_of_a_failed_merge_does_not_replace_one_that_reaches_further() {
+    let disk = SimDisk::new(0);
+    let mut store = before_a_partial_merge(&disk);
+    add_run(&mut store, 26, 10);
+    store.run_jobs();
+    let (written, runs) = (Model::read(&store), runs_of_metadata(&disk));
+    assert!(runs.contains("meta-23-26"));
+    drop(store);
+    disk.shared().replace("store/index-1/meta-22-25", &merged_run()).unwrap();
+    assert!(Model::read(&device(&disk, OVERLAY_BYTES)) == written);
+    assert_eq!(runs_of_metadata(&disk), runs);
+}
+
+#[test]
+fn a_merged_run_that_cannot_be_read_does_not_replace_its_sound_parts() {
+    let disk = SimDisk::new(0);
+    let written = Model::read(&before_a_partial_merge(&disk));
+    disk.shared().replace("store/index-1/meta-22-25", &merged_run()[..1000]).unwrap();
+    assert!(Model::read(&device(&disk, OVERLAY_BYTES)) == written);
+}
+
+#[test]
+fn a_merge_that_fails_after_its_rename_leaves_no_run() {
+    let disk = SimDisk::new(0);
+    let mut store = before_a_partial_merge(&disk);
+    let runs = runs_of_metadata(&disk);
+    disk.deny_new_names(Some("store/index-1/spare-meta"));
+    store.run_jobs();
+    assert!(store.take_job_error().is_some());
+    assert_eq!(runs_of_metadata(&disk), runs);
+}
