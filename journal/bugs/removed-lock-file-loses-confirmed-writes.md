@@ -19,7 +19,8 @@ The test is `a_device_whose_lock_file_was_removed…` in `crates/cli/tests/devic
 
 A node's key is not in its folder, so a node locks `ledger-0` (`a_node_whose_lock_file_was_removed…` in `crates/cli/tests/reshaping`).
 
-**Left.** A start that has to make that file anew, after its loss or at the upgrade on btrfs, has only the look until the next start.
+**And again.** A start that had to make that file anew, after its loss or at the upgrade on btrfs, held no lock on it. A model testing suspected bugs started a second node in such a folder, and showed no loss.
+The disk now locks whatever file gets that name while it holds the folder (`a_file_that_is_made_or_replaced_under_the_lock…` in `crates/disk`).
 
 **Cost.** One `fstatat` for each write.
 

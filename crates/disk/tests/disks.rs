@@ -239,6 +239,27 @@ fn a_holder_whose_lock_file_was_removed_overwrites_nothing_of_the_next() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_file_that_is_made_or_replaced_under_the_lock_is_locked_too() {
+    let ways: [fn(&RealDisk); 3] = [
+        |disk| drop(disk.create("ledger").unwrap()),
+        |disk| disk.keep_in_place("ledger").unwrap(),
+        |disk| disk.replace("ledger", b"new").unwrap(),
+    ];
+    for make in ways {
+        let folder = tempfile::TempDir::new().unwrap();
+        let [first, next] = [(); 2].map(|()| RealDisk::open(folder.path()).unwrap().also_locking("ledger"));
+        let lock = first.lock().unwrap();
+        make(&first);
+        make(&first);
+        std::fs::remove_file(folder.path().join(".lock")).unwrap();
+        assert_eq!(next.lock().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+        drop(lock);
+        next.lock().unwrap();
+    }
+}
+
+#[test]
 fn a_disk_outlives_a_folder_that_its_path_led_through() {
     let folder = tempfile::TempDir::new().unwrap();
     let (job, data) = (folder.path().join("job"), folder.path().join("job/../data"));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use instep_disk::{Disk, RealDisk, durable};
+use instep_disk::{RealDisk, durable};
 use instep_model::{ClusterMap, DeviceId};
 use instep_net::{Rerouted, read_cluster, read_key};
 use instep_node::Error;
@@ -161,14 +161,10 @@ fn options(run: &Run) -> Result<Options> {
     Ok(options)
 }
 
-/// The ledger is locked too, since somebody may remove `.lock`. So a new folder needs that file from the start.
+/// The ledger is locked too, since somebody may remove `.lock`.
 fn open_folder(data: &Path) -> io::Result<RealDisk> {
     let [ledger, _] = instep_node::LEDGER_FILES;
-    let disk = RealDisk::open(data)?.also_locking(ledger);
-    if !data.join("store").exists() {
-        disk.open_or_create(ledger)?;
-    }
-    Ok(disk)
+    Ok(RealDisk::open(data)?.also_locking(ledger))
 }
 
 /// The node's address, and the map to start with. One that is leaving is out of the cluster file while it is still needed.

@@ -37,6 +37,8 @@ pub struct RealDisk {
     claim: Arc<Claim>,
     also_locked: Option<&'static str>,
     hands_over: bool,
+    /// The lock on that file, while the directory's is held.
+    second_lock: Mutex<Weak<Mutex<Option<Lock>>>>,
 }
 
 /// The lock's file, while the lock is held. If its path leads elsewhere, the directory is gone or is another's.
@@ -83,10 +85,11 @@ impl RealDisk {
             claim,
             also_locked: None,
             hands_over: false,
+            second_lock: Mutex::default(),
         })
     }
 
-    /// Has [`Disk::lock`] hold this file too. People remove a lock file that they take for stale, but not a key.
+    /// Has [`Disk::lock`] hold this file too, and any that later gets its name. People remove a lock file that they take for stale, but not a key.
     pub fn also_locking(self, path: &'static str) -> RealDisk {
         RealDisk { also_locked: sys::ARE_LOCKS_REMOVABLE.then_some(path), ..self }
     }
@@ -97,6 +100,17 @@ impl RealDisk {
         match lock::take(file, &self.root, Access::Exclusive) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Err(error),
             taken => Ok(taken.ok()),
+        }
+    }
+
+    /// Follows a step that may have put another file at `path`.
+    fn renew_second_lock(&self, path: &str) {
+        // If it is still the same file, this disk's own lock is in the way.
+        if self.also_locked == Some(path)
+            && let Some(held) = locked(&self.second_lock).upgrade()
+            && let Ok(Some(lock)) = self.take_second_lock()
+        {
+            *locked(&held) = Some(lock);
         }
     }
 
@@ -243,12 +257,13 @@ impl Disk for RealDisk {
 
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         self.make_for_owner(path)?;
-        self.in_folder(path, |place| self.open_file(place, true))
+        self.in_folder(path, |place| self.open_file(place, true)).inspect(|_| self.renew_second_lock(path))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.make_folders_for_owner(to)?;
         self.in_folder(to, |place| self.descriptors.rename(&self.root.join(from), place))
+            .inspect(|()| self.renew_second_lock(to))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
@@ -296,7 +311,9 @@ impl Disk for RealDisk {
 
     #[cfg(target_os = "linux")]
     fn keep_in_place(&self, path: &str) -> io::Result<()> {
-        if in_place::mark(&self.place(path)?)? { self.sync_dir(folder_of(path)) } else { Ok(()) }
+        let is_replaced = in_place::mark(&self.place(path)?);
+        self.renew_second_lock(path);
+        if is_replaced? { self.sync_dir(folder_of(path)) } else { Ok(()) }
     }
 
     fn sync_all(&self) -> io::Result<()> {
@@ -309,7 +326,7 @@ impl Disk for RealDisk {
 
     fn lock(&self) -> io::Result<Lock> {
         // It comes first, so that a holder whose lock file was removed does not find a new one.
-        let second_lock = self.take_second_lock()?;
+        let second_lock = Arc::new(Mutex::new(self.take_second_lock()?));
         self.make_for_owner(lock::FILE)?;
         // A quota can refuse to truncate even an empty file.
         let file = sys::open_to_lock(options(true).truncate(false), &self.root.join(lock::FILE))
@@ -319,6 +336,7 @@ impl Disk for RealDisk {
         *locked(&self.claim.held) = Arc::downgrade(&identity);
         let folder = Arc::new(sys::open_to_sync(&self.root).map_err(|error| naming(&self.root, error))?);
         *locked(&self.claim.folder) = Arc::downgrade(&folder);
+        *locked(&self.second_lock) = Arc::downgrade(&second_lock);
         Ok(Lock { _guard: Box::new((Closing(self.descriptors.clone()), identity, folder, lock, second_lock)) })
     }
 }
