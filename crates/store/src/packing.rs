@@ -141,12 +141,15 @@ pub(crate) fn is_aged(log: &DurableLog, folder: &Folder, recent_bytes: u64) -> i
     }
 }
 
-/// Where the oldest file starts that is due for its age or its size.
+/// Where the oldest file starts that is due for its age or its size, or is half packed.
 fn first_due(log: &DurableLog, folder: &Folder, recent_bytes: u64) -> Option<Offset> {
     let (files, piece_bytes) = (log.log.segments(), piece_bytes(folder, folder.disk.room()));
     let is_aged = is_aged(log, folder, recent_bytes);
     let is_due = |(holder, range): &(Holder, Range<Offset>)| match holder {
-        Holder::Raw(_) => is_aged(range),
+        // Its last stripe still has records of the pack after it, and no erasure leads to those.
+        Holder::Raw(raw) => {
+            is_aged(range) || range.end <= log.log.end() && raw.is_packed_from(range.end).unwrap_or(false)
+        }
         Holder::Pack(pack) => small_neighbour(files, pack, piece_bytes).is_some(),
         Holder::Plain => false,
     };
@@ -232,7 +235,7 @@ fn pack(log: &DurableLog, folder: &Folder, census: &mut Census, offset: Offset) 
 
 impl Store {
     /// A job that makes one pack, if any closed file is due: one in which the [census](Store::census_job) or a sweep has
-    /// found dead records, one that is not within the newest `recent_bytes` of the log, or two small packs.
+    /// found dead records, one that is not within the newest `recent_bytes` of the log or is half packed, or two small packs.
     ///
     /// Only one job that packs or [sweeps](Store::sweep_job) may be out at a time. Reads and appends go on.
     pub fn pack_job(&self, recent_bytes: u64) -> (Job, Ticket<Result<Packed>>) {

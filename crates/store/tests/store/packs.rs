@@ -412,6 +412,15 @@ fn a_nearly_full_disk_gets_room_back_and_a_full_one_loses_nothing() {
     assert_eq!(files(&disk, "parity/0"), []);
 }
 
+#[test]
+fn a_half_packed_file_is_finished_after_a_restart_however_new_it_is() {
+    let disk = long_log(3 * MIB);
+    run(open(&disk, MIB).pack_job(0)).unwrap();
+    let store = open(&disk, MIB);
+    while run(store.pack_job(1 << 30)).unwrap() != Packed::Nothing {}
+    assert_eq!(files(&disk, "log/0"), [], "no erasure reaches the records that a pack has too");
+}
+
 /// A log that is one pack of two stripes, that pack's path, and its bytes.
 fn one_pack() -> (SimDisk, String, Vec<u8>) {
     let disk = long_log(6 * MIB);
