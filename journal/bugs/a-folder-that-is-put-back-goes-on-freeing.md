@@ -10,6 +10,12 @@
 
 **Fix.** While a node may hold last copies, its packs omit only what a signed deletion covers. A node that is short of room goes on freeing, since it might otherwise never recover.
 
-**Left.** Such a space is not among `kept_spaces`, so `cluster open` does not wait for it. Its large payloads were removed at the move.
+**Again.** That only paused the freeing. A model testing suspected bugs opened such a cluster with 0 of 300 saved readings, and 20 s later the node had freed their only copy.
+A node that starts from a backup now looks for records of the spaces that it has passed on, in its packs' footers and its segments. It keeps and lists those spaces like any other that it no longer owns, on a short disk too, so `cluster open` refuses.
+Listing every space that had ever moved away needed no reading, but would have made `open` refuse after nearly any restore.
 
-**Test.** `deletions::a_folder_that_is_put_back_stops_freeing…`. Its first version passed without the fix, because it looked at what a power cut would leave, which includes files whose removal is not yet durable.
+**Cost.** Such a start reads up to all unpacked segments. A node cannot tell whether the new owners' folders are older than its own, so it keeps the space even if they are not.
+
+**Left.** The space's large payloads were removed at the move, as was whatever the node had freed before its folder was copied. A node that learns only from its peers that its disk is old does not look.
+
+**Test.** `deletions::a_folder_from_just_after_a_move…`, and `deletions::a_folder_that_is_put_back_stops_freeing…`. Its first version passed without the fix, because it looked at what a power cut would leave, which includes files whose removal is not yet durable.

@@ -7,7 +7,11 @@
 //! Nothing here is stored: the scrub finds the dead records that a restart has made it forget. And nothing here decides what
 //! is dead: a job that packs asks again about all that it omits.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use instep_disk::{Job, Ticket};
 use instep_model::{SpaceId, TypeName};
@@ -72,10 +76,10 @@ impl Due {
 }
 
 /// What calls for a new pass when it changes.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 struct Occasion {
     deletions_mark: Option<u64>,
-    spares_departed: bool,
+    spared: Arc<BTreeSet<SpaceId>>,
     /// A copy may bring packs.
     extents_end: Offset,
 }
@@ -91,6 +95,26 @@ struct Pass {
 struct Segment {
     counted: Range<Offset>,
     contents: Contents,
+}
+
+impl Segment {
+    fn at(start: Offset) -> Self {
+        Self { counted: start..start, contents: Contents::default() }
+    }
+
+    /// Reads on as far as `end`.
+    fn count(&mut self, log: &DurableLog, end: Offset) -> Result<()> {
+        let mut scan = log.scan(&(self.counted.end..end));
+        while self.counted.end < end
+            && let Some(Scanned { frame, .. }) = scan.next()?
+        {
+            if let Some(body) = frame.body {
+                self.contents.count(body).ok();
+            }
+            self.counted.end = frame.end;
+        }
+        Ok(())
+    }
 }
 
 fn sum(contents: &Contents) -> u64 {
@@ -157,7 +181,7 @@ impl Census {
         let mut footers = 0;
         // A pass goes on to its end, or a stream of deletions would keep it from the later packs.
         while self.packs.as_ref().is_none_or(|packs| packs.occasion != occasion) && footers < JOB_FOOTERS {
-            let pass = self.pass.get_or_insert_with(|| Pass { occasion, ..Pass::default() });
+            let pass = self.pass.get_or_insert_with(|| Pass { occasion: occasion.clone(), ..Pass::default() });
             let (holder, end) = log.log.segments().holder_at(pass.next);
             if let Holder::Pack(pack) = holder {
                 footers += 1;
@@ -183,22 +207,10 @@ impl Census {
             if !matches!(holder, Holder::Raw(_)) || is_aged(&range) {
                 continue;
             }
-            let new = || Segment { counted: range.start..range.start, contents: Contents::default() };
-            let Segment { counted, contents } = self.segments.entry(range.start).or_insert_with(new);
-            let part = counted.end..range.end.min(log.log.end()).min(counted.end + budget);
-            if part.is_empty() {
-                continue;
-            }
-            let mut scan = log.scan(&part);
-            while counted.end < part.end
-                && let Some(Scanned { frame, .. }) = scan.next()?
-            {
-                if let Some(body) = frame.body {
-                    contents.count(body).ok();
-                }
-                counted.end = frame.end;
-            }
-            budget = budget.saturating_sub(counted.end - part.start);
+            let segment = self.segments.entry(range.start).or_insert_with(|| Segment::at(range.start));
+            let start = segment.counted.end;
+            segment.count(log, range.end.min(log.log.end()).min(start + budget))?;
+            budget = budget.saturating_sub(segment.counted.end - start);
             if budget == 0 {
                 return Ok(false);
             }
@@ -226,6 +238,33 @@ impl Census {
 }
 
 impl Store {
+    /// Those of the `spaces` of which the files before `end` may have records that no signed deletion covers.
+    /// It reads each pack's footer and each segment, until it has found them all.
+    pub fn spaces_with_records(&self, spaces: &BTreeSet<SpaceId>, end: Offset) -> Result<BTreeSet<SpaceId>> {
+        let mut log = self.durable_log();
+        log.omissions.spared = Arc::new(spaces.clone());
+        let mut found = BTreeSet::new();
+        for (holder, range) in log.log.segments().holders() {
+            if range.start >= end || found == *spaces {
+                break;
+            }
+            let contents = match holder {
+                Holder::Pack(pack) => pack.contents()?,
+                Holder::Raw(_) | Holder::Plain => {
+                    let mut segment = Segment::at(range.start);
+                    segment.count(&log, range.end.min(end))?;
+                    segment.contents
+                }
+            };
+            for (space, ty) in contents.bytes_by_type.keys().filter(|(space, _)| spaces.contains(space)) {
+                if log.omissions.of_type(*space, ty, range.end.min(end)).is_none() {
+                    found.insert(*space);
+                }
+            }
+        }
+        Ok(found)
+    }
+
     /// A job that brings the census up to date, or gives `None` if that takes a further one. Only one such job, or one that
     /// [packs](Store::pack_job) with the same `recent_bytes`, may be out at a time.
     pub fn census_job(&self, recent_bytes: u64) -> (Job, Ticket<Result<Option<Counted>>>) {
@@ -234,7 +273,7 @@ impl Store {
         let erased = self.side.erased.clone();
         let occasion = Occasion {
             deletions_mark: self.type_deletions_mark(),
-            spares_departed: self.spares_departed(),
+            spared: self.spared_spaces(),
             extents_end: log.log.segments().extents_end(),
         };
         Job::new("count the log", move || {

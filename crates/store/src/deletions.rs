@@ -128,7 +128,7 @@ pub struct DeletionList {
     uncommitted: Vec<Listed>,
     uncommitted_by_space: BySpace,
     /// See [`Store::spare_departed`].
-    spares_departed: bool,
+    spared: Arc<BTreeSet<SpaceId>>,
 }
 
 fn read_list(index: &Index, after: Offset) -> impl Iterator<Item = Result<Listed>> {
@@ -207,8 +207,8 @@ pub struct PurgedTree {
 pub struct Omissions {
     spaces: Option<Arc<RwLock<BySpace>>>,
     durable: u64,
-    /// Whether departures do not count.
-    spares_departed: bool,
+    /// The spaces whose departures do not count.
+    pub(crate) spared: Arc<BTreeSet<SpaceId>>,
 }
 
 impl Omissions {
@@ -236,7 +236,7 @@ impl Omissions {
     }
 
     fn of_subject(&self, space: SpaceId, change: Subject<'_>) -> Option<Listing> {
-        let omission = if self.spares_departed { Deletions::signed_omission } else { Deletions::omission };
+        let omission = if self.spared.contains(&space) { Deletions::signed_omission } else { Deletions::omission };
         self.ask(space, |deletions| omission(deletions, change, self.durable))?
     }
 }
@@ -376,23 +376,25 @@ impl Store {
     }
 
     pub(crate) fn omissions(&self) -> Omissions {
-        Omissions { spaces: self.side.deletions.committed.clone(), durable: self.synced(), spares_departed: false }
+        Omissions { spaces: self.side.deletions.committed.clone(), durable: self.synced(), spared: Arc::default() }
     }
 
-    /// Has new packs keep the records that only a departure covers, or omit them again. Other readers still omit them.
-    pub fn spare_departed(&mut self, spares: bool) {
-        self.side.deletions.spares_departed = spares;
+    /// Has new packs keep the records of just these `spaces` that only a departure covers. Other readers still omit them.
+    pub fn spare_departed(&mut self, spaces: impl Iterator<Item = SpaceId> + Clone) {
+        if !spaces.clone().eq(self.spared_spaces().iter().copied()) {
+            self.side.deletions.spared = Arc::new(spaces.collect());
+        }
     }
 
-    /// Whether they keep those now.
-    pub fn spares_departed(&self) -> bool {
-        self.side.deletions.spares_departed
+    /// The spaces of which they keep those now.
+    pub fn spared_spaces(&self) -> Arc<BTreeSet<SpaceId>> {
+        self.side.deletions.spared.clone()
     }
 
     /// The log for the jobs that find dead records and take them off the disk.
     pub(crate) fn log_to_keep(&self) -> DurableLog {
         let mut log = self.durable_log();
-        log.omissions.spares_departed = self.spares_departed();
+        log.omissions.spared = self.spared_spaces();
         log
     }
 

@@ -1,6 +1,6 @@
 //! Opening a node's folder: noting any sign that it has lost data, and bringing the index up to the log.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use instep_disk::Disk;
 use instep_store::{Damage, Entry, Record, Store};
@@ -111,6 +111,9 @@ fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, 
     if ledger_file.was_old && ledger.losses.own.is_none() {
         ledger.losses.note_upgrade();
     }
+    if ledger.losses.is_from_a_backup() {
+        keep_unfreed_spaces(&store, &mut ledger);
+    }
 
     let mut log = Log::new(store, config.map.admin, config.shipment_bytes, config.unsaved_bytes);
     let damaged = log.store.take_damage().contains(&Damage::Index);
@@ -147,6 +150,20 @@ fn find_leftovers(store: &Store, ledger: &mut Ledger) {
         {
             ledger.keep_leftovers(logged.space, store.log_end());
         }
+    }
+}
+
+/// A folder may have been copied just after its node had passed a space on, and be put back beside older folders of the new
+/// owners. What it has not freed of that space is then the only copy.
+fn keep_unfreed_spaces(store: &Store, ledger: &mut Ledger) {
+    let dropped = ledger.dropped.keys().copied();
+    let passed_on = BTreeSet::from_iter(dropped.filter(|space| !ledger.place(*space).is_holder(ledger.index)));
+    let Some(end) = passed_on.iter().map(|space| ledger.dropped[space]).max() else { return };
+    // A file that cannot be read may have any of them.
+    for space in store.spaces_with_records(&passed_on, end).unwrap_or(passed_on) {
+        // The range is empty, since the large payloads before it have gone with the move.
+        let dropped_at = ledger.dropped[&space];
+        ledger.leftovers.entry(space).or_insert(dropped_at..dropped_at);
     }
 }
 

@@ -54,11 +54,14 @@ impl Log {
         Ok(())
     }
 
-    /// Breaks off freeing while the new owners may have lost what was passed on to them. Not so on a disk that is short
-    /// of room, without which the node might never recover.
+    /// Breaks off freeing while the new owners may have lost what was passed on to them. A disk that is short of room, without
+    /// which the node might never recover, spares only the leftovers. Those have all that a backup has brought.
     pub fn review_freeing(&mut self, ledger: &Ledger, lacks_room: bool) {
-        let is_needed = !ledger.dropped.is_empty() && ledger.losses.may_hold_last_copies();
-        self.store.spare_departed(is_needed && !lacks_room && self.fullness == Fullness::Roomy);
+        if ledger.losses.may_hold_last_copies() && !lacks_room && self.fullness == Fullness::Roomy {
+            self.store.spare_departed(ledger.dropped.keys().copied());
+        } else {
+            self.store.spare_departed(ledger.leftovers.keys().copied());
+        }
     }
 
     /// Takes a departure that a replay has come to. It frees nothing yet: with a lost ledger, the index may have its records.

@@ -1,8 +1,9 @@
 //! Having the store count what the files of the log hold, and rewrite those that are old or partly dead, one job at a time.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use instep_disk::Ticket;
+use instep_model::SpaceId;
 use instep_store::{Counted, Offset, Packed, Result, Usage};
 use instep_wire::Now;
 
@@ -35,15 +36,15 @@ pub(super) struct Packing {
     count_at: Option<Now>,
     /// The log's durable length and the store's [`deletions`], when the last began.
     counted_to: Offset,
-    counted_deletions: (Option<u64>, bool),
+    counted_deletions: (Option<u64>, Arc<BTreeSet<SpaceId>>),
     /// No pack is made in the middle of one, which would count it twice.
     is_counting: bool,
     pub usage: Usage,
 }
 
 /// What decides which records a pack omits.
-fn deletions(log: &Log) -> (Option<u64>, bool) {
-    (log.store.deletions_mark(), log.store.spares_departed())
+fn deletions(log: &Log) -> (Option<u64>, Arc<BTreeSet<SpaceId>>) {
+    (log.store.deletions_mark(), log.store.spared_spaces())
 }
 
 impl Packing {
@@ -56,7 +57,7 @@ impl Packing {
             has_complained: false,
             count_at: Some(now + PAUSE),
             counted_to: 0,
-            counted_deletions: (None, false),
+            counted_deletions: Default::default(),
             is_counting: false,
             usage: Usage::new(),
         }

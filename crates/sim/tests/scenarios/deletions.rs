@@ -364,6 +364,46 @@ fn a_folder_that_is_put_back_stops_freeing_a_space_until_it_has_recovered() {
 }
 
 #[test]
+fn a_folder_from_just_after_a_move_keeps_and_lists_the_only_copy_unless_it_had_freed_that() {
+    for (had_freed, is_disk_short) in [(false, false), (false, true), (true, false)] {
+        let (mut world, first, _) = cluster(packing(11));
+        let spaces = Vec::from_iter(std::iter::once(first).chain((0..3).map(|_| world.create_space())));
+        let orders = Vec::from_iter(spaces.iter().map(|space| {
+            let tablet = filled(&mut world, *space);
+            world.create(tablet, "order").object
+        }));
+        world.settle();
+        let nodes = world.nodes().to_vec();
+        for node in &nodes {
+            world.hold_jobs(*node, (!had_freed).then_some(instep_store::PACK_JOB));
+        }
+        let new = world.change_map(true, None).unwrap();
+        world.wait_until("the map is in force", secs(60), World::is_map_in_force);
+        world.run_for(secs(10));
+        let (space, order) = spaces.into_iter().zip(orders).find(|it| world.owners(it.0).contains(&new)).unwrap();
+        let former = nodes.into_iter().find(|node| !world.owners(space).contains(node)).unwrap();
+        if had_freed {
+            world.wait_until_freed(&[former], space);
+            // Its few edits of members wait for the scrub.
+            world.run_for(secs(300));
+        }
+
+        let backups = world.back_up_cluster();
+        if is_disk_short {
+            world.set_free_bytes(former, Some(200_000));
+        }
+        world.restore_closed_cluster(&backups);
+        world.hold_jobs(former, None);
+        world.run_for(secs(120));
+        assert_eq!(world.node(former).status().kept_spaces.contains(&space), !had_freed);
+        world.set_free_bytes(former, None);
+        world.open_cluster();
+        world.run_for(secs(120));
+        assert!(had_freed || !world.files_with(&world.disk(former).snapshot(), &[order]).is_empty());
+    }
+}
+
+#[test]
 fn changes_of_several_types_that_are_saved_just_after_the_deletion_do_not_stop_the_index() {
     for seed in 0..12 {
         let (mut world, space, owners) = cluster(packing(seed));
