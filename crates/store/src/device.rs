@@ -3,7 +3,7 @@
 use instep_disk::Job;
 use instep_model::{Change, Kind, SpaceId, TreeId, TypeName};
 
-pub use crate::wiping::Wiped;
+pub use crate::wiping::{Leeway, Wiped};
 use crate::{
     Error, Layout, Offset, Result, StoreOf, StoredChange, Stub, Tip,
     content::record,

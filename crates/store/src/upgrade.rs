@@ -55,6 +55,7 @@ impl Store {
                 self.index.put(TableId::Meta, &key, Some(&value));
             }
         }
+        self.index.put(TableId::Meta, &Section::NoEarlierOutbox.key(0), None);
         self.flush_next();
         self.commit_durably()?;
         self.run_jobs();

@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use instep_model::SpaceId;
-use instep_store::{Damage, device::Wiped};
+use instep_store::{
+    Damage,
+    device::{Leeway, Wiped},
+};
 use instep_wire::Now;
 
 use super::Replica;
 use crate::{
     Error, Output, Result,
-    core::{Level, Purpose},
+    core::{DiskRoom, Purpose},
 };
 
 /// The pause after a round, or a failure.
@@ -46,18 +49,26 @@ impl Replica {
 
     pub(super) fn wipe(&mut self) {
         let Self { core, wiping, .. } = self;
-        let is_hurried = core.is_closing && wiping.failure.is_none();
         // The end of a job brings the next turn, and the scrub goes first since it may drop what is in the way.
-        if !core.store.is_wiping() || core.is_backlogged() || !(is_hurried || core.clock.due(wiping.next_at)) {
+        let awaits_room = core.room.is_full() && core.store.is_flushing();
+        if !core.store.is_wiping() || core.is_backlogged() || awaits_room {
             return;
         } else if core.store.needs_scrub() {
             return core.clock.wake(core.clock.now + PAUSE);
         }
-        let has_room =
-            !matches!(wiping.failure.take(), Some(Error::StorageFull)) && core.room.level() == Level::Content;
+        let is_pause_over = core.is_closing && wiping.failure.is_none() || core.clock.due(wiping.next_at);
+        if wiping.failure.is_some() && !is_pause_over {
+            return;
+        }
+        // Content is dropped only if its copy really does not fit, since a short disk will not fetch it again.
+        let copy_bytes = match wiping.failure.take() {
+            Some(Error::StorageFull) => 0,
+            _ if core.room.is_full() => DiskRoom::COPIED_IN_RESERVE_BYTES,
+            _ => u64::MAX,
+        };
         let wiped = core.commit(|core| {
             core.txn.set_purpose(Purpose::Clearing);
-            match core.store.wipe(has_room)? {
+            match core.store.wipe(Leeway { copy_bytes, may_begin_round: is_pause_over })? {
                 Wiped::Zeroing(job) => {
                     core.outputs.push_back(Output::Job(job));
                     Ok(Wiped::Some)
@@ -67,7 +78,7 @@ impl Replica {
         });
         match wiped {
             Ok(Wiped::Nothing) => return,
-            Ok(Wiped::Some | Wiped::Zeroing(_)) => {}
+            Ok(Wiped::Some | Wiped::Zeroing(_) | Wiped::Round { was_full: true }) => {}
             Ok(Wiped::Moved(space, trees)) => {
                 self.spaces.entry(space).and_modify(|space| space.note_stored_anew(core, &trees));
             }
@@ -76,7 +87,7 @@ impl Replica {
                 self.spaces.entry(space).and_modify(|it| it.take_damage(core, &[Damage::Content { space, ty }]));
                 self.agenda.stir(space);
             }
-            Ok(Wiped::Round) => wiping.next_at = core.clock.now + PAUSE,
+            Ok(Wiped::Round { was_full: false }) => wiping.next_at = core.clock.now + PAUSE,
             Err(error) => {
                 tracing::warn!(%error, "cannot wipe erased content yet");
                 *wiping = Wiping { next_at: core.clock.now + PAUSE, failure: Some(error) };

@@ -2,6 +2,7 @@
 //!
 //! The feed has only the head of a skipped tree's purge, and nothing of one whose period has expired. And a full disk takes
 //! no frame at all, so such a device asks again and again what has been erased, and whether a period has expired.
+//! A disk that is only short takes heads, but may never fetch the purges behind them, so it asks for those too.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,7 +17,7 @@ use crate::{
     stream::Stream,
 };
 
-/// How often a device with a full disk asks.
+/// How often a device with a short or full disk asks.
 const POLL_EVERY: Duration = Duration::from_secs(15);
 /// A question that no answer has settled is repeated after this long.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -66,9 +67,11 @@ impl Deletions {
         }
         let Some(channel) = stream.channel() else { return };
         self.asked.retain(|_, sent| sent.is_on(channel) && !sent.is_overdue(core, PATIENCE));
-        if core.room.level() == Level::Nothing && core.clock.due(self.poll_at) {
+        if core.room.bulk_bytes() == 0 && core.clock.due(self.poll_at) {
             self.send(core, local, stream, Question::Purges);
-            self.send(core, local, stream, Question::Cutoffs);
+            if core.room.level() == Level::Nothing {
+                self.send(core, local, stream, Question::Cutoffs);
+            }
         }
         local.review_refused(core);
         for tree in local.awaited_purges().take(ASKED).filter(|_| !self.needs_members).collect::<Vec<_>>() {

@@ -12,13 +12,11 @@ use instep_wire::{PayloadKey, Record};
 use super::{Pins, Remains, Trees, pins::Holder, remains::OfType};
 use crate::{
     Commit, Error, Event, Result, State,
-    core::Core,
+    core::{Core, DiskRoom},
     meta::{Joined, Table, undamaged},
 };
 
 const PINS: usize = 65_536;
-/// It is written to the content file and to both copies of the commit, within half of the reserve.
-const PINNED_IN_RESERVE_BYTES: u64 = 128 << 10;
 
 /// What a tree that is no longer kept leaves on the disk.
 #[derive(Debug)]
@@ -176,7 +174,7 @@ impl Trees {
             let Ok(Some(stub)) = core.store.stub(self.space, ty, tree) else { return true };
             core.store.history(self.space, ty, tree, &stub.held).map_while(|stored| stored.ok()).all(|stored| {
                 bytes += stored.end.saturating_sub(stored.offset);
-                bytes <= PINNED_IN_RESERVE_BYTES
+                bytes <= DiskRoom::COPIED_IN_RESERVE_BYTES
             })
         })
     }

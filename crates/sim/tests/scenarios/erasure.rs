@@ -486,6 +486,38 @@ fn a_tablet_whose_disk_is_full_erases_all_the_same_and_saves_the_rest_of_a_batch
     }
 }
 
+/// A tablet that has all orders, on a disk with room for heads alone.
+fn on_a_short_disk(seed: u64) -> (World, [Tablet; 2], Vec<TreeId>) {
+    let (mut world, space, _) = cluster(Options { reserve_bytes: None, ..Options::large(seed) });
+    let [writer, tablet] = [(); 2].map(|()| world.join(space, &["order"]));
+    let objects = fill(&mut world, writer, "order", 300, Some(15_000));
+    world.settle();
+    world.set_free_bytes(tablet, Some(500_000));
+    world.run_for(secs(5));
+    (world, [writer, tablet], objects)
+}
+
+#[test]
+fn a_tablet_whose_disk_is_short_but_not_full_erases_too() {
+    let (mut world, [_, tablet], objects) = on_a_short_disk(31);
+    erase(&mut world, objects[0]);
+    world.wait_until("it is erased", secs(20), |world| is_erased_on(world, tablet, objects[0]));
+    world.wait_until_erased();
+}
+
+#[test]
+fn narrowing_on_a_short_disk_keeps_the_pinned_object_although_the_type_is_wiped() {
+    let (mut world, [writer, tablet], objects) = on_a_short_disk(32);
+    world.call(tablet, |replica, now| replica.pin(tablet.space, objects[0], true, now)).unwrap();
+    world.create(writer, "order");
+    world.wait_until("an object is pending", secs(20), |world| world.status(tablet).counts.pending == 1);
+    world.isolate(tablet);
+    world.select(tablet, &[]);
+    world.run_for(secs(60));
+    assert_eq!(world.status(tablet).counts.pending, 0);
+    world.settle();
+}
+
 #[test]
 fn the_status_counts_an_object_as_the_list_shows_it_while_its_purge_is_ahead_of_the_feed() {
     let (mut world, space, _) = cluster(Options { reserve_bytes: None, ..Options::small(19) });

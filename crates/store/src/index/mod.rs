@@ -111,6 +111,7 @@ pub enum Section {
     Dictionary = 17,
     Wiping = 18,
     FormerDictionary = 19,
+    NoEarlierOutbox = 20,
 }
 
 impl Section {
@@ -454,6 +455,9 @@ impl Index {
             self.note_outbox_end();
         }
         let notes_bearings = self.has_writes() && !self.folder.is_node() && (flush || !self.has_noted_bearings);
+        if notes_bearings && self.commits.end() == 0 {
+            self.note_no_earlier_outbox();
+        }
         if notes_bearings {
             self.note_bearings(flush);
         }

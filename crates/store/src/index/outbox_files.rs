@@ -360,6 +360,25 @@ impl Index {
         })
     }
 
+    /// Whether the runs of the metadata may have records themselves, as before format 6. Only a merge removes those.
+    pub fn may_have_earlier_outbox(&self) -> bool {
+        !matches!(self.number(Section::NoEarlierOutbox, 0), Ok(Some(_)))
+    }
+
+    /// Notes that they have none.
+    pub fn note_no_earlier_outbox(&mut self) {
+        self.put(TableId::Meta, &Section::NoEarlierOutbox.key(0), Some(&[]));
+    }
+
+    /// Whether any such record is still a key's value.
+    pub fn uses_earlier_outbox(&self) -> Result<bool> {
+        let mut records = KEY_STARTS.into_iter().flat_map(|start| {
+            let entries = self.table(TableId::Meta).scan(&[Section::Caller as u8, start], &[]);
+            entries.map(|key, value| Reference::decode(key, value, self.folder.salt).is_none().then_some(()))
+        });
+        Ok(records.next().transpose()?.is_some())
+    }
+
     /// Works out at opening which records count.
     pub(super) fn load_outbox_files(&mut self) -> Result<()> {
         let references = self.references(&[]).map(|entry| Ok(entry?.1)).collect::<Result<Vec<_>>>()?;

@@ -28,10 +28,12 @@ impl Store {
         Ok(())
     }
 
-    pub(super) fn go_on_copying(&mut self, task: Task, first: TreeId, has_room: bool) -> Result<Wiped> {
+    pub(super) fn go_on_copying(&mut self, task: Task, first: TreeId, most_copy_bytes: u64) -> Result<Wiped> {
         task.remove(&mut self.index);
         let Some((space, ty)) = self.type_of(task) else { return Ok(Wiped::Some) };
-        if !has_room {
+        let end = self.index.catalog.get(task.number).map_or(0, |state| state.content.end);
+        let copy_bytes = end.saturating_sub(task.offset).min(self.content_bytes(space, &ty));
+        if copy_bytes >= most_copy_bytes {
             return self.drop_type(task, space, &ty).map(|()| Wiped::Dropped(space, ty));
         }
         let stubs = self.scan(space, &ty, first.prefix()).filter(|stub| !stub.as_ref().is_ok_and(|it| it.id < first));

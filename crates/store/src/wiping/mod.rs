@@ -5,7 +5,7 @@
 //! | the held history | it is walked, and its records are zeroed |
 //! | *strays*, which no history leads to, and the type's dictionary | all of the type is stored again: see `copying` |
 //! | the commit log, the outbox's files, and their spares | a flush, and zeros before its checkpoint: see `round` |
-//! | old values in the metadata | a merge |
+//! | old values in the metadata, such as the outbox's records from before format 6 | a merge |
 
 mod copying;
 mod round;
@@ -19,18 +19,33 @@ use instep_model::{
 
 use self::{
     round::Round,
-    task::{Kind, Task},
+    task::{Kind, LAST_OF_EARLIER_OUTBOX, Task, Tasks},
 };
 use crate::{Error, Result, Tip, device::Store, index::TypeState};
 
-/// How many records one step reads.
+/// About how many records one step reads, and of how many histories at most.
 const STEP_RECORDS: usize = 128;
+const STEP_WALKS: usize = 32;
+
+fn tree_in(value: &[u8]) -> TreeId {
+    TreeId(Reader::new(value).array().unwrap_or_default())
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Wiping {
     /// Whether the metadata is known to have no task.
     is_idle: bool,
+    tasks: Tasks,
     round: Option<Round>,
+}
+
+/// What a step may do.
+#[derive(Debug, Clone, Copy)]
+pub struct Leeway {
+    /// A type's content is dropped once its copy takes this much, and is not yet whole.
+    pub copy_bytes: u64,
+    /// Whether a round may begin. All other tasks go on in the pause between two.
+    pub may_begin_round: bool,
 }
 
 /// What a step has done.
@@ -47,7 +62,10 @@ pub enum Wiped {
     /// It has dropped all of this type's content, since the disk has no room for a copy.
     Dropped(SpaceId, TypeName),
     /// It has ended a round. Each takes a flush, so a pause lets the next serve many trees.
-    Round,
+    Round {
+        /// Whether it has served as many as a round can, so that a pause would gain nothing.
+        was_full: bool,
+    },
 }
 
 impl Store {
@@ -96,7 +114,9 @@ impl Store {
 
     /// Has the records wiped that have left the outbox.
     pub fn wipe_outbox(&mut self) {
-        if self.index.outbox.is_used() {
+        if self.index.may_have_earlier_outbox() {
+            self.plan(Task::fresh(Kind::ClearAndMerge, 0, &self.index), &[]);
+        } else if self.index.outbox.is_used() {
             self.plan(Task::fresh(Kind::Clear, 0, &self.index), &[]);
         }
     }
@@ -109,11 +129,11 @@ impl Store {
     }
 
     pub(crate) fn recall_wiping(&mut self) {
-        self.side.wiping.is_idle = Task::all(&self.index).next().is_none();
+        self.side.wiping.is_idle = Tasks::are_none(&self.index);
     }
 
     fn plan(&mut self, task: Task, value: &[u8]) {
-        task.put(&mut self.index, value);
+        self.side.wiping.tasks.add(&mut self.index, task, value);
         self.side.wiping.is_idle = false;
     }
 
@@ -123,54 +143,76 @@ impl Store {
     }
 
     /// Takes the next step, which needs a commit of its own. After an error, pause and call it again.
-    pub fn wipe(&mut self, has_room: bool) -> Result<Wiped> {
+    pub fn wipe(&mut self, leeway: Leeway) -> Result<Wiped> {
         self.index.collect();
-        if let Some(mut round) = self.side.wiping.round.take() {
-            let wiped = round.go_on(&mut self.index)?;
-            self.side.wiping.round = Some(round).filter(|_| !matches!(wiped, Wiped::Round));
+        let Wiping { tasks, round, is_idle } = &mut self.side.wiping;
+        if let Some(mut begun) = round.take() {
+            let wiped = begun.go_on(&mut self.index, tasks)?;
+            *round = Some(begun).filter(|_| !matches!(wiped, Wiped::Round { .. }));
             return Ok(wiped);
         }
-        let Some((task, value)) = Task::all(&self.index).next().transpose()? else {
-            self.side.wiping.is_idle = true;
+        let mut first = |kind| tasks.first(&self.index, kind);
+        if first(Kind::Walk)?.is_some() {
+            return self.walk_histories().map(|()| Wiped::Some);
+        }
+        if let Some((task, value)) = first(Kind::Copying)? {
+            return self.go_on_copying(task, tree_in(&value), leeway.copy_bytes);
+        }
+        let copy = first(Kind::Copy)?;
+        // A pause follows each round, so the one that ends a copy waits for the copies of the other types.
+        let is_round_due = first(Kind::Clear)?.is_some() || copy.is_none() && first(Kind::ClearAndMerge)?.is_some();
+        let merge = first(Kind::Merge)?;
+        if is_round_due && leeway.may_begin_round {
+            *round = Some(Round::begin(&mut self.index, tasks)?);
+        } else if let Some((task, _)) = copy {
+            self.begin_copying(task)?;
+        } else if let Some((task, value)) = merge {
+            return Ok(self.await_merge(task, &value));
+        } else {
+            *is_idle = !is_round_due;
             return Ok(Wiped::Nothing);
-        };
-        let tree = TreeId(Reader::new(&value).array().unwrap_or_default());
-        match task.kind {
-            Kind::Walk => self.list_records(task, tree)?,
-            Kind::Copying => return self.go_on_copying(task, tree, has_room),
-            Kind::Clear | Kind::ClearAndMerge => match self.copy_to_make_before(task)? {
-                Some(copy) => self.begin_copying(copy)?,
-                None => self.side.wiping.round = Some(Round::begin(&mut self.index)?),
-            },
-            Kind::Copy => self.begin_copying(task)?,
-            Kind::Merge if self.index.merge_metadata(task.offset) => task.remove(&mut self.index),
-            Kind::Merge => return Ok(Wiped::Nothing),
         }
         Ok(Wiped::Some)
     }
 
-    /// A pause follows each round, so the one that ends a copy waits for the copies of the other types.
-    fn copy_to_make_before(&self, round: Task) -> Result<Option<Task>> {
-        if round.kind != Kind::ClearAndMerge {
-            return Ok(None);
+    fn await_merge(&mut self, task: Task, value: &[u8]) -> Wiped {
+        if !self.index.merge_metadata(task.offset) {
+            return Wiped::Nothing;
         }
-        let mut tasks = Task::all(&self.index).map(|entry| entry.map(|(task, _)| task));
-        tasks.find(|task| !task.as_ref().is_ok_and(|it| it.kind != Kind::Copy)).transpose()
+        task.remove(&mut self.index);
+        if value == LAST_OF_EARLIER_OUTBOX {
+            self.index.note_no_earlier_outbox();
+        }
+        Wiped::Some
     }
 
-    /// Each record is checked before it is listed, so damage never leads the zeros to another tree.
-    fn list_records(&mut self, task: Task, tree: TreeId) -> Result<()> {
+    /// Goes on with the first walks, until they have read a step's records.
+    fn walk_histories(&mut self) -> Result<()> {
+        let walks = self.side.wiping.tasks.all(&self.index, Kind::Walk).take(STEP_WALKS);
+        let mut listed = 0;
+        for (task, value) in walks.collect::<Result<Vec<_>>>()? {
+            if listed < STEP_RECORDS {
+                listed += self.list_records(task, tree_in(&value))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Each record is checked before it is listed, so damage never leads the zeros to another tree. Returns their count.
+    fn list_records(&mut self, task: Task, tree: TreeId) -> Result<usize> {
         task.remove(&mut self.index);
-        let Some(state) = self.index.catalog.get(task.number) else { return Ok(()) };
+        let Some(state) = self.index.catalog.get(task.number) else { return Ok(0) };
         let (space, ty, content_start) = (state.space, state.ty.clone(), state.content.start);
         let (mut walk, mut records, mut is_damaged) =
             (self.walk(space, &ty, tree, Some(task.offset)), Vec::new(), false);
+        let mut count = 0;
         for _ in 0..STEP_RECORDS {
             walk.next.take_if(|next| *next < content_start);
             match walk.next() {
                 Some(Ok(visited)) => {
                     put_varint(&mut records, visited.offset);
                     put_varint(&mut records, visited.end);
+                    count += 1;
                 }
                 Some(Err(Error::Damaged(_))) => is_damaged = true,
                 Some(Err(error)) => return Err(error),
@@ -183,6 +225,6 @@ impl Store {
             None => {}
         }
         self.plan(Task::fresh(Kind::Clear, task.number, &self.index), &records);
-        Ok(())
+        Ok(count)
     }
 }

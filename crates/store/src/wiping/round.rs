@@ -12,7 +12,7 @@ use std::{
 use instep_disk::Job;
 use instep_model::codec::Reader;
 
-use super::{Kind, STEP_RECORDS, Task, Wiped};
+use super::{Kind, LAST_OF_EARLIER_OUTBOX, STEP_RECORDS, Task, Tasks, Wiped};
 use crate::{
     Offset, Result,
     index::{Evacuation, Index},
@@ -36,24 +36,33 @@ pub(super) struct Round {
     /// By the numbers of their types.
     records: BTreeMap<u64, Vec<Range<Offset>>>,
     evacuation: Evacuation,
+    /// Whether its flush and a merge will take the last records of an earlier format's outbox.
+    ends_earlier_outbox: bool,
     stage: Stage,
 }
 
 impl Round {
-    pub fn begin(index: &mut Index) -> Result<Self> {
+    pub fn begin(index: &mut Index, waiting: &Tasks) -> Result<Self> {
         let (mut tasks, mut records) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for entry in Task::all(index).take(MOST_TASKS) {
-            let (task @ Task { kind: Kind::Clear | Kind::ClearAndMerge, .. }, value) = entry? else { break };
+        for entry in waiting.all(index, Kind::ClearAndMerge).chain(waiting.all(index, Kind::Clear)).take(MOST_TASKS) {
+            let (task, value) = entry?;
             let input = &mut Reader::new(&value);
             while let (Ok(start), Ok(end)) = (input.varint(), input.varint()) {
                 records.entry(task.number).or_default().push(start..end);
             }
             tasks.push(task);
         }
-        Ok(Self { tasks, records, evacuation: index.outbox.begin_evacuation()?, stage: Stage::Evacuating })
+        let ends_earlier_outbox = index.may_have_earlier_outbox() && !index.uses_earlier_outbox()?;
+        Ok(Self {
+            tasks,
+            records,
+            evacuation: index.outbox.begin_evacuation()?,
+            ends_earlier_outbox,
+            stage: Stage::Evacuating,
+        })
     }
 
-    pub fn go_on(&mut self, index: &mut Index) -> Result<Wiped> {
+    pub fn go_on(&mut self, index: &mut Index, waiting: &mut Tasks) -> Result<Wiped> {
         match &self.stage {
             Stage::Evacuating => {
                 if index.evacuate(&mut self.evacuation, STEP_RECORDS)? {
@@ -68,7 +77,7 @@ impl Round {
             Stage::Zeroing(outcome) => match outcome.get() {
                 None => return Ok(Wiped::Nothing),
                 Some(false) => return Err(io::Error::other("cannot write zeros over erased records").into()),
-                Some(true) => return Ok(self.end(index)),
+                Some(true) => return Ok(self.end(index, waiting)),
             },
         }
         Ok(Wiped::Some)
@@ -100,13 +109,14 @@ impl Round {
         })
     }
 
-    fn end(&self, index: &mut Index) -> Wiped {
+    fn end(&self, index: &mut Index, waiting: &mut Tasks) -> Wiped {
         for task in &self.tasks {
             task.remove(index);
         }
         if self.tasks.iter().any(|task| task.kind == Kind::ClearAndMerge) {
-            Task { kind: Kind::Merge, number: 0, offset: index.last_generation() }.put(index, &[]);
+            let merge = Task { kind: Kind::Merge, number: 0, offset: index.last_generation() };
+            waiting.add(index, merge, if self.ends_earlier_outbox { LAST_OF_EARLIER_OUTBOX } else { &[] });
         }
-        Wiped::Round
+        Wiped::Round { was_full: self.tasks.len() == MOST_TASKS }
     }
 }

@@ -20,9 +20,12 @@ pub(super) enum Kind {
     ClearAndMerge = 3,
     /// Begin to store a type again.
     Copy = 4,
-    /// Merge the metadata, up to the flush whose generation is its offset.
+    /// Merge the metadata, up to the flush whose generation is its offset. The value may be [`LAST_OF_EARLIER_OUTBOX`].
     Merge = 5,
 }
+
+/// Says that a merge leaves none of the outbox's records that earlier formats kept in the metadata.
+pub(super) const LAST_OF_EARLIER_OUTBOX: &[u8] = &[1];
 
 const KINDS: [Kind; 6] = [Kind::Walk, Kind::Copying, Kind::Clear, Kind::ClearAndMerge, Kind::Copy, Kind::Merge];
 
@@ -51,17 +54,45 @@ impl Task {
         Self { kind, number, offset: index.position() }
     }
 
-    pub fn put(self, index: &mut Index, value: &[u8]) {
-        index.put(TableId::Meta, &self.key(), Some(value));
-    }
-
     pub fn remove(self, index: &mut Index) {
         index.put(TableId::Meta, &self.key(), None);
     }
 
-    /// All of them, in order, with their values.
-    pub fn all(index: &Index) -> impl Iterator<Item = Result<(Self, Vec<u8>)>> {
-        let entries = index.table(TableId::Meta).scan(&[Section::Wiping as u8], &[]);
+    /// Those of one `kind` from the key `from` on, in order, with their values.
+    fn scan<'a>(index: &'a Index, kind: Kind, from: &[u8]) -> impl Iterator<Item = Result<(Self, Vec<u8>)>> + use<'a> {
+        let entries = index.table(TableId::Meta).scan(&[Section::Wiping as u8, kind as u8], from);
         entries.map(|key, value| Some((Self::of_key(key)?, value.to_vec())))
+    }
+}
+
+/// For each kind, a key that no task lies before. A scan from the start would pass the removals of all that are done.
+#[derive(Debug, Default)]
+pub(super) struct Tasks([Vec<u8>; KINDS.len()]);
+
+impl Tasks {
+    pub fn are_none(index: &Index) -> bool {
+        KINDS.into_iter().all(|kind| Task::scan(index, kind, &[]).next().is_none())
+    }
+
+    pub fn add(&mut self, index: &mut Index, task: Task, value: &[u8]) {
+        let key = task.key();
+        index.put(TableId::Meta, &key, Some(value));
+        let least = &mut self.0[task.kind as usize];
+        if key < *least {
+            *least = key;
+        }
+    }
+
+    /// The first of a `kind`. No removal may be uncommitted, since a rollback would bring that task back.
+    pub fn first(&mut self, index: &Index, kind: Kind) -> Result<Option<(Task, Vec<u8>)>> {
+        let first = self.all(index, kind).next().transpose()?;
+        let last_possible = Task { kind, number: u64::MAX, offset: Offset::MAX };
+        self.0[kind as usize] = first.as_ref().map_or(last_possible, |(task, _)| *task).key();
+        Ok(first)
+    }
+
+    /// All of a `kind`, in order, with their values.
+    pub fn all<'a>(&self, index: &'a Index, kind: Kind) -> impl Iterator<Item = Result<(Task, Vec<u8>)>> + use<'a> {
+        Task::scan(index, kind, &self.0[kind as usize])
     }
 }

@@ -1,9 +1,10 @@
 //! The order of the steps that take erased bytes out of a device's files.
 
 use instep_disk::SimDisk;
-use instep_store::device::Wiped;
+use instep_model::Root;
+use instep_store::device::{Leeway, Store, Wiped};
 
-use crate::world::{SPACE, device, hold, root, ty};
+use crate::world::{Either, SPACE, change, device, hold, root, ty};
 
 /// A device pauses after each round.
 #[test]
@@ -17,9 +18,9 @@ fn one_round_serves_all_types_that_are_stored_again() {
     }
     let (mut copies, mut rounds) = (0, 0);
     for _ in 0..1000 {
-        let wiped = store.wipe(true).unwrap();
+        let wiped = store.wipe(Leeway { copy_bytes: u64::MAX, may_begin_round: true }).unwrap();
         copies += usize::from(matches!(wiped, Wiped::Moved(..)));
-        rounds += usize::from(matches!(wiped, Wiped::Round));
+        rounds += usize::from(matches!(wiped, Wiped::Round { .. }));
         if let Wiped::Zeroing(job) = wiped {
             job.run();
         }
@@ -27,4 +28,101 @@ fn one_round_serves_all_types_that_are_stored_again() {
         store.run_jobs();
     }
     assert_eq!((copies, rounds, store.is_wiping()), (14, 1, false));
+}
+
+/// Gives a tree another history in place of the one that it holds, as a purge does.
+fn erase(store: &mut Store, root: &Root) {
+    let mut stub = store.stub(SPACE, &root.ty, root.id()).unwrap().unwrap();
+    store.erase(SPACE, &root.ty, root.id(), &mut stub.held).unwrap();
+    Either::store(store, root, stub, &change(root.id(), &[], ""));
+}
+
+/// Wipes until a device would pause, and then does all that it may do in the pause. Counts the steps' reads.
+fn wipe_for_one_pause(store: &mut Store, disk: &SimDisk) -> u64 {
+    let mut leeway = Leeway { copy_bytes: u64::MAX, may_begin_round: true };
+    let (mut reads, mut idle_steps) = (0, 0);
+    while idle_steps < 2 {
+        let before = disk.reads();
+        let wiped = store.wipe(leeway).unwrap();
+        reads += disk.reads() - before;
+        idle_steps = if matches!(wiped, Wiped::Nothing) { idle_steps + 1 } else { 0 };
+        match wiped {
+            Wiped::Zeroing(job) => job.run(),
+            Wiped::Round { was_full } => leeway.may_begin_round = was_full,
+            _ => {}
+        }
+        store.commit_durably().unwrap();
+        store.run_jobs();
+    }
+    reads
+}
+
+fn has(disk: &SimDisk, text: &str) -> bool {
+    disk.snapshot().any_durable(|_, bytes| bytes.windows(text.len()).any(|part| part == text.as_bytes()))
+}
+
+#[test]
+fn strays_go_although_another_erasure_comes_in_each_pause() {
+    let (disk, order) = (SimDisk::new(0), ty("order"));
+    let mut store = device(&disk, 1 << 20);
+    hold(&mut store, &root(&order, 0), "a stray").unwrap();
+    store.remove(SPACE, &order, root(&order, 0).id()).unwrap();
+    for number in 1..3 {
+        hold(&mut store, &root(&order, number), "other").unwrap();
+        store.commit().unwrap();
+        erase(&mut store, &root(&order, number));
+        store.commit().unwrap();
+        wipe_for_one_pause(&mut store, &disk);
+    }
+    assert!(!has(&disk, "a stray"));
+}
+
+#[test]
+fn more_erasures_than_a_round_takes_need_no_pause_and_a_few_reads_each() {
+    let disk = SimDisk::new(0);
+    let mut store = device(&disk, 1 << 20);
+    // No type grows enough to learn a dictionary.
+    let roots = Vec::from_iter((0..17_000).map(|number| root(&ty(&format!("type{}", number % 20)), number)));
+    for root in &roots {
+        hold(&mut store, root, "personal").unwrap();
+    }
+    store.commit().unwrap();
+    store.run_jobs();
+    for root in &roots {
+        erase(&mut store, root);
+    }
+    store.commit().unwrap();
+    let reads = wipe_for_one_pause(&mut store, &disk);
+    assert!(!has(&disk, "personal") && !store.is_wiping());
+    assert!(reads < 3 * roots.len() as u64, "{reads}");
+}
+
+#[test]
+fn what_an_earlier_format_has_left_in_the_metadata_goes_whenever_it_is_erased() {
+    let disk = SimDisk::new(0);
+    let mut store = device(&disk, 1 << 20);
+    let texts = ["the first name", "the second name"];
+    // With so much else there, no merge comes by itself.
+    for number in 0..200 {
+        store.put_meta(&[b'k', number], &[number; 500]).unwrap();
+    }
+    for (number, text) in (0..).zip(texts) {
+        store.put_meta(&[b'r', number], text.as_bytes()).unwrap();
+    }
+    store.commit().unwrap();
+    store.store_outbox_as_before_format_6().unwrap();
+    for (number, text) in (0..).zip(texts) {
+        assert!(has(&disk, text));
+        store.remove_meta(&[b'r', number]).unwrap();
+        store.wipe_outbox();
+        store.commit().unwrap();
+        wipe_for_one_pause(&mut store, &disk);
+        assert!(!has(&disk, text), "{text}");
+    }
+    let oldest_run = || disk.files().into_iter().find(|(path, _)| path.contains("/meta-1-"));
+    let before = oldest_run();
+    store.wipe_outbox();
+    store.commit().unwrap();
+    wipe_for_one_pause(&mut store, &disk);
+    assert_eq!(oldest_run(), before, "later erasures need no merge");
 }

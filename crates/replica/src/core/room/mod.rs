@@ -83,6 +83,10 @@ pub(crate) struct DiskRoom {
 }
 
 impl DiskRoom {
+    /// So much held content can be stored again on a full disk. It is written to its file and to both copies of the commit,
+    /// within half of the reserve.
+    pub const COPIED_IN_RESERVE_BYTES: u64 = 128 << 10;
+
     pub fn new(reserve: Reserve, ordinary_bytes: u64, overlay_bytes: usize) -> Self {
         if ordinary_bytes > 0 {
             reserve.absorb(crate::upgrade::BACKLOG_RESERVE_PATH);
@@ -116,6 +120,11 @@ impl DiskRoom {
 
     pub fn level(&self) -> Level {
         self.level
+    }
+
+    /// Whether next to nothing is left but the reserve.
+    pub fn is_full(&self) -> bool {
+        self.is_squeezed || self.room.free_bytes < self.ordinary_bytes / 4
     }
 
     pub fn is_tight(&self) -> bool {
@@ -180,7 +189,7 @@ impl DiskRoom {
     pub fn look(&mut self, now: Now) {
         self.room = self.reserve.room();
         self.fit_reserve();
-        let is_full = self.is_squeezed || self.room.free_bytes < self.ordinary_bytes / 4;
+        let is_full = self.is_full();
         self.level = match () {
             () if now < self.refused_until => Level::Nothing,
             () if is_full && (self.backlog.is_leaving() || !self.needing_members.is_empty()) => Level::Heads,
