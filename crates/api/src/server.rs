@@ -144,11 +144,15 @@ impl Drop for Server {
 }
 
 async fn go_online(State((device, is_offline)): State<(Device, Arc<AtomicBool>)>, request: Request) -> Result<Request> {
-    if is_offline.load(Relaxed) && !request.headers().contains_key(OFFLINE_HEADER) {
+    let needs_cluster = !request.headers().contains_key(OFFLINE_HEADER);
+    let may_write = !request.method().is_safe();
+    if is_offline.load(Relaxed) && (needs_cluster || may_write) {
         let begin = move || {
             device.sync_folder()?;
-            device.go_online();
-            is_offline.store(false, Relaxed);
+            if needs_cluster {
+                device.go_online();
+                is_offline.store(false, Relaxed);
+            }
             Ok::<_, instep_device::Error>(())
         };
         tokio::task::spawn_blocking(begin).await.map_err(|error| Code::Unavailable.because(error.to_string()))??;

@@ -179,6 +179,9 @@ pub struct Content {
     /// How much of it is here.
     #[schema(value_type = StateName)]
     pub state: State,
+    /// Its name, if it is a named object whose content is here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
     /// Whether a tombstone is held. A deleted object has neither `json` nor `bytes`.
     pub deleted: bool,
     /// Its JSON: the very text of its patch if it has had only one, and otherwise the merged value.

@@ -4,6 +4,7 @@ use std::{collections::HashSet, io::Read};
 
 use axum::Json;
 use instep_device::{self as device, ChangeInfo, Heads, Kind, Space, TreeId};
+use instep_model::Mark;
 
 use super::reads::Filter;
 use crate::{
@@ -53,7 +54,7 @@ fn page_of_contents(space: &Space, query: &device::Query) -> Result<Contents> {
             Err(_) if matches!(space.entry(id), Err(device::Error::NotFound(_))) => continue,
             Err(error) if error.error == Code::Erased => {
                 let device::Entry { ty, state, .. } = space.entry(id)?;
-                Content { id, ty, state, deleted: true, json: None, bytes: None }
+                Content { id, ty, state, name: None, deleted: true, json: None, bytes: None }
             }
             content => content?,
         };
@@ -81,7 +82,11 @@ fn content_at(space: &Space, entry: device::Entry) -> Result<Content> {
     let Entry { id, ty, state, .. } = entry.into();
     let of_kind = |kind| history.iter().filter(move |change| change.kind == Some(kind));
     let deleted = of_kind(Kind::Tombstone).next().is_some();
-    let mut content = Content { id, ty, state, deleted, json: None, bytes: None };
+    let name = history.iter().find_map(|change| match &change.mark {
+        Some(Mark::Name(name)) => Some(name.as_str().to_owned()),
+        _ => None,
+    });
+    let mut content = Content { id, ty, state, name, deleted, json: None, bytes: None };
     if deleted {
         return Ok(content);
     }

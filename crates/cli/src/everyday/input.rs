@@ -1,5 +1,6 @@
 //! Whether `put` takes its input for a patch or for bytes. As bytes, a mistyped patch would leave the value as it was, take
-//! its place in `get`, and fail `export --records` for the whole type. So what may be one is refused.
+//! its place in `get`, and fail `export --records` for the whole type. So what may be one is refused. So is the opposite:
+//! a new version of a JSON file, which as a patch would leave its bytes as they were.
 
 use std::{
     fs::File,
@@ -9,7 +10,10 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
-use instep_api::{as_utf8, bodies::Content};
+use instep_api::{
+    as_utf8,
+    bodies::{Content, Opaque},
+};
 use instep_device::TreeId;
 use instep_model::limits::PATCH_BYTES;
 use serde::de::IgnoredAny;
@@ -39,24 +43,46 @@ fn refusal(cause: impl AsRef<str>) -> anyhow::Error {
 /// The kind of the input for a new object, or for a change of this `object`.
 pub fn guess_kind(path: &Path, file: &File, object: Option<(&Space, TreeId)>) -> Result<Kind> {
     let kind = by_name_and_start(path, file, object.is_some())?;
-    if let Some((space, id)) = object.filter(|_| kind == Kind::Bytes)
-        && is_text(&sample(file)?)
-    {
-        let content: Content = space.client.call(space.get(&format!("/objects/{id}/content")))?;
-        let is_record = content.json.is_some() && content.bytes.is_none() && FileLabel::path_of(&content).is_none();
-        let cause =
-            "the object has only JSON, and this text is not known to be a JSON object (--as json reads it as one)";
-        ensure!(!is_record, refusal(cause));
+    let Some((space, id)) = object else { return Ok(kind) };
+    let sample = sample(file)?;
+    if !is_text(&sample) {
+        return Ok(kind);
     }
-    Ok(kind)
+    let content: Content = space.client.call(space.get(&format!("/objects/{id}/content")))?;
+    let label = FileLabel::path_of(&content);
+    match (kind, &content.bytes) {
+        (Kind::Bytes, None) if content.json.is_some() && label.is_none() => Err(refusal(
+            "the object has only JSON, and this text is not known to be a JSON object (--as json reads it as one)",
+        )),
+        (Kind::Json, Some(bytes))
+            if label.is_some_and(|label| is_json_file(&label)) || is_json_text(space, id, bytes)? =>
+        {
+            Err(refusal(
+                "the object's bytes are JSON, so this may be their new version (--as json reads it as a patch of its value)",
+            ))
+        }
+        _ => Ok(kind),
+    }
+}
+
+fn is_json_file(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("json"))
+}
+
+/// Whether an object's `bytes` start like a JSON object.
+fn is_json_text(space: &Space, id: TreeId, bytes: &Opaque) -> Result<bool> {
+    let mut start = Vec::new();
+    as_utf8(space.client.open(space.payload(id, bytes.change))?.take(SAMPLE_BYTES)).read_to_end(&mut start)?;
+    let rest = start.trim_ascii_start().strip_prefix(b"{").unwrap_or_default();
+    Ok(matches!(rest.trim_ascii_start().first(), Some(b'"' | b'}')))
 }
 
 fn by_name_and_start(path: &Path, mut file: &File, is_change: bool) -> Result<Kind> {
     // This is what a program that has failed leaves behind.
     let nothing = || refusal("the input is empty or blank");
     ensure!(!is_change || file.metadata()?.len() > 0, nothing());
-    if let Some(extension) = path.extension() {
-        return Ok(if extension.eq_ignore_ascii_case("json") { Kind::Json } else { Kind::Bytes });
+    if path.extension().is_some() {
+        return Ok(if is_json_file(path) { Kind::Json } else { Kind::Bytes });
     }
     let text = json_text(file)?;
     ensure!(!is_change || !text.trim_ascii().is_empty(), nothing());

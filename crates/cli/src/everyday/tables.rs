@@ -42,10 +42,10 @@ impl Action for Table {
         let indexes = self.index.iter().map(|fields| fields.split(',').map(String::from).collect()).collect();
         let table = bodies::Table { indexes, search: self.search };
         if self.remove {
-            space.client.remove(space.request(Method::DELETE, &path))?;
+            space.client.remove(space.request(Method::DELETE, &path).local())?;
             return format.print(&table, format_args!("no table of {}", plain(&self.ty)));
         }
-        let table: bodies::Table = space.client.call_json(space.request(Method::PUT, &path), &table)?;
+        let table: bodies::Table = space.client.call_json(space.request(Method::PUT, &path).local(), &table)?;
         warn_of_unknown_types(std::slice::from_ref(&self.ty), &space.status()?, true);
         format.print(&table, format_args!("keeping a table of {}", plain(&self.ty)))
     }
@@ -81,7 +81,7 @@ impl Action for Query {
         let params = self.params.map_or_else(|| self.texts.into_iter().map(Value::String).collect(), Vec::from);
         let mut query = SqlQuery { sql: self.sql, params, after: None };
         loop {
-            let rows: Rows = space.client.call_json(space.request(Method::POST, "/query"), &query)?;
+            let rows: Rows = space.client.call_json(space.request(Method::POST, "/query").local(), &query)?;
             if query.after.as_ref() != Some(&rows.next) {
                 let gap = if query.after.is_some() { "\n" } else { "" };
                 format.print(&rows, format_args!("{gap}{}", as_lines(&rows)))?;

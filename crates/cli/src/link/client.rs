@@ -36,12 +36,20 @@ pub struct Request {
     method: Method,
     target: String,
     headers: Vec<(&'static str, String)>,
+    /// Whether a device that has been opened offline may stay so for it.
+    is_local: bool,
 }
 
 impl Request {
     /// A request for `path`, which follows `/v1/`.
     pub fn new(method: Method, path: &str) -> Self {
-        Self { method, target: format!("/v1/{path}?"), headers: Vec::new() }
+        let is_local = method == Method::GET;
+        Self { method, target: format!("/v1/{path}?"), headers: Vec::new(), is_local }
+    }
+
+    /// Says that it needs no cluster, although it is no `GET`.
+    pub fn local(self) -> Self {
+        Self { is_local: true, ..self }
     }
 
     /// Adds a query parameter.
@@ -242,7 +250,7 @@ impl Client {
             .method(&request.method)
             .uri(format!("http://{}{}", address.socket, request.target))
             .header("authorization", format!("Bearer {}", address.pass));
-        if self.link.is_offline && request.method == Method::GET {
+        if self.link.is_offline && request.is_local {
             head = head.header(OFFLINE_HEADER, "1");
         }
         for (name, value) in &request.headers {

@@ -5,14 +5,21 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use indicatif::HumanBytes;
-use instep_api::{Code, bodies::Content};
+use instep_api::{
+    Code,
+    bodies::{Content, Status},
+};
 use instep_device::TypeName;
+use instep_model::Json;
 use serde_json::json;
 
-use super::{Summary, file_label::FileLabel, folder_writer::FolderWriter, holdings::Holdings, write_output};
+use super::{
+    Summary, file_label::FileLabel, folder_writer::FolderWriter, holdings::Holdings, id_paths, import_records::name_in,
+    local_files::is_standard_output, write_output,
+};
 use crate::{
     everyday::{Action, Space},
     exit::failure,
@@ -28,7 +35,7 @@ Examples:
   instep export --records orders.jsonl --type work_order
 
 An object that was not imported from a file has its JSON written as TYPE/ID.json, and its bytes as TYPE/ID.
-So has a file its JSON, if fields have been added to that.";
+So has a file its JSON, if fields have been added to that. A named object has its name written as TYPE/ID.name.";
 
 // The arguments of `instep export`.
 #[derive(Args)]
@@ -40,9 +47,12 @@ pub struct Export {
     /// Write a line for each object to this file, or to standard output for -
     #[arg(long, value_name = "FILE", group = "destination", requires = "ty")]
     records: Option<PathBuf>,
-    /// Only objects of this type [default: the selected types]
+    /// Only objects of this type [default: the selected types, and what is held of those on demand]
     #[arg(long = "type", short, value_name = "TYPE")]
     ty: Option<TypeName>,
+    /// Write each object's name in this field of its record, for `import --name-field`
+    #[arg(long, value_name = "FIELD", conflicts_with = "folder")]
+    name_field: Option<String>,
 }
 
 impl Action for Export {
@@ -61,16 +71,20 @@ impl Action for Export {
             Holdings::of_offline_work(space, &status, is_wanted)
                 .inspect(|_| note("the device has not synced this space yet, so it holds only its own writes"))
         };
-        let wanted = wanted.context("nothing was exported")?;
+        let mut wanted = wanted.context("nothing was exported")?;
+        if self.ty.is_none() {
+            wanted = wanted.with_on_demand(&status);
+        }
         let (report, text) = match (&self.folder, &self.records) {
             (Some(folder), _) => to_folder(&wanted, folder)?,
-            (None, Some(file)) => to_records(&wanted, file)?,
+            (None, Some(file)) => to_records(&wanted, file, self.name_field.as_deref())?,
             (None, None) => unreachable!("the parser requires a folder or records"),
         };
-        if self.ty.is_none() && status.skipped > 0 {
-            note(format_args!("left out {} of types that are not selected", count(status.skipped, "object")));
+        let left_out = unselected_objects(&status);
+        if self.ty.is_none() && left_out > 0 {
+            note(format_args!("left out {} of types that are not selected", count(left_out, "object")));
         }
-        if self.records.is_some_and(|file| file == Path::new("-")) {
+        if self.records.is_some_and(|file| is_standard_output(&file)) {
             note(text);
             return Ok(());
         }
@@ -78,13 +92,35 @@ impl Action for Export {
     }
 }
 
+/// How many objects an export of all types leaves out.
+fn unselected_objects(status: &Status) -> u64 {
+    let mut left_out = 0;
+    for (ty, counts) in status.by_type.iter().filter(|(ty, _)| !status.types.contains(ty)) {
+        left_out += counts.skipped + counts.pending;
+        if !status.on_demand.contains(ty) {
+            left_out += counts.present;
+        }
+    }
+    left_out
+}
+
 /// The API's `null` stands both for no JSON and for that value, which an object without bytes then has.
 fn json_of(content: &Content) -> Option<&str> {
     content.json.as_ref().map(|json| json.0.as_str()).or(content.bytes.is_none().then_some("null"))
 }
 
+/// Whether this is a file whose path may be the one that another object has by its id.
+fn may_displace(content: &Content) -> bool {
+    FileLabel::path_of(content).is_some_and(|path| id_paths::id_in(&path).is_some())
+}
+
 fn to_folder(wanted: &Holdings, folder: &Path) -> Result<Summary> {
-    wanted.each("checking", FileLabel::ensure_has_bytes).context("nothing was exported")?;
+    let mut may_any_displace = false;
+    let check = |content: &Content| {
+        may_any_displace |= may_displace(content);
+        FileLabel::ensure_has_bytes(content)
+    };
+    wanted.each("checking", check).context("nothing was exported")?;
     signals::tidy(format_args!("the export to {folder:?} is not complete"));
     let mut writer = FolderWriter::new(folder, wanted.space.client.link.dir())?;
     let (mut files, mut bytes) = (0, 0);
@@ -95,20 +131,31 @@ fn to_folder(wanted: &Holdings, folder: &Path) -> Result<Summary> {
         files += 1;
         bytes += size;
     };
-    wanted.each("exporting", |content| {
+    let mut export = |content: &Content| {
         FileLabel::ensure_has_bytes(content)?;
         let id = content.id;
         let label = FileLabel::path_of(content);
-        let unnamed = Path::new(&content.ty.as_str().replace('/', "%2F")).join(id.to_string());
-        if let Some(json) = json_of(content).filter(|json| label.is_none() || !FileLabel::is_all_of(json)) {
-            let text = format!("{}\n", json.trim());
-            write(id, &unnamed.with_extension("json"), text.len() as u64, &|out| Ok(out.write_all(text.as_bytes())?));
+        let unnamed = id_paths::path_by_id(content);
+        let json = json_of(content).filter(|json| label.is_none() || !FileLabel::is_all_of(json));
+        for (extension, text) in [(id_paths::JSON, json.map(str::trim)), (id_paths::NAME, content.name.as_deref())] {
+            if let Some(text) = text {
+                write(id, &unnamed.with_extension(extension), text.len() as u64 + 1, &|out| {
+                    Ok(writeln!(out, "{text}")?)
+                });
+            }
         }
         if let Some(opaque) = &content.bytes {
             write(id, &label.unwrap_or(unnamed), opaque.size, &|out| wanted.space.copy_bytes(id, opaque, out));
         }
         Ok(())
-    })?;
+    };
+    wanted.each(
+        "exporting",
+        |content| if may_any_displace && may_displace(content) { Ok(()) } else { export(content) },
+    )?;
+    if may_any_displace {
+        wanted.each("exporting", |content| if may_displace(content) { export(content) } else { Ok(()) })?;
+    }
     signals::check()?;
     writer.finish().with_context(|| format!("the export to {folder:?} is not complete"))?;
     Ok((
@@ -117,13 +164,48 @@ fn to_folder(wanted: &Holdings, folder: &Path) -> Result<Summary> {
     ))
 }
 
-fn to_records(wanted: &Holdings, file: &Path) -> Result<Summary> {
-    let mut records = 0;
+/// The record `json` of a named object, with that `name` in `field`.
+fn with_name(json: &str, field: &str, name: &str) -> Result<String> {
+    let Json::Object(fields) = json.parse()? else {
+        return Err(failure(Code::Invalid, "its value is not a JSON object"));
+    };
+    if fields.contains_key(field) {
+        let message = format!("its field {field:?} has something else than its name; give another --name-field");
+        ensure!(name_in(json, field).is_ok_and(|own| own == name), failure(Code::Invalid, message));
+        return Ok(json.into());
+    }
+    let comma = if fields.is_empty() { "" } else { "," };
+    Ok(json.replacen('{', &format!("{{{}:{}{comma}", json!(field), json!(name)), 1))
+}
+
+/// Whether a field of the record `json` has this name.
+fn has_name(json: &str, name: &str) -> bool {
+    let is_name = |value: &Json| match value {
+        Json::String(text) => text == name,
+        Json::Number(number) => number.as_str() == name,
+        _ => false,
+    };
+    matches!(json.parse(), Ok(Json::Object(fields)) if fields.values().any(is_name))
+}
+
+fn to_records(wanted: &Holdings, file: &Path, name_field: Option<&str>) -> Result<Summary> {
+    let (mut records, mut without_name) = (0, 0);
     write_output(wanted.space, file, |out| {
         wanted.each("exporting", |content| {
             let Some(json) = json_of(content).filter(|_| content.bytes.is_none()) else {
                 let message = format!("{} holds bytes, which a record cannot; `instep export FOLDER` can", content.id);
                 return Err(failure(Code::Invalid, message));
+            };
+            let json = match (content.name.as_deref(), name_field) {
+                (Some(name), Some(field)) => {
+                    &with_name(json, field, name).with_context(|| format!("cannot export {name:?}"))?
+                }
+                (Some(name), None) if has_name(json, name) => json,
+                (None, None) => json,
+                (Some(_), None) | (None, Some(_)) => {
+                    without_name += 1;
+                    json
+                }
             };
             // In JSON a line break can only be spacing.
             for part in json.split(['\n', '\r']) {
@@ -133,5 +215,13 @@ fn to_records(wanted: &Holdings, file: &Path) -> Result<Summary> {
             Ok(out.write_all(b"\n")?)
         })
     })?;
+    if without_name > 0 {
+        let why = if name_field.is_some() {
+            "their objects have none"
+        } else {
+            "--name-field FIELD adds those of their objects"
+        };
+        note(format_args!("wrote {} with no name: {why}", count(without_name, "record")));
+    }
     Ok((json!({"exported": records}), format!("exported {}", count(records, "record"))))
 }

@@ -15,6 +15,7 @@ use instep_api::{
 use instep_device::TypeName;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 
+use super::id_paths::split_suffix;
 use crate::exit::failure;
 
 /// The JSON value of an imported file.
@@ -62,8 +63,10 @@ impl FileLabel {
     }
 }
 
-/// A file's type: its lowercase extension, or `file` if it has none that can name a type.
+/// A file's type: its lowercase extension, or `file` if it has none that can name a type. An id that an export has added
+/// does not count, or each such file would have a type of its own.
 pub fn default_type(path: &Path) -> TypeName {
+    let path = split_suffix(path).map_or(path, |(name, _)| Path::new(name));
     let extension = path.extension().and_then(|extension| TypeName::new(&extension.to_str()?.to_lowercase()).ok());
     extension.unwrap_or_else(|| TypeName::new("file").expect("a valid name"))
 }
@@ -71,7 +74,15 @@ pub fn default_type(path: &Path) -> TypeName {
 #[test]
 fn extensions_that_cannot_name_a_type_fall_back() {
     let long = format!("a.{}", "x".repeat(65));
-    let cases = [("A.JPG", "jpg"), ("a.tar.gz", "gz"), ("a.ÄÖ", "äö"), ("a.c++", "c++"), ("v1.2/Makefile", "file")];
+    let cases = [
+        ("A.JPG", "jpg"),
+        ("a.md~0a1b2c3d", "md"),
+        ("a.md~", "md~"),
+        ("a.tar.gz", "gz"),
+        ("a.ÄÖ", "äö"),
+        ("a.c++", "c++"),
+        ("v1.2/Makefile", "file"),
+    ];
     let fallbacks = [".gitignore", "a.", "a.$$$", "a.$members", "a.x\ny", &long].map(|name| (name, "file"));
     for (name, expected) in cases.into_iter().chain(fallbacks) {
         assert_eq!(default_type(Path::new(name)).as_str(), expected, "{name:?}");

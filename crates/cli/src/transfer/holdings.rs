@@ -20,6 +20,8 @@ pub struct Holdings<'a> {
     pub space: &'a Space,
     /// Each with the number of its objects.
     types: Vec<(&'a str, u64)>,
+    /// The types of which the objects count that happen to be present.
+    on_demand: &'a [String],
     needs_index: bool,
 }
 
@@ -45,7 +47,12 @@ impl<'a> Holdings<'a> {
             }
             types.push((ty.as_str(), counts.present));
         }
-        Ok(Self { space, types, needs_index: status.index_complete })
+        Ok(Self { space, types, on_demand: &[], needs_index: status.index_complete })
+    }
+
+    /// Adds the present objects of the on-demand types. The device may have their only copies.
+    pub fn with_on_demand(self, status: &'a Status) -> Self {
+        Self { on_demand: &status.on_demand, ..self }
     }
 
     /// Shows `each` those that are not deleted, by type and then id. Fails once any has stopped being present.
@@ -69,6 +76,17 @@ impl<'a> Holdings<'a> {
             })?;
             let message = || format!("{} of type {ty:?} left the device meanwhile", count(objects - seen, "object"));
             ensure!(seen >= objects, failure(Code::NotHeld, message()));
+        }
+        for ty in self.on_demand {
+            let request = self.space.get("/contents").query("type", ty).query("state", State::Present.as_str());
+            self.space.each_page(request, |page: Contents| {
+                for content in page.objects.iter().filter(|content| content.state == State::Present && !content.deleted)
+                {
+                    signals::check()?;
+                    each(content)?;
+                }
+                Ok(())
+            })?;
         }
         Ok(())
     }

@@ -28,7 +28,7 @@ use super::{
     ensure_selected,
     file_label::{FileLabel, default_type},
     holdings::Holdings,
-    leftovers,
+    id_paths, leftovers,
     steady::Changed,
 };
 use crate::{
@@ -67,7 +67,10 @@ enum Earlier {
 
 /// Imports every file below `folder`.
 pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, all_new: bool) -> Result<Summary> {
-    let (mut files, left_out) = find(folder, space.client.link.dir(), ty).context("nothing was imported")?;
+    let (mut files, mut left_out) = find(folder, space.client.link.dir(), ty).context("nothing was imported")?;
+    if !all_new {
+        left_out += leave_out_copies(space, folder, &mut files).context("nothing was imported")?;
+    }
     let types: BTreeSet<_> = files.iter().map(|file| file.ty.clone()).collect();
     let _turn = space.client.link.take_turn(Turn::Import)?;
     let unended = || failure(Code::TimedOut, "nothing was imported: a write of another import has not ended in 30 s");
@@ -150,6 +153,28 @@ fn find(folder: &Path, device: &Path, ty: Option<&TypeName>) -> Result<(Vec<Foun
         }
     }
     Ok((files, left_out))
+}
+
+/// Takes out and counts the `files` to which an export has written objects of this space under their ids.
+fn leave_out_copies(space: &Space, folder: &Path, files: &mut Vec<Found>) -> Result<u64> {
+    if !files.iter().any(|file| id_paths::has_id(&file.path)) {
+        return Ok(0);
+    }
+    // The export may be that of a device which was further on.
+    wait_for_types(space, |_| false)?;
+    let (folder, mut left_out) = (folder.canonicalize()?, 0);
+    for file in std::mem::take(files) {
+        if let Some(id) = id_paths::copied_object(space, &folder.join(&file.path))? {
+            note(format_args!(
+                "left out {:?}: it is an export of {id:.8}, which `instep put --object` changes",
+                file.path
+            ));
+            left_out += 1;
+        } else {
+            files.push(file);
+        }
+    }
+    Ok(left_out)
 }
 
 /// Finds the objects that have the same type and path as one of `files`. Devices that import while apart can make

@@ -132,7 +132,7 @@ fn check(input: impl Read, name_field: Option<&str>, copy: &mut impl Write) -> R
 }
 
 /// The name in a record's `field`, or what is wrong with its line. A number stands for its digits as they are written.
-fn name_in(record: &str, field: &str) -> Result<String, String> {
+pub fn name_in(record: &str, field: &str) -> Result<String, String> {
     let name = match record.parse::<Json>().unwrap_or_default().get(field) {
         Some(Json::String(text)) => text.clone(),
         Some(Json::Number(number)) if is_plainest(number.as_str()) => number.to_string(),

@@ -1,9 +1,9 @@
 //! The files named on a command line, where `-` stands for standard input or output.
 
 use std::{
-    fs::File,
+    fs::{File, Metadata},
     io::{self, BufWriter, Write},
-    os::fd::AsFd,
+    os::{fd::AsFd, unix::fs::MetadataExt},
     path::Path,
 };
 
@@ -40,6 +40,17 @@ pub fn is_secret_input(path: &Path) -> bool {
     instep_net::is_secret_file(input_path(path))
 }
 
+fn standard_output() -> io::Result<File> {
+    io::stdout().as_fd().try_clone_to_owned().map(File::from)
+}
+
+/// Whether `path` is `-`, or another name for the same file, such as `/dev/stdout`. To open that anew would write over it.
+pub fn is_standard_output(path: &Path) -> bool {
+    let identity = |about: Metadata| (about.dev(), about.ino());
+    let output = standard_output().and_then(|output| output.metadata()).map(identity);
+    path == "-" || path.metadata().is_ok_and(|about| output.ok() == Some(identity(about)))
+}
+
 /// Lets `fill` write a file. A plain file appears, or replaces the old one, only once it is whole, and is durable on return.
 pub fn write_output(space: &Space, path: &Path, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<()> {
     let write = |file: &File| {
@@ -47,8 +58,8 @@ pub fn write_output(space: &Space, path: &Path, fill: impl FnOnce(&mut dyn Write
         fill(&mut out)?;
         Ok(out.flush()?)
     };
-    if path == "-" {
-        return write(&io::stdout().as_fd().try_clone_to_owned()?.into());
+    if is_standard_output(path) {
+        return write(&standard_output()?);
     }
     let output = OutputFile::at(path, &space.client.link.dir().canonicalize()?).map_err(ApiError::from)?;
     let Some(folder) = output.draft_folder() else { return output.write(None, ORDINARY, write) };

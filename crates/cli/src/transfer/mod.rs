@@ -5,6 +5,7 @@ mod export;
 mod file_label;
 mod folder_writer;
 mod holdings;
+mod id_paths;
 mod import_files;
 mod import_records;
 mod leftovers;

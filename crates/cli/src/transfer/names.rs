@@ -17,7 +17,10 @@ use cap_std::fs::{Dir, OpenOptions};
 use instep_api::Code;
 use instep_device::TreeId;
 
-use super::leftovers::{self, Mark};
+use super::{
+    id_paths::SHORT_ID_DIGITS,
+    leftovers::{self, Mark},
+};
 use crate::exit::failure;
 
 /// The longest name that common file systems take, and one that leaves room for a suffix on the others.
@@ -136,7 +139,9 @@ impl Names {
 /// file system refuses is made portable.
 fn first_free<T>(name: &[u8], id: TreeId, mut claim: impl FnMut(&OsStr) -> io::Result<Option<T>>) -> io::Result<T> {
     let mut attempt = |name: &[u8]| {
-        let suffixes = [String::new(), format!("~{id:.8}")].into_iter().chain((0u64..).map(|n| format!("~{id}-{n}")));
+        let suffixes = [String::new(), format!("~{id:.SHORT_ID_DIGITS$}")]
+            .into_iter()
+            .chain((0u64..).map(|n| format!("~{id}-{n}")));
         let variant = |suffix: String| [&name[..name.len().min(NAME_BYTES - suffix.len())], suffix.as_bytes()].concat();
         suffixes.map(variant).find_map(|name| claim(OsStr::from_bytes(&name)).transpose()).expect("they never end")
     };

@@ -11,6 +11,7 @@ mod mistakes;
 mod names;
 mod puts;
 mod resuming;
+mod round_trips;
 mod secrets;
 mod sharing;
 mod tables;

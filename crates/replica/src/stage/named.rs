@@ -98,9 +98,9 @@ impl Puts {
 }
 
 impl Stager {
-    /// Prepares the put of `row`, a JSON object, after the `earlier` ones that are held. A field that is null counts as absent.
-    pub fn put(&self, (space, ty, name): (SpaceId, &TypeName, &Name), row: &[u8], earlier: Puts) -> Result<Put> {
-        let (given, mut row) = (parse_patch(row)?, Json::Null);
+    /// Prepares the put of a row, the `text` of a JSON object, after the `earlier` ones that are held. A field that is null counts as absent.
+    pub fn put(&self, (space, ty, name): (SpaceId, &TypeName, &Name), text: &[u8], earlier: Puts) -> Result<Put> {
+        let (given, mut row) = (parse_patch(text)?, Json::Null);
         if !given.is_object() {
             return Err(Error::Invalid("what is put under a name must be a JSON object".into()));
         }
@@ -111,11 +111,12 @@ impl Stager {
             (Some(last), Some(_)) if earlier.is_deleted => return Ok(Put::Deleted(last)),
             (Some(_), Some(patch)) => {
                 let mark = Mark::Put(earlier.operation_to(&row));
-                (Target::Append { object: root.id(), parents: Some(earlier.heads) }, patch, mark)
+                (Target::Append { object: root.id(), parents: Some(earlier.heads) }, patch.to_string().into(), mark)
             }
-            (None, _) => (Target::Create(root.ty), row, Mark::Name(name.clone())),
+            // As it was given, so that an export gives the same text back.
+            (None, _) => (Target::Create(root.ty), Bytes::copy_from_slice(text.trim_ascii()), Mark::Name(name.clone())),
         };
-        let mut content = self.patch(patch.to_string().into())?;
+        let mut content = self.patch(patch)?;
         content.derived = Some(Derived { mark, nonce: root.nonce, time_ms: None });
         Ok(Put::Write(Staged { target, contents: vec![content] }))
     }

@@ -51,10 +51,10 @@ struct Write {
 }
 
 impl Write {
-    /// A first put only makes the objects that it merges into, so there is nothing to miss in that.
+    /// A first put only makes the objects that it merges into, and its nulls stand for absent fields. There is nothing to miss in those.
     fn is_seen_by(&self, clock: &Clock) -> bool {
         let is_of_first_put = self.clock.place < clock.first_puts;
-        (is_of_first_put && self.value.is_none()) || clock.sees(&self.clock)
+        (is_of_first_put && matches!(self.value.as_deref(), None | Some(Json::Null))) || clock.sees(&self.clock)
     }
 }
 
