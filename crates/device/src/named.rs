@@ -1,14 +1,21 @@
 //! Objects whose ids follow from their names.
 
-use std::{collections::HashMap, fmt::Display, io::Read};
+use std::{
+    collections::HashMap,
+    fmt::Display,
+    io::Read,
+    time::{Duration, Instant},
+};
 
 use instep_model::{Name, Right, Root, TreeId, TypeName};
-use instep_replica::{Put, Puts};
+use instep_replica::{Pace, Put, Puts, Staged};
 
 use crate::{ChangeInfo, Entry, Error, Result, Space, State, Written, batch::Batch};
 
 /// How often a batch is prepared again because one of its objects has just come from elsewhere, or been erased.
 const TRIES: usize = 8;
+/// How long a batch waits in all for pending objects that are on their way.
+const ARRIVAL_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What has become of one row of [`Space::put_all_named`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -54,7 +61,9 @@ impl Space {
     /// It writes only the fields that differ from the earlier puts that this device holds, and removes those that the row
     /// has lost. So putting a row again undoes no edit, and writes nothing: it gives the last put. A row that has changed
     /// fails with [`Error::Deleted`] if its object is deleted, and any row with [`Error::Erased`] if that is erased.
-    /// While the object is pending, the device lacks what to compare the row with, so that is [`Error::NotHeld`].
+    ///
+    /// A connected device at a live pace waits up to 5 s for a pending object. If that stays pending, and nothing of it is
+    /// held or the row would write nothing, the put fails with [`Error::NotHeld`].
     pub fn put_named(&self, ty: &str, name: &str, row: &(impl Display + ?Sized)) -> Result<Written> {
         let PutRow { written, is_passed_over, .. } = self.put_all_named(ty, &[(name, row)])?.remove(0);
         match is_passed_over {
@@ -67,6 +76,17 @@ impl Space {
     /// [`Space::put_named`] for each name and row, as one [batch](Space::batch). Of rows with one name, the last counts.
     /// A deleted or erased object does not fail the others. All rows are saved once each one's `written` is.
     pub fn put_all_named(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)]) -> Result<Vec<PutRow>> {
+        self.put_rows(ty, rows, usize::MAX)
+    }
+
+    /// [`Space::put_all_named`], which fails with [`Error::TooLarge`] if the puts may have more bytes than are saved whole.
+    /// Short rows can, since a put names each field that it removes.
+    #[doc(hidden)]
+    pub fn put_all_named_whole(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)]) -> Result<Vec<PutRow>> {
+        self.put_rows(ty, rows, Staged::BATCH_BYTES)
+    }
+
+    fn put_rows(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)], most_bytes: usize) -> Result<Vec<PutRow>> {
         let ty: TypeName = ty.parse()?;
         let names = rows.iter().map(|(name, _)| parse_name(name.as_ref())).collect::<Result<Vec<_>>>()?;
         let last_places = HashMap::<_, _>::from_iter(names.iter().zip(0..));
@@ -81,7 +101,7 @@ impl Space {
         // Two differences from the same earlier puts would add up to a row that nobody has put.
         let _turn = self.driver.put_turns.take(lasts.iter().map(|row| row.object).collect());
         for _ in 0..TRIES {
-            match self.try_puts(&ty, &lasts) {
+            match self.try_puts(&ty, &lasts, most_bytes) {
                 Ok(Some(written)) => return Ok(names.iter().map(|name| written[name].clone()).collect()),
                 Ok(None) | Err(Error::Erased(_)) => {}
                 Err(error) => return Err(error),
@@ -91,27 +111,30 @@ impl Space {
     }
 
     /// Gives `None`, and writes nothing, if an object that it would start has come meanwhile.
-    fn try_puts<'a>(&self, ty: &TypeName, rows: &[Row<'a>]) -> Result<Option<HashMap<&'a Name, PutRow>>> {
+    fn try_puts<'a>(
+        &self,
+        ty: &TypeName,
+        rows: &[Row<'a>],
+        most_bytes: usize,
+    ) -> Result<Option<HashMap<&'a Name, PutRow>>> {
         let (driver, space) = (&*self.driver, self.id());
         let device = driver.read(|replica| Ok(replica.id()))?;
         let (mut batch, mut written) = (Batch::new(driver, space), HashMap::new());
-        let (mut changed, mut new) = (Vec::new(), Vec::new());
+        let (mut changed, mut new, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut patience = ARRIVAL_PATIENCE;
         for Row { name, object, json } in rows {
             let object = *object;
-            let entry = driver.read(|replica| replica.entries(space, ty, &[object]))?.remove(0);
+            let entry = self.entry_once_here(ty, object, &mut patience)?;
             if entry.as_ref().is_some_and(Entry::is_erased) {
                 let purge = Written { id: object, change: object.erased_head(), parents: Default::default() };
                 written.insert(*name, PutRow::passed_over(purge));
                 continue;
             }
             let is_new = !is_held(&entry);
-            if entry.is_some_and(|entry| entry.state == State::Pending) {
+            if is_new && is_pending(&entry) {
                 // No sync would help a create-only device whose name is taken.
-                if is_new {
-                    self.check_may_write(ty, Right::Write)?;
-                }
-                let name = name.as_str();
-                return Err(Error::NotHeld(format!("the object named {name:?} is pending; sync or fetch it first")));
+                self.check_may_write(ty, Right::Write)?;
+                return Err(pending(name));
             }
             let earlier = if is_new { Puts::default() } else { self.puts_of(object)? };
             if earlier.are_by_others_than(&device) {
@@ -121,9 +144,17 @@ impl Space {
                 batch.expect_large_payload()?;
             }
             match driver.stager.put((space, ty, name), json.as_bytes(), earlier)? {
+                // A put that has yet to arrive may have changed what this row changes back.
+                Put::Same(_) if is_pending(&entry) => return Err(pending(name)),
                 Put::Same(last) => _ = written.insert(*name, PutRow::unchanged((&last).into())),
                 Put::Deleted(last) => _ = written.insert(*name, PutRow::passed_over((&last).into())),
                 Put::Write(staged) => {
+                    bytes += staged.most_record_bytes();
+                    if bytes > most_bytes {
+                        let cause =
+                            "with the fields that they remove, these puts are too long for one batch; put fewer";
+                        return Err(Error::TooLarge(cause.into()));
+                    }
                     batch.push(staged)?;
                     changed.push(*name);
                     new.extend(is_new.then_some(object));
@@ -144,6 +175,28 @@ impl Space {
         Ok(made.map(|made| changed.into_iter().zip(made.into_iter().map(PutRow::made)).chain(written).collect()))
     }
 
+    /// An object's entry. If its content is on its way, this waits for that, and takes the time from `patience`.
+    fn entry_once_here(&self, ty: &TypeName, object: TreeId, patience: &mut Duration) -> Result<Option<Entry>> {
+        let look = || Ok(self.driver.read(|replica| replica.entries(self.id(), ty, &[object]))?.remove(0));
+        loop {
+            let entry = look()?;
+            if !is_pending(&entry) || patience.is_zero() || !self.is_receiving()? {
+                return Ok(entry);
+            }
+            let started = Instant::now();
+            let fetched = self.fetch(object, *patience);
+            *patience = patience.saturating_sub(started.elapsed());
+            // The entry says all that a put needs to know of a failure.
+            if fetched.is_err() {
+                return look();
+            }
+        }
+    }
+
+    fn is_receiving(&self) -> Result<bool> {
+        Ok(self.status()?.connected && self.driver.read(|replica| Ok(replica.pace()))? == Pace::Live)
+    }
+
     /// A put that writes nothing is still answered as made, so it needs the same rights as one that does.
     fn check_may_write(&self, ty: &TypeName, needed: Right) -> Result<()> {
         self.driver.read(|replica| replica.check_may_write(self.id(), ty, needed))
@@ -161,6 +214,14 @@ impl Space {
 
 fn is_held(entry: &Option<Entry>) -> bool {
     entry.as_ref().is_some_and(|entry| !entry.held_heads.is_empty())
+}
+
+fn is_pending(entry: &Option<Entry>) -> bool {
+    entry.as_ref().is_some_and(|entry| entry.state == State::Pending)
+}
+
+fn pending(name: &Name) -> Error {
+    Error::NotHeld(format!("the object named {:?} is pending; sync or fetch it first", name.as_str()))
 }
 
 fn parse_name(name: &str) -> Result<Name> {

@@ -48,7 +48,7 @@ impl World {
             self.note_joins(tablet, written);
             self.note_write(tablet, &ty, Ok((commit, written.clone(), payload)))?;
         }
-        for batch in written.chunks(BATCH_CHANGES).filter(|batch| batch.len() > 1) {
+        for batch in split(&written).into_iter().filter(|batch| batch.len() > 1) {
             let ids: Vec<_> = batch.iter().map(|written| written.change).collect();
             for id in &ids {
                 _ = self.record.changes.entry(*id).and_modify(|it| it.batch = Some(ids[0]));
@@ -113,4 +113,17 @@ impl World {
             }
         }
     }
+}
+
+/// The batches of a write. Each ends with an object's last change, unless that object has too many for one.
+fn split(mut rest: &[Written]) -> Vec<&[Written]> {
+    let mut batches = Vec::new();
+    while let Some(beyond) = rest.get(BATCH_CHANGES) {
+        let last_of_others = rest[..BATCH_CHANGES].iter().rposition(|written| written.object != beyond.object);
+        let (batch, later) = rest.split_at(last_of_others.map_or(BATCH_CHANGES, |at| at + 1));
+        batches.push(batch);
+        rest = later;
+    }
+    batches.push(rest);
+    batches
 }

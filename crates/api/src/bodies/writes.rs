@@ -139,6 +139,7 @@ pub struct BatchWritten {
     /// The last change of each write, in order.
     pub writes: Vec<WrittenInBatch>,
     /// The indexes of the writes with a `name` that were not made, because the row has changed and its object is deleted.
+    /// After a wait, also those of the writes that an erasure has dropped.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub passed_over: Vec<usize>,
 }

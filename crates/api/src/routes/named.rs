@@ -81,7 +81,7 @@ pub fn put_all(space: &device::Space, writes: Vec<BatchWrite>) -> Result<BatchWr
         }
     }
     let mut answer = BatchWritten { writes: Vec::with_capacity(rows.len()), passed_over: Vec::new() };
-    for (index, row) in space.put_all_named(&first_type, &rows)?.into_iter().enumerate() {
+    for (index, row) in space.put_all_named_whole(&first_type, &rows)?.into_iter().enumerate() {
         let device::Written { id, change, .. } = row.written;
         answer.writes.push(WrittenInBatch { id, change, saved: false, unchanged: row.is_unchanged });
         answer.passed_over.extend(row.is_passed_over.then_some(index));

@@ -68,33 +68,37 @@ impl UntilSaved {
     async fn answer_batch(self, space: &Joined, mut batch: BatchWritten) -> Result<(StatusCode, Json<BatchWritten>)> {
         let Some(timeout) = self.0 else { return Ok((StatusCode::OK, Json(batch))) };
         let (started, mut status) = (Instant::now(), StatusCode::OK);
-        // The batch's own changes are saved together, so one of them stands for all.
-        let mut is_batch_saved = None;
+        // The batch's own changes are saved together. The device knows that best of the last.
+        let (mut is_batch_saved, mut dropped) = (None, Vec::new());
         for (index, write) in batch.writes.iter_mut().enumerate().rev() {
             if batch.passed_over.binary_search(&index).is_ok() {
                 continue;
             }
             let written = device::Written { id: write.id, change: write.change, parents: device::Heads::default() };
-            write.saved = match is_batch_saved {
-                Some(saved) if !write.unchanged => saved,
-                _ => gets_saved(space, written, timeout.saturating_sub(started.elapsed())).await?,
+            write.saved = match gets_saved(space, written, timeout.saturating_sub(started.elapsed())).await {
+                Ok(saved) if write.unchanged => saved,
+                Ok(saved) => *is_batch_saved.get_or_insert(saved),
+                Err(error) if error.error == Code::Erased => {
+                    dropped.push(index);
+                    continue;
+                }
+                Err(error) => return Err(error),
             };
-            if !write.unchanged {
-                is_batch_saved = Some(write.saved);
-            }
             if !write.saved {
                 status = StatusCode::ACCEPTED;
             }
         }
+        batch.passed_over.append(&mut dropped);
+        batch.passed_over.sort_unstable();
         Ok((status, Json(batch)))
     }
 }
 
-/// Whether a change is saved within the `timeout`. Fails only if it is refused.
+/// Whether a change is saved within the `timeout`. Fails only if it is refused, or its object erased.
 async fn gets_saved(space: &Joined, written: device::Written, timeout: Duration) -> Result<bool> {
     match space.wait_in_slices(timeout, move |space, left| space.wait_saved(&written, left)).await {
         Ok(()) => Ok(true),
-        Err(error) if error.error == Code::NotPermitted => Err(error),
+        Err(error) if matches!(error.error, Code::NotPermitted | Code::Erased) => Err(error),
         // The change is durable and stays queued, so any other failure must not read as "nothing was written".
         Err(_) => Ok(false),
     }

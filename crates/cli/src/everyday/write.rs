@@ -10,9 +10,12 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args, builder::NonEmptyStringValueParser};
 use indicatif::ProgressBar;
-use instep_api::{Code, bodies::Written};
+use instep_api::{
+    Code,
+    bodies::{Object, Written},
+};
 use instep_model::{
-    Name,
+    Name, Root,
     limits::{PATCH_BYTES, PAYLOAD_BYTES},
 };
 use instep_net::Stopwatch;
@@ -25,9 +28,9 @@ use super::{
     space::parse_timeout,
 };
 use crate::{
-    exit::{code_of, failure},
+    exit::{bad_input, code_of, failure},
     link::{Payload, Request},
-    output::{Format, byte_bar, plain},
+    output::{Format, byte_bar, note, plain},
     signals,
     transfer::{Secrets, Steady, open_input},
 };
@@ -84,6 +87,27 @@ const QUEUED: &str = "the change is on this device, and stays queued";
 const LEFT: &str = "the write was made, so do not repeat it";
 
 impl Waiting {
+    /// Brings a named object up to date for a put that is to be called saved, which takes some of the time to wait.
+    /// The device may only just have been opened, and a row that equals its stale one would write nothing.
+    fn catch_up(&mut self, space: &Space, ty: &str, name: &Name) -> Result<()> {
+        if !self.wait || !space.status()?.types.contains(ty) {
+            return Ok(());
+        }
+        let (started, id) = (Stopwatch::start(), Root::named(space.id, ty.parse().map_err(bad_input)?, name).id());
+        space.client.open(Request::new(Method::POST, "wake"))?;
+        let fetch = space.request(Method::POST, &format!("/objects/{id}/fetch"));
+        let is_current = match space.client.call::<Object>(fetch.query("timeout_ms", self.timeout.as_millis())) {
+            Ok(object) => !object.unchecked,
+            // The put itself fails with any cause that is not the link's.
+            Err(error) => !matches!(code_of(&error), Some(Code::NotHeld | Code::TimedOut)),
+        };
+        if !is_current {
+            note("the device has not caught up, and goes by what it had");
+        }
+        self.timeout = self.timeout.saturating_sub(started.elapsed());
+        Ok(())
+    }
+
     fn report(&self, space: &Space, mut written: Written, format: Format) -> Result<()> {
         if !self.wait {
             let printed = format.print_written(&written, written.id);
@@ -123,14 +147,14 @@ impl Waiting {
 }
 
 impl Action for Put {
-    fn run(self, space: &Space, format: Format) -> Result<()> {
+    fn run(mut self, space: &Space, format: Format) -> Result<()> {
         let object = self.object.as_deref().map(|object| space.object(object)).transpose()?;
         let request = match (object, self.ty.as_deref().zip(self.name.as_ref())) {
             (Some(object), _) => space.request(Method::POST, &format!("/objects/{object}/changes")),
             (None, Some((ty, name))) => {
                 space.request(Method::PUT, &format!("/named/{}/{}", segment(ty), segment(name.as_str())))
             }
-            (None, None) => space.request(Method::POST, "/objects").query_if("type", self.ty),
+            (None, None) => space.request(Method::POST, "/objects").query_if("type", self.ty.as_ref()),
         };
         let parents = object.zip(self.parents).map(|(object, list)| space.heads(object, &list)).transpose()?;
         let request = request.query_if("key", self.key).query_if("parents", parents);
@@ -142,6 +166,9 @@ impl Action for Put {
             let message =
                 format!("{name} is a secret, which every member could read; --as bytes stores it all the same");
             return Err(failure(Code::Invalid, message));
+        }
+        if let Some((ty, name)) = self.ty.as_deref().zip(self.name.as_ref()) {
+            self.waiting.catch_up(space, ty, name)?;
         }
         signals::tidy(CUT_OFF);
         let guess = || guess_kind(&self.file, &file, object.map(|object| (space, object)));

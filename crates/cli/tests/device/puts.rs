@@ -1,7 +1,13 @@
 //! A put or a named import that is answered as made has had its effect, and one that is called saved is.
 
-use std::{sync::Barrier, thread, time::Duration};
+use std::{
+    ops::Range,
+    sync::Barrier,
+    thread,
+    time::{Duration, Instant},
+};
 
+use instep_server::testing::wait_for;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
@@ -42,6 +48,18 @@ fn a_named_import_catches_up_although_its_first_dial_is_slow() {
 }
 
 #[test]
+fn a_put_that_waits_catches_up_too() {
+    let cluster = Cluster::start();
+    let [office, laptop] = ["office", "laptop"].map(|name| cluster.device(name, "order"));
+    let order = put(&laptop, OPEN);
+    office.sync();
+    put(&office, CLOSED);
+    put(&laptop, OPEN);
+    office.sync();
+    assert_eq!(value(&office, &order)["state"], "open");
+}
+
+#[test]
 fn an_offline_named_import_says_so_and_does_not_go_on_to_wait() {
     let cluster = Cluster::offline();
     let laptop = cluster.device("laptop", "order");
@@ -54,7 +72,7 @@ fn an_offline_named_import_says_so_and_does_not_go_on_to_wait() {
 }
 
 #[test]
-fn a_pending_object_takes_no_put_and_no_import() {
+fn a_pending_object_takes_no_import_and_no_put_that_could_be_lost_unseen() {
     let cluster = Cluster::start();
     let [office, thrifty] = ["office", "thrifty"].map(|name| cluster.device(name, "order"));
     let widened = cluster.device("widened", "--none");
@@ -71,9 +89,34 @@ fn a_pending_object_takes_no_put_and_no_import() {
         device.pipe(IMPORT, OPEN).fails(4, r#"1 object of type "order" pending"#);
         device.pipe("put - --type order --name A-1", OPEN).fails(4, r#""A-1" is pending"#);
     }
+    thrifty.pipe("put - --type order --name A-1", r#"{"no": "A-1", "state": "held"}"#).text();
     thrifty.sync();
     thrifty.pipe(IMPORT, OPEN).text();
     assert_eq!(value(&thrifty, &order)["state"], "open");
+}
+
+#[test]
+fn a_put_waits_for_a_photo_that_is_on_its_way() {
+    let cluster = Cluster::start();
+    let [office, tablet] = ["office", "tablet"].map(|name| cluster.device(name, "order"));
+    let order = put(&office, OPEN);
+    tablet.sync();
+    let [office, tablet] = [office, tablet].map(|device| device.serve());
+    for seed in ["a", "b", "c", "d", "e"] {
+        thread::scope(|scope| {
+            let add_photo = format!("POST /objects/{order}/changes?wait=saved&timeout_ms=60000");
+            let (office, tablet) = (&office, &tablet);
+            let arrival = scope.spawn(move || {
+                tablet.send(&add_photo, &[], noise_bytes(seed, 2_000_000)).json(200);
+                office.call("POST /sync?timeout_ms=60000").json(200)
+            });
+            while !arrival.is_finished() {
+                let started = Instant::now();
+                let status = office.send("PUT /named/order/A-1", JSON, OPEN).0.status();
+                assert!(status == 200 || started.elapsed() >= Duration::from_secs(5), "{status}");
+            }
+        });
+    }
 }
 
 #[test]
@@ -107,6 +150,41 @@ fn a_batch_tells_its_own_changes_from_earlier_ones_and_waits_for_both() {
     assert_eq!(batch("wait=saved&timeout_ms=50", ["closed", "open"], 202), json!([[true, false], [true, true]]));
     let keyed = r#"{"writes": [{"type": "order", "patch": {}}]}"#;
     api.send("POST /batch?key=k&wait=saved", JSON, keyed).fails(400, "invalid");
+}
+
+#[test]
+fn a_batch_of_puts_that_would_be_saved_in_parts_is_too_large() {
+    let cluster = Cluster::offline();
+    let api = cluster.device("office", "order").serve();
+    let batch = |names: Range<usize>, row: &Value| {
+        let writes = Vec::from_iter(names.map(|name| json!({"type": "order", "name": name.to_string(), "patch": row})));
+        api.send("POST /batch", JSON, json!({"writes": writes}).to_string())
+    };
+    for start in (0..4500).step_by(900) {
+        batch(start..start + 900, &json!({"f".repeat(16_000): 1})).json(200);
+    }
+    batch(0..4500, &json!({})).fails(413, "too_large");
+    assert_eq!(api.call("GET").json(200)["unsaved"], 4500);
+}
+
+#[test]
+fn a_write_that_an_erasure_drops_is_not_called_queued() {
+    let cluster = Cluster::start();
+    let tablet = cluster.device("tablet", "order");
+    let order = put(&tablet, OPEN);
+    tablet.run("pace paused").text();
+    let api = tablet.serve();
+    let wait = "wait=saved&timeout_ms=60000";
+    let writes = json!({"writes": [{"type": "order", "patch": {}}, {"object": order, "patch": {}}]}).to_string();
+    thread::scope(|scope| {
+        scope.spawn(|| api.send(&format!("POST /objects/{order}/changes?{wait}"), JSON, "{}").fails(410, "erased"));
+        let batch = scope.spawn(|| api.send(&format!("POST /batch?{wait}"), JSON, &writes).json(200));
+        wait_for("the writes to be queued", || (api.call("GET").json(200)["unsaved"] == 3).then_some(()));
+        cluster.admin(&format!("erase {} {order} --yes", cluster.space));
+        tablet.run("pace live").text();
+        let answer = batch.join().unwrap();
+        assert_eq!(json!([answer["writes"][0]["saved"], answer["passed_over"]]), json!([true, [1]]));
+    });
 }
 
 #[test]

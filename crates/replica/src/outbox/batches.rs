@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use instep_model::SpaceId;
+use instep_model::{SpaceId, TreeId};
 use instep_store::device::Store;
 use instep_wire::limits::{BATCH_BYTES, BATCH_CHANGES};
 use serde::{Deserialize, Serialize};
@@ -47,20 +47,14 @@ impl Batch {
     fn last(&self) -> Seq {
         self.runs.last().map_or(0, |run| run.end - 1)
     }
-}
 
-/// The batches of a write in the making: one, unless the write is too long for that.
-#[derive(Debug, Default)]
-pub(super) struct Binder(Vec<Batch>);
+    fn has_room_for(&self, queued: &Queued) -> bool {
+        self.size.changes < BATCH_CHANGES && self.size.bytes + queued.bytes as usize <= BATCH_BYTES
+    }
 
-impl Binder {
-    pub fn add(&mut self, seq: Seq, queued: &Queued) {
+    fn add(&mut self, seq: Seq, queued: &Queued) {
         let Size { bytes, payload, .. } = Size::of(queued);
-        if self.0.last().is_none_or(|last| last.size.changes == BATCH_CHANGES || last.size.bytes + bytes > BATCH_BYTES)
-        {
-            self.0.push(Batch::default());
-        }
-        let Some(Batch { runs, size, follows_changes }) = self.0.last_mut() else { return };
+        let Self { runs, size, follows_changes } = self;
         *follows_changes |= queued.child_entries(seq).next().is_some();
         *size = Size { changes: size.changes + 1, bytes: size.bytes + bytes, payload: size.payload.max(payload) };
         match runs.last_mut() {
@@ -68,9 +62,38 @@ impl Binder {
             _ => runs.push(seq..seq + 1),
         }
     }
+}
+
+/// The batches of a write in the making: one, unless the write is too long for that.
+///
+/// It is then split between objects where it can be, since a create-only device may write only an object's first batch.
+#[derive(Debug, Default)]
+pub(super) struct Binder {
+    full: Vec<Batch>,
+    open: Batch,
+    /// The object of the last change.
+    object: Option<TreeId>,
+    /// The two parts of `open`: what comes before that object's changes, and those.
+    before_object: Batch,
+    of_object: Batch,
+}
+
+impl Binder {
+    pub fn add(&mut self, seq: Seq, queued: &Queued) {
+        if self.object.replace(queued.tree) != Some(queued.tree) || !self.of_object.has_room_for(queued) {
+            self.before_object = self.open.clone();
+            self.of_object = Batch::default();
+        }
+        if !self.open.has_room_for(queued) {
+            self.full.push(std::mem::take(&mut self.before_object));
+            self.open = self.of_object.clone();
+        }
+        self.open.add(seq, queued);
+        self.of_object.add(seq, queued);
+    }
 
     fn batches(&self) -> impl Iterator<Item = &Batch> {
-        self.0.iter().filter(|batch| batch.size.changes > 1)
+        self.full.iter().chain([&self.open]).filter(|batch| batch.size.changes > 1)
     }
 
     /// Call [`Batches::bind`] once this is committed.

@@ -51,6 +51,25 @@ pub struct Staged {
     pub contents: Vec<Content>,
 }
 
+impl Staged {
+    /// Writes whose records take no more than this are not split for their length.
+    pub const BATCH_BYTES: usize = instep_wire::limits::BATCH_BYTES;
+
+    /// No less than its records will take, if it starts an object or names its parents.
+    pub fn most_record_bytes(&self) -> usize {
+        /// A record's ids, type, name and signature.
+        const FIXED_BYTES: usize = 768;
+        /// A parent's id, and its share of the joins that very many need.
+        const PARENT_BYTES: usize = 40;
+        let parents = if let Target::Append { parents: Some(parents), .. } = &self.target { parents.len() } else { 0 };
+        let record_bytes = |content: &Content| match &content.payload {
+            Payload::Inline(bytes) => FIXED_BYTES + bytes.len(),
+            Payload::Large { .. } => FIXED_BYTES,
+        };
+        PARENT_BYTES * parents + self.contents.iter().map(record_bytes).sum::<usize>()
+    }
+}
+
 /// An object's own write counts its changes from 1, which is short. The ids of later writes have this bit as their highest.
 pub(super) const OF_AN_EDIT: NonZeroU64 = NonZeroU64::new(1 << 62).unwrap();
 

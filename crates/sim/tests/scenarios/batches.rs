@@ -126,6 +126,21 @@ fn a_longer_write_than_the_limit_is_saved_as_several_batches_in_order() {
 }
 
 #[test]
+fn a_long_write_is_split_between_objects_so_that_a_create_only_device_has_all_saved() {
+    let (mut world, space, _) = cluster(Options::large(2));
+    let tablet = world.add_device(space);
+    let grant = world.grant_types(tablet, &[], &["signoff"]);
+    world.wait_saved(grant);
+    world.select(tablet, &["signoff"]);
+    world.sync(tablet);
+    let sign_off = |first| [create("signoff"), Target::After(first), Target::After(first + 1)];
+    let writes = (0..BATCH_CHANGES).step_by(3).flat_map(sign_off).map(|target| (target, None));
+    world.write_batch(tablet, writes.collect()).unwrap();
+    world.sync(tablet);
+    assert_eq!(world.status(tablet).refused, 0);
+}
+
+#[test]
 fn a_write_of_more_bytes_than_the_limit_is_split_there() {
     // A record has under 200 bytes besides its payload.
     let fitting = BATCH_BYTES / (INLINE_PAYLOAD_BYTES + 200)..=BATCH_BYTES / INLINE_PAYLOAD_BYTES;
