@@ -25,6 +25,8 @@ as it would offline, and `import` catches up first if it can connect.
 
 Any put of a deleted object failed at first. A model testing on real processes found that one deletion then stopped every later import of the file. Now a batch passes over such a row.
 
+Starting a pending object again and the rule that all first changes count as seen hid losses, and [were replaced](puts-and-conflicts.md).
+
 ## Cost
 
 One run of `import --records` with 50,000 rows, in a test build on a loaded machine: 4.8 s without names, 5.2 s with them, 3.1 s for the same rows again, and 7.0 s with one field changed in each.
@@ -32,7 +34,6 @@ One run of `import --records` with 50,000 rows, in a test build on a loaded mach
 ## Left
 
 - A put reads its object's whole history, which took 160 ms for one with 20,000 edits.
-- A late first put loses, with no conflict, to any later put of that field, even if its row is newer. The next put after a sync mends that.
 - A deleted name stays deleted.
 - Nothing shows an object's name yet, although its first changes have it.
 - [Retention](retention.md) and names refuse each other on one type, since a period is part of the root.

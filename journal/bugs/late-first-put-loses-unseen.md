@@ -1,0 +1,16 @@
+# A saved put has no effect, and there is no conflict
+
+**Found by** a model that read the manual's exceptions, and one testing writes.
+
+**Symptom.** A tablet selected a type and put a row at once, or put it offline without ever having had the object. The put was saved, and the value stayed an older one.
+
+**Cause.** A put took a pending object for a new one, and started it again. All first puts are replayed first, and all counted as seen by every later change.
+
+**Fix.** A put of a pending object fails with `not_held` if nothing of it is held, or if the row would write nothing. A live, connected device first waits up to 5 s for the object.
+A first put's plain value now counts as seen only by a change that follows it, or follows a put of the same value in that field. See [the rules](../puts-and-conflicts.md).
+
+**What the first fix got wrong,** as a model testing it found: it failed every put of a pending object, at once. An object is pending whenever a photo of it is on its way. So 14 of 300 puts failed on a live device, and an offline one could not put a new row at all.
+
+**Cost.** An offline or thrifty device still gets `not_held` for an unchanged row of a pending object, and so does the rest of its batch. Some old objects show a conflict that was hidden.
+
+**Tests.** `names::promises` in `crates/sim`; `puts::a_pending_object…` in `crates/cli`.
