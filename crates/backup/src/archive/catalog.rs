@@ -7,9 +7,11 @@ use instep_model::{Deletion, DeviceId, NodeIndex, SpaceId, TypeName};
 use instep_node::backup_protocol::Horizon;
 use instep_wire::{Cut, PayloadKey};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::pack::Span;
+use super::{
+    pack::Span,
+    sealed::{seal, unseal},
+};
 use crate::{Error, Result};
 
 /// They are replaced in this order, so the first that is sound counts.
@@ -53,6 +55,7 @@ pub(crate) struct Run {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Pack {
     pub number: u64,
+    /// Its time is later than the run's if the run has brought a deletion that may have been saved after it began.
     pub run: Run,
     /// Its list of blocks, which ends the file.
     pub index: Span,
@@ -77,7 +80,7 @@ pub(crate) struct FreshStart {
 pub(crate) struct Undoable {
     pub space: SpaceId,
     pub deletion: Deletion,
-    /// That of the run which brought it.
+    /// That of its pack, or less than a second earlier.
     pub time_ms: u64,
 }
 
@@ -105,10 +108,9 @@ impl Catalog {
 
     pub(super) fn load_copy(disk: &dyn Disk, path: &str) -> Result<Option<Self>> {
         let Some(bytes) = disk.read(path)? else { return Ok(None) };
-        let sound = bytes.split_last_chunk().filter(|(body, checksum)| xxh3_64(body) == u64::from_le_bytes(**checksum));
-        let catalog = match sound {
-            Some(([FORMAT, fields @ ..], _)) => instep_wire::decode(fields).ok(),
-            Some(([later, ..], _)) => return Err(Error::Format(*later)),
+        let catalog = match unseal(&bytes) {
+            Some([FORMAT, fields @ ..]) => instep_wire::decode(fields).ok(),
+            Some([later, ..]) => return Err(Error::Format(*later)),
             _ => None,
         };
         catalog.map(Some).ok_or_else(|| Error::Damaged(path.into()))
@@ -162,9 +164,9 @@ impl Catalog {
     }
 
     /// Notes that this run has completed a full backup of a space. A cluster of a later era may lack what a lost pack had.
-    pub fn complete_fresh_start(&mut self, space: SpaceId) {
+    pub fn complete_fresh_start(&mut self, space: SpaceId, time_ms: u64) {
         if let Some(start) = self.spaces.get_mut(&space).and_then(|progress| progress.fresh_starts.last_mut()) {
-            start.completed_ms = Some(self.run.time_ms);
+            start.completed_ms = Some(time_ms);
         }
         for (number, spaces) in &mut self.lost_packs {
             if self.packs.iter().any(|pack| pack.number == *number && pack.run.era == self.run.era) {
@@ -174,8 +176,7 @@ impl Catalog {
     }
 
     pub fn store(&self, disk: &dyn Disk) -> Result<()> {
-        let mut bytes = Vec::from(instep_wire::encode(&(FORMAT, self)));
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        let bytes = seal(&(FORMAT, self));
         for path in COPIES {
             disk.replace(path, &bytes)?;
         }

@@ -43,6 +43,9 @@ impl Archive {
                 problems.push(flaw.to_string());
             }
         }
+        for pack in &self.catalog.packs {
+            problems.extend(self.spare_blocks(pack).err().map(|error| error.to_string()));
+        }
         // A first run may have been killed between the two copies.
         if self.catalog.run.number > 0 {
             problems.extend(self.unsound_catalogs().map(|path| format!("{path} is missing or damaged")));
@@ -75,13 +78,20 @@ impl Archive {
         Ok((flaws, unsound))
     }
 
-    /// Before a run: reads the packs whose turn has come since the last, with their payloads, and has the run take again whatever
-    /// is not sound. Returns that, in words.
-    pub(crate) fn scrub(&mut self, now_ms: u64) -> Result<Vec<String>> {
-        let due = self.catalog.packs.iter().filter(|pack| is_turn_of(pack, self.catalog.run.time_ms, now_ms));
+    /// [`Self::scrub`] for the packs whose turn has come between the run before and this one.
+    pub(crate) fn scrub_share(&mut self, last_run_ms: u64) -> Result<Vec<String>> {
+        let now_ms = self.catalog.run.time_ms;
+        self.scrub(|pack| is_turn_of(pack, last_run_ms, now_ms))
+    }
+
+    /// Reads the chosen packs with their payloads, and notes durably that whatever is not sound has to be taken again.
+    /// Returns that, in words.
+    pub(crate) fn scrub(&mut self, is_chosen: impl Fn(&Pack) -> bool) -> Result<Vec<String>> {
+        let due = self.catalog.packs.iter().filter(|pack| is_chosen(pack));
         let (flaws, payloads) = self.check(due, |_| ())?;
         let mut found = Vec::from_iter(flaws.iter().map(Flaw::to_string).chain(payloads.iter().map(describe)));
         found.dedup();
+        self.lost_payloads.keys.extend(payloads.iter().cloned());
         self.catalog.lacking.extend(payloads);
         for Flaw { pack, space, .. } in flaws {
             match space {
@@ -89,16 +99,18 @@ impl Archive {
                 None => _ = self.catalog.note_lost_pack(pack.number),
             }
         }
+        if !found.is_empty() {
+            self.commit()?;
+        }
         Ok(found)
     }
 
-    /// Returns the paths of the packs that are newly gone or cut short, or, if it `reads_lists`, whose lists of blocks are damaged.
-    /// If there are any, every space begins afresh.
-    pub(crate) fn find_lost_packs(&mut self, reads_lists: bool) -> Result<Vec<String>> {
+    /// Returns the paths of the packs that are newly gone or cut short. If there are any, every space begins afresh.
+    pub(crate) fn find_lost_packs(&mut self) -> Result<Vec<String>> {
         let mut lost = Vec::new();
         for pack in &self.catalog.packs {
             let is_lost = match self.disk.open_to_read(&pack::path(pack.number)).and_then(|file| file.len()) {
-                Ok(len) => len < pack.index.end() || reads_lists && self.has_lost_its_list(pack),
+                Ok(len) => len < pack.index.end(),
                 Err(error) if error.kind() == ErrorKind::NotFound => true,
                 Err(error) => return Err(error.into()),
             };
@@ -121,7 +133,7 @@ impl Archive {
         packs.retain(|pack| !(is_taken_again(pack) && self.has_lost_its_list(pack)));
         if packs.len() < self.catalog.packs.len() {
             self.catalog.packs = packs;
-            self.catalog.give_up_times_before(self.catalog.run.time_ms);
+            self.catalog.give_up_times_before(self.pack_time_ms());
         }
         self.catalog.lost_packs.retain(|_, spaces| !spaces.is_empty());
     }

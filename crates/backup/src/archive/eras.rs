@@ -1,6 +1,6 @@
 //! Which cluster a backup is of, and what a restore of that cluster means for the earlier packs.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use instep_model::{ClusterMap, SpaceId};
 
@@ -37,6 +37,7 @@ impl Archive {
             self.catalog.forget_cuts();
         }
         self.catalog.run = Run { number: self.catalog.run.number + 1, time_ms, era };
+        self.delay = Duration::ZERO;
     }
 
     /// Counts a sound pack of another era as one of this, if the cluster has all changes of its spaces, as it has of the `whole`

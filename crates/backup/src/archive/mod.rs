@@ -4,11 +4,14 @@ pub(crate) mod catalog;
 mod checking;
 mod comparing;
 mod eras;
+mod lost_payloads;
 mod pack;
 mod pruning;
 mod reading;
+mod sealed;
+mod spares;
 
-use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
+use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
 
 use catalog::{Catalog, Run, Undoable};
 use instep_disk::{Disk, LOCK_FILE, Lock};
@@ -16,6 +19,7 @@ use instep_model::{Deletion, DeviceId};
 use instep_node::backup_protocol::{Block, Parcel};
 use instep_payload::Files;
 use instep_wire::{Offered, PayloadKey};
+use lost_payloads::LostPayloads;
 use pack::PackWriter;
 pub use pruning::Pruned;
 
@@ -29,7 +33,10 @@ pub struct Archive {
     disk: Arc<dyn Disk>,
     pub(crate) files: Files,
     pub(crate) catalog: Catalog,
+    pub(crate) lost_payloads: LostPayloads,
     writer: Option<PackWriter>,
+    /// How much later than the run its next pack is dated.
+    delay: Duration,
     _lock: Lock,
 }
 
@@ -77,7 +84,16 @@ impl Archive {
         let lock =
             disk.lock().map_err(|it| if it.kind() == ErrorKind::WouldBlock { Error::Locked } else { it.into() })?;
         let catalog = Catalog::load(&*disk)?.map_or_else(|| create(&*disk), Ok)?;
-        Ok(Self { files: Files::open(disk.clone())?, disk, catalog, writer: None, _lock: lock })
+        let lost_payloads = LostPayloads::load(&*disk, &catalog.lacking);
+        Ok(Self {
+            files: Files::open(disk.clone())?,
+            disk,
+            catalog,
+            lost_payloads,
+            writer: None,
+            delay: Duration::ZERO,
+            _lock: lock,
+        })
     }
 
     /// The large payloads that no owner has given yet.
@@ -92,12 +108,18 @@ impl Archive {
         room.free_bytes.saturating_sub(room.headroom_bytes() / 4)
     }
 
-    /// Adds a parcel's changes to the next commit.
-    pub(crate) fn add(&mut self, parcel: &Parcel) -> Result<()> {
+    /// Adds a parcel's changes to the next commit. They were saved at most `delay` after the run began.
+    pub(crate) fn add(&mut self, parcel: &Parcel, delay: Duration) -> Result<()> {
+        // A restore to a time before a deletion has to leave its pack out.
+        if !parcel.deletions.is_empty() && delay > self.delay {
+            self.finish_pack()?;
+            self.delay = delay;
+        }
+        let began_ms = self.catalog.run.time_ms;
         for block in &parcel.blocks {
             let writer = match self.writer.take() {
                 Some(writer) => writer,
-                None => self.new_pack(self.catalog.run)?,
+                None => self.new_pack(Run { time_ms: self.pack_time_ms(), ..self.catalog.run })?,
             };
             self.writer.insert(writer).add(block)?;
         }
@@ -109,9 +131,14 @@ impl Archive {
                 let latest = self.catalog.cutoffs.entry(space).or_default().entry(ty.clone()).or_default();
                 *latest = (*latest).max(*end_ms);
             }
-            self.catalog.undoable.push(Undoable { space, deletion, time_ms: self.catalog.run.time_ms });
+            self.catalog.undoable.push(Undoable { space, deletion, time_ms: began_ms + 1000 * self.delay.as_secs() });
         }
         Ok(())
+    }
+
+    /// The time of the run's latest pack.
+    fn pack_time_ms(&self) -> u64 {
+        self.catalog.run.time_ms + self.delay.as_millis() as u64
     }
 
     fn new_pack(&mut self, run: Run) -> Result<PackWriter> {
@@ -126,19 +153,28 @@ impl Archive {
 
     /// Makes all that has been added count, together with the cuts that describe it. After an error, open the backup again.
     pub(crate) fn commit(&mut self) -> Result<()> {
+        self.finish_pack()?;
+        self.lost_payloads.store(&*self.disk, &self.catalog.lacking)?;
+        self.catalog.store(&*self.disk)
+    }
+
+    fn finish_pack(&mut self) -> Result<()> {
         if let Some(writer) = self.writer.take() {
             self.catalog.packs.push(writer.finish(&*self.disk)?);
         }
-        self.catalog.store(&*self.disk)
+        Ok(())
     }
 
     /// Deletes the packs that have been replaced, or that a killed run has left. Call it only while nothing is uncommitted.
     pub(crate) fn remove_unlisted_packs(&self) -> Result<()> {
         let listed = BTreeSet::from_iter(self.catalog.packs.iter().map(|pack| pack.number));
-        let names = self.disk.list(pack::FOLDER)?;
-        for number in names.iter().filter_map(|name| name.parse().ok()).filter(|number| !listed.contains(number)) {
-            self.disk.remove(&pack::path(number))?;
-            self.disk.sync_dir(pack::FOLDER)?;
+        for folder in [pack::FOLDER, spares::FOLDER] {
+            for name in self.disk.list(folder)? {
+                if name.parse().is_ok_and(|number| !listed.contains(&number)) {
+                    self.disk.remove(&format!("{folder}/{name}"))?;
+                    self.disk.sync_dir(folder)?;
+                }
+            }
         }
         Ok(())
     }

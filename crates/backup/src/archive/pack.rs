@@ -11,7 +11,10 @@ use instep_node::backup_protocol::{Block, Tier};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::catalog::{Pack, Run};
+use super::{
+    catalog::{Pack, Run},
+    spares,
+};
 use crate::{Error, Result};
 
 pub(super) const FOLDER: &str = "packs";
@@ -59,6 +62,7 @@ pub(crate) struct PackWriter {
     compressor: zstd::bulk::Compressor<'static>,
     gathered: BTreeMap<(SpaceId, Tier), Gathered>,
     index: Vec<Listed>,
+    spare_blocks: Vec<Block>,
     file_bytes: u64,
     /// The size of all its records.
     pub record_bytes: u64,
@@ -73,6 +77,7 @@ impl PackWriter {
             compressor: zstd::bulk::Compressor::new(ZSTD_LEVEL)?,
             gathered: BTreeMap::new(),
             index: Vec::new(),
+            spare_blocks: Vec::new(),
             file_bytes: 0,
             record_bytes: 0,
         })
@@ -80,6 +85,9 @@ impl PackWriter {
 
     pub fn add(&mut self, block: &Block) -> Result<()> {
         self.record_bytes += block.records.len() as u64;
+        if block.tier != Tier::Objects {
+            self.spare_blocks.push(block.clone());
+        }
         let mut gathered = self.gathered.remove(&(block.space, block.tier)).unwrap_or_default();
         gathered.changes += block.changes;
         gathered.records.extend_from_slice(&block.records);
@@ -120,6 +128,7 @@ impl PackWriter {
         let index = self.append(&instep_wire::encode(&self.index))?;
         self.file.sync()?;
         disk.sync_dir(FOLDER)?;
+        spares::store(disk, self.number, &self.spare_blocks)?;
         Ok(Pack { number: self.number, run: self.run, index })
     }
 }

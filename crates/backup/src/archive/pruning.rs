@@ -70,7 +70,8 @@ impl Archive {
             pruned.failed.insert(space, shortfall.to_string());
         }
         let is_applied = |it: &Undoable| is_due(it.time_ms) && !spared.contains(&it.space);
-        let deletions = self.catalog.undoable.iter().filter(|it| is_applied(it)).map(|it| it.time_ms);
+        // A deletion's pack can be dated nearly a second after it.
+        let deletions = self.catalog.undoable.iter().filter(|it| is_applied(it)).map(|it| it.time_ms + 999);
         let fresh_starts = starts.keys().flat_map(|space| &self.catalog.spaces[space].fresh_starts);
         let completions = fresh_starts.filter_map(|it| it.completed_ms).filter(|time_ms| is_due(*time_ms));
         let Some(latest_ms) = deletions.chain(completions).max() else {

@@ -70,7 +70,7 @@ pub struct BackedUp {
     pub lost_payloads: u64,
     /// The files that the backup had lost, for which the run was a full one.
     pub lost_packs: Vec<String>,
-    /// The damage that it has found in earlier runs, in words. It has asked for those changes and payloads again.
+    /// The damage that it has found in earlier runs, in words. A full run asks for those parts again itself, and any other leaves that to the next.
     pub damage: Vec<String>,
 }
 
@@ -92,6 +92,8 @@ struct Pass {
     /// Each space, with its range once the node has begun.
     spaces: BTreeMap<SpaceId, (Task, Range<u64>)>,
     has_begun: bool,
+    /// All that has come was saved before this time.
+    saved_by: Now,
     asked_pieces: usize,
     parcel: Vec<u8>,
     heard: Now,
@@ -101,6 +103,7 @@ struct Backup<'a> {
     network: &'a mut dyn Network,
     archive: &'a mut Archive,
     options: &'a BackupOptions,
+    began: Now,
     waiting: BTreeMap<SpaceId, Task>,
     passes: BTreeMap<NodeIndex, Pass>,
     payloads: Payloads,
@@ -117,13 +120,15 @@ pub fn back_up(
     options: &BackupOptions,
     watch: &mut dyn FnMut(&BackedUp),
 ) -> Result<BackedUp> {
+    let began = network.now();
     archive.require_fork_of(network.map())?;
     let outcome = BackedUp {
         failed: vanished(archive, spaces),
-        lost_packs: archive.find_lost_packs(options.is_full)?,
-        damage: archive.scrub(options.time_ms)?,
+        lost_packs: archive.find_lost_packs()?,
+        damage: if options.is_full { archive.scrub(|_| true)? } else { Vec::new() },
         ..BackedUp::default()
     };
+    let last_run_ms = archive.catalog.run.time_ms;
     archive.begin_run(options.time_ms, network.map().era());
     let catalog = &mut archive.catalog;
     if options.is_full {
@@ -135,9 +140,25 @@ pub fn back_up(
         (*space, Task { first, ..Task::default() })
     };
     let waiting = spaces.iter().map(task).collect();
-    let payloads = Payloads::new(network, archive, options.is_full);
-    Backup { network, archive, options, waiting, passes: BTreeMap::new(), payloads, reached: Vec::new(), outcome }
-        .run(watch)
+    // The scrub has checked all payloads but those that only a damaged block names.
+    let payloads = Payloads::new(network, archive, options.is_full && !outcome.damage.is_empty());
+    let backup = Backup {
+        network,
+        archive,
+        options,
+        began,
+        waiting,
+        passes: BTreeMap::new(),
+        payloads,
+        reached: Vec::new(),
+        outcome,
+    };
+    let mut outcome = backup.run(watch)?;
+    // This can take long, so it must not stand in the way of what is new.
+    if !options.is_full {
+        outcome.damage = archive.scrub_share(last_run_ms)?;
+    }
+    Ok(outcome)
 }
 
 /// The live spaces of the backup that are not among the cluster's `spaces`.
@@ -205,8 +226,10 @@ impl Backup<'_> {
         for (node, cuts) in begun {
             let tasks = cuts.iter().filter_map(|(space, _)| self.waiting.remove_entry(space));
             let spaces = tasks.map(|(space, task)| (space, (task, 0..0))).collect();
-            self.passes
-                .insert(node, Pass { spaces, has_begun: false, asked_pieces: 0, parcel: Vec::new(), heard: now });
+            self.passes.insert(
+                node,
+                Pass { spaces, has_begun: false, saved_by: now, asked_pieces: 0, parcel: Vec::new(), heard: now },
+            );
             ask(self.network, node, &AdminRequest::Backup(BackupRequest::Begin(cuts)));
         }
     }
@@ -234,6 +257,7 @@ impl Backup<'_> {
             }
             (BackupReply::Begun { coverage, mut horizon }, Some(pass)) if coverage.len() == pass.spaces.len() => {
                 pass.has_begun = true;
+                pass.saved_by = self.network.now();
                 horizon.spaces.retain(|space| !self.archive.catalog.spaces.contains_key(space));
                 self.archive.catalog.horizons.insert(node, horizon);
                 for (space, coverage) in coverage {
@@ -291,7 +315,11 @@ impl Backup<'_> {
 
     fn take_parcel(&mut self, node: NodeIndex, parcel: Parcel) -> Result<()> {
         let Some(pass) = self.passes.get_mut(&node) else { return Ok(()) };
-        self.archive.add(&parcel)?;
+        let has_read_on = |read_to: Position| pass.spaces.values().all(|(_, range)| read_to.offset > range.end);
+        if parcel.read_to.is_some_and(has_read_on) {
+            pass.saved_by = self.network.now();
+        }
+        self.archive.add(&parcel, pass.saved_by - self.began)?;
         self.outcome.changes += parcel.blocks.iter().map(|block| u64::from(block.changes)).sum::<u64>();
         for key in parcel.payloads {
             self.payloads.want(self.archive, node, key);

@@ -239,6 +239,7 @@ impl Payloads {
                 outcome.failed.entry(key.space).or_insert(why);
             } else {
                 outcome.lost_payloads += 1;
+                archive.lost_payloads.keys.insert(key);
             }
         }
         self.no_room.map_or(Ok(()), Err)

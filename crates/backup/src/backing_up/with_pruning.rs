@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use instep_disk::Disk;
 use instep_model::SpaceId;
+use instep_wire::Now;
 
 use super::{BackedUp, BackupOptions, back_up};
 use crate::{Archive, Network, Pruned, Result};
@@ -20,14 +21,17 @@ pub fn back_up_and_prune(
 ) -> Result<(BackedUp, Pruned)> {
     let admin = network.map().admin;
     let open = || Archive::open_or_create(disk.clone(), admin);
+    let began = network.now();
+    let time_at = |now: Now| options.time_ms + (now - began).as_millis() as u64;
     let mut attempt = || -> Result<_> {
         // An earlier attempt may have left answers on their way.
         for node in Vec::from_iter(network.map().nodes.iter().map(|node| node.index)) {
             network.close(node);
         }
         let mut archive = open()?;
-        let done = back_up(network, &mut archive, spaces, options, watch)?;
-        let pruned = archive.prune(options.time_ms, undo, done.failed.keys().copied().collect())?;
+        let options = BackupOptions { time_ms: time_at(network.now()), ..options.clone() };
+        let done = back_up(network, &mut archive, spaces, &options, watch)?;
+        let pruned = archive.prune(time_at(network.now()), undo, done.failed.keys().copied().collect())?;
         Ok((done, pruned))
     };
     let no_room = match attempt() {

@@ -2,6 +2,7 @@
 
 mod lane;
 mod source;
+mod unfinished;
 mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,6 +11,7 @@ use instep_model::{Deletion, DeviceId, Members, SpaceId, TreeId};
 use instep_node::backup_protocol::{Block, Tier};
 use instep_wire::{PayloadKey, Record};
 pub use source::Source;
+use unfinished::Unfinished;
 use upload::Upload;
 
 use crate::{Error, Network, Result, archive::decode, dead::Dead};
@@ -19,6 +21,9 @@ pub struct Plan {
     sources: Vec<Source>,
     /// Each space, with the edits of its members. Take out any that is not to be restored.
     pub spaces: BTreeMap<SpaceId, Vec<Record>>,
+    /// The large payloads that a backup had yet to fetch, and that no other source has. Their batches are left out, with those that
+    /// follow from them. Empty it to have those saved without their payloads.
+    pub unfetched: BTreeSet<PayloadKey>,
     purges: Vec<Block>,
     damage: BTreeSet<String>,
 }
@@ -32,6 +37,8 @@ pub struct Restored {
     pub incomplete: BTreeSet<(SpaceId, TreeId)>,
     /// The large payloads that no source has. Their changes are restored all the same.
     pub lacking_payloads: BTreeSet<PayloadKey>,
+    /// How many changes have been left out for [`Plan::unfetched`].
+    pub left_out: u64,
     /// The damage in the sources, in words.
     pub damage: BTreeSet<String>,
 }
@@ -69,7 +76,9 @@ impl Plan {
                 spaces.entry(block.space).or_default().push(record);
             }
         }
-        Ok(Self { sources, spaces, purges, damage })
+        let mut unfetched = BTreeSet::from_iter(sources.iter().flat_map(Source::unfetched_payloads));
+        unfetched.retain(|key| sources.iter().all(|source| source.files().lacks(key)));
+        Ok(Self { sources, spaces, unfetched, purges, damage })
     }
 
     /// How many purges a space has in the sources, repeats included.
@@ -108,13 +117,18 @@ impl Plan {
         let purges = || self.purges.iter().filter(|block| self.spaces.contains_key(&block.space));
         restored.incomplete.extend(send_all(&mut upload, |take| purges().try_for_each(|it| take_block(it, take)))?);
         let dead = self.dead(&restored.incomplete)?;
+        let mut unfinished = Unfinished::new(&self.unfetched);
         restored.incomplete.extend(send_all(&mut upload, |take| {
+            let take = &mut |space, batch: &[Record]| {
+                if unfinished.leaves_out(space, batch) { Ok(()) } else { take(space, batch) }
+            };
             for source in &self.sources {
                 let is_wanted = |space, tier| tier == Tier::Objects && self.spaces.contains_key(&space);
                 restored.damage.extend(source.read(is_wanted, |block| take_block(&dead.take_out_of(block)?, take))?);
             }
             Ok(())
         })?);
+        restored.left_out = unfinished.left_out.len() as u64;
         restored.changes = upload.saved_changes;
         restored.lacking_payloads = upload.lacking;
         Ok(restored)

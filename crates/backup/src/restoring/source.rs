@@ -1,6 +1,6 @@
 //! The two kinds of folder that a restore reads.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use instep_disk::Disk;
 use instep_model::{DeviceId, SpaceId};
@@ -9,6 +9,7 @@ use instep_node::{
     backup_protocol::{Block, Tier},
 };
 use instep_payload::Files;
+use instep_wire::PayloadKey;
 
 use crate::{Archive, Error, Result};
 
@@ -53,17 +54,31 @@ impl Source {
         }
     }
 
+    /// The payloads that a backup's runs had yet to fetch.
+    pub(super) fn unfetched_payloads(&self) -> BTreeSet<PayloadKey> {
+        match &self.kind {
+            Kind::Backup { archive, .. } => &archive.catalog.lacking - &archive.lost_payloads.keys,
+            Kind::Node(_) => BTreeSet::new(),
+        }
+    }
+
     /// Gives `take` the wanted blocks, parents first. Returns what damage it has passed over, in words.
     pub(super) fn read(
         &self,
         mut is_wanted: impl FnMut(SpaceId, Tier) -> bool,
-        take: impl FnMut(Block) -> Result<()>,
+        mut take: impl FnMut(Block) -> Result<()>,
     ) -> Result<Vec<String>> {
         let damage = match &self.kind {
             Kind::Backup { archive, until_ms } => {
-                let packs = archive.catalog.packs.iter().filter(|pack| pack.run.time_ms <= *until_ms);
-                let flaws = archive.read(packs, |_, it| is_wanted(it.space, it.tier), take)?;
-                let mut damage = Vec::from_iter(flaws.iter().map(ToString::to_string));
+                let mut damage = Vec::new();
+                for pack in archive.catalog.packs.iter().filter(|pack| pack.run.time_ms <= *until_ms) {
+                    let flaws = archive.read([pack], |_, it| is_wanted(it.space, it.tier), &mut take)?;
+                    damage.extend(flaws.iter().map(ToString::to_string));
+                    if !flaws.is_empty() {
+                        let spares = archive.spare_blocks(pack).unwrap_or_default();
+                        spares.into_iter().filter(|it| is_wanted(it.space, it.tier)).try_for_each(&mut take)?;
+                    }
+                }
                 if *until_ms < archive.catalog.undoable_from_ms {
                     damage.push("some of what it had at that time has since been pruned or lost".into());
                 }

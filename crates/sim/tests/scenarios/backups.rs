@@ -2,6 +2,7 @@
 
 mod damage;
 mod losses;
+mod under_way;
 
 use std::time::Duration;
 

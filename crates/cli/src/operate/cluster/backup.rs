@@ -9,7 +9,7 @@ use clap::Args;
 use indicatif::HumanBytes;
 use instep_backup::{BackedUp, BackupOptions, back_up_and_prune};
 use instep_disk::RealDisk;
-use instep_net::clock_ms;
+use instep_survey::ClusterClock;
 use serde_json::json;
 
 use super::{Folder, admin_client};
@@ -37,15 +37,16 @@ pub struct Backup {
 
 pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Result<()> {
     let client = admin_client(&folder.files())?;
-    let options = BackupOptions { is_full: full, ..BackupOptions::at(clock_ms()) };
     let survey = Survey::take(&client, Depth::Spaces).await;
     survey.require_newest()?;
     let map = survey.in_force().context("no node answers")?;
     client.go_by(map);
+    let clock = ClusterClock::read(&client).await.context("nothing was backed up")?;
     let spaces = survey.spaces();
     let (ids, path) = (Vec::from_iter(spaces.iter().map(|space| space.id)), dest.clone());
     let working = with_connections(&client, move |network| {
         let disk = Arc::new(RealDisk::open(path)?.for_its_owner());
+        let options = BackupOptions { is_full: full, ..BackupOptions::at(clock.now_ms()) };
         let bar = spinner("backing up");
         let mut watch = |so_far: &BackedUp| bar.set_message(totals(so_far));
         Ok(back_up_and_prune(network, disk, &ids, &options, DAY * undo_days.into(), &mut watch)?)
@@ -56,7 +57,8 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
         note(format_args!("warning: the backup had lost {}, so this run was a full one", done.lost_packs.join(", ")));
     }
     for damage in &done.damage {
-        note(format_args!("warning: this run has asked again for a part of the backup, since {damage}"));
+        let remedy = if full { "this run has asked for that again" } else { "the next run asks for that again" };
+        note(format_args!("warning: {damage}; {remedy}"));
     }
     if done.lost_payloads > 0 {
         note(format_args!("warning: it lacks {} that no owner has", count(done.lost_payloads, "large payload")));

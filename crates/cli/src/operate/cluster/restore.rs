@@ -42,6 +42,9 @@ pub struct Restore {
     /// Leave out the backups' runs after this time in UTC, such as "2027-03-01 14:00:00"
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<u64>,
+    /// Also restore the changes whose large payloads a backup had yet to fetch. Devices wait for those payloads
+    #[arg(long)]
+    without_payloads: bool,
     /// Do not ask first
     #[arg(long)]
     yes: bool,
@@ -63,6 +66,9 @@ pub async fn run(restore: Restore) -> Result<()> {
     let bar = spinner("reading the sources");
     let mut plan = Plan::read(sources, client.id()).context("cannot read the sources")?;
     drop(bar);
+    if restore.without_payloads {
+        plan.unfetched.clear();
+    }
     let others = choose_spaces(&mut plan, &restore.spaces, client.id())?;
     let present = memberships(&client, &plan).await?;
     plan.spaces.retain(|space, _| present.contains_key(space));
@@ -317,7 +323,10 @@ async fn describe(
     Ok(Vec::from_iter([title].into_iter().chain(lines)).join("\n  "))
 }
 
-fn report(Restored { changes, incomplete, lacking_payloads, damage }: &Restored, spaces: usize) -> Result<()> {
+fn report(
+    Restored { changes, incomplete, lacking_payloads, left_out, damage }: &Restored,
+    spaces: usize,
+) -> Result<()> {
     for damage in damage {
         note(format_args!("warning: {damage}"));
     }
@@ -330,6 +339,12 @@ fn report(Restored { changes, incomplete, lacking_payloads, damage }: &Restored,
         note(format_args!("object {} of space {} has a large payload that is in no source", key.tree, key.space));
     }
     print(format_args!("restored {} of {}", count(*changes, "change"), count(spaces as u64, "space")))?;
+    ensure!(
+        *left_out == 0,
+        "the restore has left out {} of an unfinished run, which had yet to fetch their large payloads. Devices that hold \
+         them bring them back. Restore any further source, or again with --without-payloads, and then run `instep cluster open`",
+        count(*left_out, "change")
+    );
     ensure!(
         damage.is_empty() && incomplete.is_empty() && lacking_payloads.is_empty(),
         "all that could be was restored, but the sources are damaged or incomplete: objects with changes left over: {}; \

@@ -5,7 +5,7 @@ use instep_disk::{Disk, SimDisk};
 use instep_sim::{Crash, Meanwhile, Options, World, back_up, back_up_unchecked, restore, restore_until, secs};
 
 use crate::{
-    backups::{DAY_MS, problems, prune, run, site},
+    backups::{DAY_MS, objects, problems, prune, run, site},
     fill,
 };
 
@@ -31,6 +31,7 @@ fn the_runs_of_a_week_find_a_flipped_byte_in_a_pack_or_a_payload_and_take_that_a
             findings += back_up_unchecked(&mut world, &dest, &BackupOptions::at(day * DAY_MS)).unwrap().damage.len();
         }
         assert_eq!(findings, 1, "{path} at {at}");
+        back_up_unchecked(&mut world, &dest, &BackupOptions::at(7 * DAY_MS)).unwrap();
         prune(&dest, 14);
         assert_eq!(world.changes_in_backup(&dest).len(), 23);
     }
@@ -111,4 +112,21 @@ fn a_restore_reports_a_folder_whose_log_is_cut_short_or_lacks_its_last_file() {
     world.rebuild(3);
     let is_damaged = [sound, short, lacking].map(|disk| !restore(&mut world, &[&disk]).unwrap().damage.is_empty());
     assert_eq!(is_damaged, [false, true, true]);
+}
+
+#[test]
+fn damage_to_the_pack_with_the_grants_takes_no_later_object_with_it() {
+    let (mut world, space, _, writer, dest) = site(Options::small(7));
+    run(&mut world, &dest, 0);
+    fill(&mut world, writer, "order", 5, None);
+    run(&mut world, &dest, 0);
+    let pack = "packs/00000001";
+    let len = dest.open(pack).unwrap().len().unwrap();
+    for (at, expected) in [(20, 25), (len - 1, 5)] {
+        let dest = dest.snapshot();
+        dest.flip_byte(pack, at);
+        world.rebuild(3);
+        assert_eq!(restore(&mut world, &[&dest]).unwrap().damage.len(), 1);
+        assert_eq!(objects(&world, space), expected);
+    }
 }

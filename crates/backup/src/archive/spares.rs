@@ -1,0 +1,32 @@
+//! A second copy of each pack's members and purges. Without a space's grants a restore can bring back none of its objects, and
+//! without a purge it brings back what was erased.
+
+use instep_disk::Disk;
+use instep_node::backup_protocol::Block;
+
+use super::{Archive, catalog::Pack, sealed};
+use crate::Result;
+
+pub(super) const FOLDER: &str = "spares";
+
+fn path(number: u64) -> String {
+    format!("{FOLDER}/{number:08}")
+}
+
+pub(super) fn store(disk: &dyn Disk, number: u64, blocks: &[Block]) -> Result<()> {
+    if blocks.is_empty() {
+        // A run that was killed may have used the same number.
+        return Ok(disk.remove(&path(number))?);
+    }
+    let file = disk.create(&path(number))?;
+    file.write_at(0, &sealed::seal(&blocks))?;
+    file.sync()?;
+    Ok(disk.sync_dir(FOLDER)?)
+}
+
+impl Archive {
+    /// A pack that has only objects has none, and neither has one that 0.9.0 has written.
+    pub(crate) fn spare_blocks(&self, pack: &Pack) -> Result<Vec<Block>> {
+        Ok(sealed::load(&*self.disk, &path(pack.number))?.unwrap_or_default())
+    }
+}
