@@ -1,5 +1,7 @@
 //! `instep changed`, of one space or of all.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use clap::Args;
 use instep_api::{
@@ -8,7 +10,10 @@ use instep_api::{
 };
 use ureq::http::Method;
 
-use super::{Action, OnSpace, Space, lists::Listing};
+use super::{
+    Action, OnSpace, Space,
+    lists::{Ending, Listing},
+};
 use crate::{
     link::{Client, Request},
     output::{Format, plain, print},
@@ -82,15 +87,22 @@ impl Changed {
 
     fn list_all(mut self, client: &Client, format: Format) -> Result<()> {
         let (mut listing, mut left) = (Listing::new(format, "objects"), Vec::new());
+        let mut listed = HashSet::new();
         loop {
+            let before = self.after.clone();
             let page = self.next_page(client)?;
+            // A reader of the JSON applies `left` first, and would then put those objects back.
+            if format.json && page.left.iter().any(|space| listed.contains(space)) {
+                return listing.finish_at(before.as_deref(), Some(Ending { left: &left, more: true }));
+            }
+            listed.extend(page.objects.iter().map(|object| object.space));
             if !format.json {
                 listing.add(&page.left, |space| format!("left {space}"))?;
             }
             listing.add(&page.objects, describe_with_space)?;
             left.extend(page.left);
             if !page.more {
-                return listing.finish_at(Some(&page.next), Some(&left));
+                return listing.finish_at(Some(&page.next), Some(Ending { left: &left, more: false }));
             }
         }
     }

@@ -58,10 +58,10 @@ impl Listing {
     }
 
     /// Ends a list, with the `cursor` that goes on from it if there is one. The JSON of all spaces' changes has those that were `left`.
-    pub fn finish_at(mut self, cursor: Option<&str>, left: Option<&[SpaceId]>) -> Result<()> {
+    pub fn finish_at(mut self, cursor: Option<&str>, ending: Option<Ending<'_>>) -> Result<()> {
         let mut next = cursor.map_or(String::new(), |cursor| format!(",\"next\":\"{cursor}\""));
-        if let Some(left) = left {
-            next += &format!(",\"left\":{}", serde_json::to_string(left)?);
+        if let Some(Ending { left, more }) = ending {
+            next += &format!(",\"left\":{},\"more\":{more}", serde_json::to_string(left)?);
         }
         match (self.json_field, self.started) {
             (None, _) => cursor.into_iter().try_for_each(|cursor| writeln!(self.out, "next {cursor}"))?,
@@ -70,6 +70,12 @@ impl Listing {
         }
         Ok(self.out.flush()?)
     }
+}
+
+/// What the JSON of a listing over all spaces has after its objects.
+pub struct Ending<'a> {
+    pub left: &'a [SpaceId],
+    pub more: bool,
 }
 
 #[derive(Args)]
