@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 from enum import Enum
 from pathlib import Path
 
-from catalogue import HERE, Case, Seen, all_cases, expected_to_fail
+from catalogue import HERE, Case, Seen, all_cases
+from open_bugs import expected_to_fail
 from waits import now
 
 # A process namespace ends whatever a case leaves running. The shell is its first process, which reaps orphans.

@@ -1,4 +1,4 @@
-"""All cases by name, and the list of those that are expected to fail."""
+"""All cases by name."""
 
 import importlib
 from collections.abc import Callable
@@ -45,8 +45,3 @@ def all_cases() -> dict[str, Case]:
     for file in sorted(HERE.glob("cases/[a-z]*.py")):
         importlib.import_module(f"cases.{file.stem}")
     return _cases
-
-
-def expected_to_fail() -> set[str]:
-    lines = (HERE / "expected-to-fail.txt").read_text().splitlines()
-    return {name for line in lines if (name := line.partition("#")[0].strip())}
