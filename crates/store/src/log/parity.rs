@@ -262,6 +262,35 @@ impl Parity {
         Ok(true)
     }
 
+    /// Works out the end of a pack of `len` bytes, for a stripe whose head is lost. One burst can take both, since the head
+    /// follows the data. Nothing then tells which blocks are bad, so it tries ever more of the last ones, with as many of the
+    /// last parity blocks, until one try `is_right`.
+    pub fn work_out_end(
+        &self,
+        log: &Segments,
+        len: u64,
+        is_right: impl Fn(&Mended) -> bool,
+    ) -> io::Result<Option<Mended>> {
+        if len > STRIPE_BYTES || self.head(0)?.is_some() {
+            return Ok(None);
+        }
+        let mut data = vec![0; len as usize];
+        log.read(0, &mut data)?;
+        let parity = self.parity_blocks(0)?;
+        let blocks = data.len() / BLOCK_BYTES;
+        for lost in 1..=blocks.min(PARITY_BLOCKS) {
+            let sound_data = data.chunks(BLOCK_BYTES).enumerate().take(blocks - lost);
+            let sound_parity = parity.chunks(BLOCK_BYTES).enumerate().skip(PARITY_BLOCKS - lost);
+            let found =
+                reed_solomon_simd::decode(blocks, PARITY_BLOCKS, sound_data, sound_parity).map_err(io::Error::other)?;
+            let mended = Mended(found.into_iter().map(|(at, block)| ((at * BLOCK_BYTES) as u64, block)).collect());
+            if is_right(&mended) {
+                return Ok(Some(mended));
+            }
+        }
+        Ok(None)
+    }
+
     /// Writes back the blocks that a record in `range` has proved right, with their bad neighbours: a disk takes a bad
     /// sector back only if it is written whole. They are not synced here, since that could take the report of a lost write
     /// from the log's own fsync. If they are lost, the parity is still there.

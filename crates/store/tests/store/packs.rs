@@ -449,6 +449,34 @@ fn any_page_of_a_pack_and_any_eight_of_a_stripe_are_mended_by_the_scrub() {
 }
 
 #[test]
+fn a_burst_of_up_to_eight_pages_over_the_end_of_a_short_pack_and_its_parity_is_mended() {
+    let disk = long_log(MIB / 2);
+    pack_all(&open(&disk, MIB / 2));
+    let (path, len) = files(&disk, "log/pack-").remove(0);
+    let sound = disk.read(&path).unwrap().unwrap();
+    let head_page = len / PAGE - 8;
+    for (before, after) in (1..8).flat_map(|before| (1..=8 - before).map(move |after| (before, after))) {
+        let noise = vec![0xa5; ((before + after) * PAGE) as usize];
+        disk.open(&path).unwrap().write_at((head_page - before) * PAGE, &noise).unwrap();
+        assert_eq!(sweep(&open(&disk, MIB / 2)).damaged, [], "{before} and {after} pages");
+        assert!(disk.read(&path).unwrap().unwrap() == sound, "{before} and {after} pages");
+    }
+}
+
+/// See journal/bugs/two-bad-pages-cost-a-pack.md.
+#[test]
+#[should_panic = "two bad pages are mended"]
+fn a_bad_page_is_mended_although_the_head_of_its_stripe_is_bad_too() {
+    let disk = long_log(MIB / 2);
+    pack_all(&open(&disk, MIB / 2));
+    let (path, len) = files(&disk, "log/pack-").remove(0);
+    for page in [0, len / PAGE - 8] {
+        disk.flip_byte(&path, page * PAGE);
+    }
+    assert_eq!(sweep(&open(&disk, MIB / 2)).damaged, [], "two bad pages are mended");
+}
+
+#[test]
 fn damage_past_parity_costs_its_blocks_alone_and_is_never_packed_again() {
     let (disk, path, _) = one_pack();
     let before = records(&open(&disk, 6 * MIB));

@@ -136,6 +136,15 @@ impl Pack {
         }
         let (parity, mut mended) = (self.parity(len), parity::Mended::default());
         parity.work_out(&self.file, range.clone(), &mut mended)?;
+        // Only the trailer is sure to lie in such a burst.
+        if range.end == len {
+            let is_right = |guess: &parity::Mended| {
+                let mut trailer = bytes.clone();
+                guess.apply(range.start, &mut trailer);
+                unseal(&trailer, *seed).is_some()
+            };
+            mended = parity.work_out_end(&self.file, len, is_right)?.unwrap_or(mended);
+        }
         mended.apply(range.start, &mut bytes);
         unseal(&bytes, *seed).ok_or(Error::Damaged("a part of a pack fails its checksum"))?;
         parity.write_back(&self.file, range.clone(), mended);
