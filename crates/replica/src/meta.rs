@@ -19,7 +19,7 @@ pub(crate) const MAP_KEY: &[u8] = b"m";
 pub(crate) const PACE_KEY: &[u8] = b"P";
 
 /// A family of keys.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
 pub(crate) enum Table {
     /// No name; a [`Joined`].

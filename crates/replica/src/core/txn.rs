@@ -72,13 +72,17 @@ impl Core {
         Ok((self.hurry(), value))
     }
 
-    /// [`Core::transact`] for a step that may free room, which gets all of the reserve if it needs that. It is written at
+    /// [`Core::transact`] for a step that may free room, which draws as its `purpose` allows. It is written at
     /// once, so a step that does not fit never shows.
-    pub fn transact_freeing(&mut self, writes: impl FnOnce(&mut Self) -> Result<()>) -> Result<Commit> {
+    pub fn transact_freeing(
+        &mut self,
+        purpose: Purpose,
+        writes: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<Commit> {
         // A full disk is what the step is for.
         self.check_disk().or_else(|error| if matches!(error, Error::StorageFull) { Ok(()) } else { Err(error) })?;
         self.txn.write_at_once();
-        self.txn.set_purpose(Purpose::Freeing);
+        self.txn.set_purpose(purpose);
         self.transact(writes).map(|(commit, ())| commit)
     }
 

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Commit, Error, Event, Refusal, Refused, Result,
-    core::Core,
+    core::{Core, Purpose},
     meta::{Table, undamaged},
     outbox::{Local, reclaim::store_dropped_payload},
     upgrade::{self, StoredRefusal},
@@ -438,7 +438,7 @@ impl Local {
 
     pub fn discard_refused(&mut self, core: &mut Core, id: ChangeId) -> Result<Commit> {
         let rejection = self.refused.changes.get(&id).ok_or(Error::NotFound("refused change"))?;
-        let commit = core.transact_freeing(|core| {
+        let commit = core.transact_freeing(Purpose::Releasing, |core| {
             store_dropped_payload(&mut core.store, rejection.large.as_deref())?;
             // Its bytes stay in the outbox's files, and have to go if its object is erased, held or not.
             if let Ok(Some((ty, _))) = core.store.find(self.id, rejection.tree) {

@@ -13,10 +13,15 @@ use instep_wire::{Now, PayloadKey};
 
 use crate::{
     Commit, Error, Event, Replica, Result,
+    core::{Core, Purpose},
     meta::{Table, undamaged},
     outbox::remove_payload,
     trees::Log,
 };
+
+/// Removing all their records can take more than a full disk's reserve. They then go once the space's files have gone.
+const LONG_TABLES: [Table; 6] =
+    [Table::Keys, Table::Pins, Table::Discarded, Table::DiscardedApart, Table::Changed, Table::Erased];
 
 /// A space that has been left, and whose large payloads are still here.
 #[derive(Debug)]
@@ -33,10 +38,16 @@ impl Replica {
     pub fn leave(&mut self, id: SpaceId, now: Now) -> Result<Commit> {
         let (space, core) = self.enter(id, now)?;
         space.local().check_leaving(core)?;
-        let commit = core.transact_freeing(|core| {
-            Log::of_device(core).add_leaving(&mut core.store, id)?;
-            remove_stored(&mut core.store, id)
-        })?;
+        let remove = |core: &mut Core, put_off: &[Table]| {
+            core.transact_freeing(Purpose::Freeing, |core| {
+                Log::of_device(core).add_leaving(&mut core.store, id)?;
+                remove_stored(&mut core.store, id, put_off)
+            })
+        };
+        let commit = match remove(core, &[]) {
+            Err(Error::StorageFull) => remove(core, &LONG_TABLES)?,
+            outcome => outcome?,
+        };
         core.room.note_outbox(id, Default::default(), false);
         core.room.note_need_of_members(id, false);
         self.spaces.remove(&id).expect("it has been entered").close(&mut self.core);
@@ -78,15 +89,33 @@ impl Replica {
 
     /// A `removal` that has failed is tried again at the next opening.
     fn end_leaving(&mut self, id: SpaceId, removal: io::Result<()>) {
-        let forget = |()| self.core.commit(|core| Table::Left.remove(&mut core.store, id, &[]));
+        let is_joined = self.spaces.contains_key(&id);
+        let forget = |()| {
+            self.core.commit(|core| {
+                if !is_joined {
+                    remove_long_tables(&mut core.store, id)?;
+                }
+                Table::Left.remove(&mut core.store, id, &[])
+            })
+        };
         if let Err(error) = removal.map_err(Error::from).and_then(forget) {
             tracing::warn!(%error, "cannot remove the payloads of a space that was left");
         }
     }
 }
 
-fn remove_stored(store: &mut Store, space: SpaceId) -> Result<()> {
-    Table::OF_A_SPACE.into_iter().try_for_each(|table| table.clear(store, space))?;
+/// Removes what leaving may have put off of a `space` that is not joined.
+pub(super) fn remove_long_tables(store: &mut Store, space: SpaceId) -> Result<()> {
+    if undamaged(store.meta(&Table::Left.key(space, &[])))?.flatten().is_some() {
+        LONG_TABLES.into_iter().try_for_each(|table| table.clear(store, space))?;
+    }
+    Ok(())
+}
+
+fn remove_stored(store: &mut Store, space: SpaceId, put_off: &[Table]) -> Result<()> {
+    for table in Table::OF_A_SPACE.into_iter().filter(|table| !put_off.contains(table)) {
+        table.clear(store, space)?;
+    }
     store.remove_space(space)?;
     // The device will hear of no erasure.
     store.wipe_former_types()?;

@@ -172,6 +172,7 @@ impl Replica {
         let joined = Joined { selection, index_complete: false, on_demand };
         let (commit, ()) = self.core.transact(|core| {
             meta::put_identity(&mut core.store, core.config.key.id())?;
+            leave::remove_long_tables(&mut core.store, space)?;
             Table::ProvenEra.put(&mut core.store, space, &[], &0u64)?;
             Table::Spaces.put(&mut core.store, space, &[], &joined)
         })?;

@@ -12,7 +12,7 @@ use instep_wire::{PayloadKey, Record};
 use super::{Pins, Remains, Trees, pins::Holder, remains::OfType};
 use crate::{
     Commit, Error, Event, Result, State,
-    core::{Core, DiskRoom},
+    core::{Core, DiskRoom, Purpose},
     meta::{Joined, Table, undamaged},
 };
 
@@ -131,14 +131,14 @@ impl Trees {
         };
         // The last of the reserve is only for a step that frees more, and must not go on a try that cannot fit in it.
         let outcome = if !dropped.is_empty() && self.fit_in_reserve(core, &pinned) {
-            core.transact_freeing(|core| store(core, true))
+            core.transact_freeing(Purpose::Freeing, |core| store(core, true))
         } else {
             core.transact(|core| store(core, true)).map(|(commit, ())| commit)
         };
         let commit = match outcome {
             // Pinned content is written anew before anything is freed. Without room for that, it is fetched again.
             Err(Error::StorageFull) if !pinned.is_empty() => {
-                let commit = core.transact_freeing(|core| store(core, false))?;
+                let commit = core.transact_freeing(Purpose::Freeing, |core| store(core, false))?;
                 for (ty, tree) in pinned {
                     self.pins.note(tree, core.store.stub(self.space, ty, tree).ok().flatten().as_ref());
                 }
@@ -210,7 +210,7 @@ impl Trees {
         let is_kept_for_writes = is_written && self.is_on_demand(ty);
         let is_kept = is_kept_for_writes || self.selects(ty);
         let left = (!is_kept).then(|| self.what_is_left(core, ty, tree, stub.as_ref())).transpose()?;
-        let commit = core.transact_freeing(|core| {
+        let commit = core.transact_freeing(Purpose::Releasing, |core| {
             if let Some(left) = &left {
                 self.store_left(core, ty, left)?;
             }

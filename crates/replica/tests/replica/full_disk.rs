@@ -712,3 +712,49 @@ fn refuse_all(room_mib: u64, role: Option<Role>, batch: (usize, usize)) -> (Worl
     world.wait_until("all is refused", secs(180), |world| world.status(tablet).refused == written);
     (world, tablet)
 }
+
+#[test]
+fn narrowing_works_after_as_many_unpinnings_as_a_full_disk_takes() {
+    let (mut world, space) = with_space();
+    let (office, tablet) = (world.join(space, &["order", "photo"]), world.join(space, &["order", "photo"]));
+    let orders = Vec::from_iter((0..12).flat_map(|_| world.write_batch(office, new_orders(500, 20)).unwrap()));
+    world.write_batch(office, vec![(Target::Create(ty("photo")), Some(10_000)); 200]).unwrap();
+    world.sync(office);
+    world.sync(tablet);
+    let pin_all = |world: &mut World, pinned| {
+        world.call(tablet, |replica, now| {
+            orders.iter().try_for_each(|order| replica.pin(space, order.object, pinned, now).map(drop))
+        })
+    };
+    pin_all(&mut world, true).unwrap();
+    world.select(tablet, &["photo"]);
+    world.run_for(secs(15));
+    world.isolate(tablet);
+    world.set_free_bytes(tablet, Some(0));
+    assert!(pin_all(&mut world, false).is_err());
+    try_select(&mut world, tablet, &[]).unwrap();
+}
+
+#[test]
+fn a_space_with_more_keys_than_the_reserve_can_remove_is_left_and_none_comes_back() {
+    for (joins_again, restarts) in [(false, false), (true, false), (false, true)] {
+        let mut alone = Alone::new(0);
+        for number in 0..8000u32 {
+            let key = [&b"i"[..], &alone::SPACE.0, &number.to_be_bytes(), &[7; 240]].concat();
+            alone.replica.store_mut().put_meta(&key, b"").unwrap();
+        }
+        alone.replica.store_mut().commit_durably().unwrap();
+        alone.run();
+        alone.disk.set_capacity(Some(alone.disk.used_bytes()));
+        alone.replica.leave(alone::SPACE, alone.now).unwrap();
+        alone.disk.set_capacity(None);
+        if joins_again {
+            alone.select(&["note"]);
+        } else if restarts {
+            alone.replica.flush().unwrap();
+            alone = alone.lose_power();
+        }
+        alone.run();
+        assert_eq!(alone.stored(b"i"), 0);
+    }
+}

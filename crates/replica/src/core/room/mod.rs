@@ -52,7 +52,9 @@ pub(crate) enum Purpose {
     Call,
     /// It lets files be removed, and draws as much as a flush may.
     Clearing,
-    /// A call that frees room, which may draw all.
+    /// A call that gives up one object or change. Thousands may free nothing, so they leave room for the next kind.
+    Releasing,
+    /// A call that frees whole files, which may draw all.
     Freeing,
 }
 
@@ -256,6 +258,7 @@ impl DiskRoom {
                 half.max(self.reserve.bytes().saturating_sub(half.saturating_sub(self.drawn_by_calls)))
             }
             Purpose::Clearing => self.ordinary_bytes / 8,
+            Purpose::Releasing => self.ordinary_bytes / 16,
             Purpose::Freeing => 0,
         }
     }
