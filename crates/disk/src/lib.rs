@@ -27,7 +27,10 @@ use std::{fmt::Debug, io, sync::Arc};
 pub use forgiving::{ForgivingDisk, PAGE_BYTES, is_bad_sector};
 pub use job::{Job, Ticket};
 pub use lock::{FILE as LOCK_FILE, close_inherited_locks};
-pub use real::RealDisk;
+pub use real::{
+    RealDisk,
+    errors::{has_failed_checks, is_damaged_file},
+};
 pub use room::Room;
 pub use shadow::ShadowDisk;
 pub use simulated::{Misread, SimDisk};

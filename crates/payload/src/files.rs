@@ -83,22 +83,16 @@ pub(crate) fn is_hash_list(key: &PayloadKey, bytes: &[u8]) -> bool {
 
 /// Whether an error says that the bytes are wrong, not that the disk failed to answer.
 pub(crate) fn is_damage(error: &io::Error) -> bool {
-    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
-        || cfg!(any(target_os = "linux", target_os = "android"))
-            && error.raw_os_error().is_some_and(|code| FAILED_CHECKS.contains(&code))
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) || instep_disk::has_failed_checks(error)
 }
-
-/// What Linux's file systems give when their own checks of a file fail: `EBADMSG` and `EUCLEAN`.
-const FAILED_CHECKS: [i32; 2] = [74, 117];
 
 /// Whether a file would fail to open again, as it would not for lack of memory or of descriptors.
 fn is_fault_of_the_file(error: &io::Error) -> bool {
     let is_misplaced = matches!(error.kind(), ErrorKind::IsADirectory | ErrorKind::NotADirectory);
-    let is_bad_sector = |code| instep_disk::is_bad_sector::<()>(&Err(io::Error::from_raw_os_error(code)));
     error.kind() == ErrorKind::PermissionDenied
         || is_misplaced
         || is_damage(error)
-        || error.raw_os_error().is_some_and(is_bad_sector)
+        || instep_disk::is_damaged_file(error)
 }
 
 /// The cause inside an [`io::Error`] that comes from reading a damaged payload.

@@ -2,6 +2,7 @@
 
 mod birth;
 pub(crate) mod descriptors;
+pub(crate) mod errors;
 mod identity;
 #[cfg(target_os = "linux")]
 mod in_place;
@@ -207,7 +208,7 @@ fn options(create: bool) -> fs::OpenOptions {
 }
 
 pub(crate) fn naming(path: &Path, error: io::Error) -> io::Error {
-    io::Error::new(full_if_over_quota(error.kind()), format!("{}: {error}", path.display()))
+    io::Error::new(full_if_over_quota(error.kind()), errors::AtPath(path.to_owned(), error))
 }
 
 /// Any other error keeps the system's number, by which a bad sector is known.

@@ -52,6 +52,7 @@ struct State {
     syncs_to_fail: u32,
     refuses_truncation: bool,
     denied_prefix: Option<&'static str>,
+    ruined_path: Option<String>,
     capacity_bytes: Option<u64>,
     /// Whether the capacity does not show in [`Disk::room`].
     is_quota: bool,
@@ -75,6 +76,7 @@ impl SimDisk {
             syncs_to_fail: 0,
             refuses_truncation: false,
             denied_prefix: None,
+            ruined_path: None,
             capacity_bytes: None,
             is_quota: false,
         })))
@@ -163,6 +165,11 @@ impl SimDisk {
     /// Lets no file be made or moved under this prefix, as in a folder of another user, or ends that.
     pub fn deny_new_names(&self, prefix: Option<&'static str>) {
         locked(&self.0).denied_prefix = prefix;
+    }
+
+    /// Lets a file be neither opened nor removed, as when its inode is damaged.
+    pub fn ruin_inode(&self, path: &str) {
+        locked(&self.0).ruined_path = Some(path.to_owned());
     }
 
     /// Limits the sum of the files' lengths, or lifts the limit.
@@ -299,6 +306,10 @@ impl State {
         }
     }
 
+    fn check_inode(&self, path: &str) -> io::Result<()> {
+        if self.ruined_path.as_deref() == Some(path) { Err(crate::forgiving::bad_sector()) } else { Ok(()) }
+    }
+
     fn check_alive(&self) -> io::Result<()> {
         if self.crashed { Err(io::Error::other("the simulated machine has crashed")) } else { Ok(()) }
     }
@@ -324,6 +335,7 @@ impl Disk for SimDisk {
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let state = locked(&self.0);
         state.check_alive()?;
+        state.check_inode(path)?;
         let inode = state.names.get(path).ok_or_else(|| not_found(path))?;
         Ok(self.handle(&state, inode.clone()))
     }
@@ -353,6 +365,7 @@ impl Disk for SimDisk {
     fn remove(&self, path: &str) -> io::Result<()> {
         let mut state = locked(&self.0);
         state.count_write()?;
+        state.check_inode(path)?;
         state.change_names(vec![(path.to_owned(), None)]);
         Ok(())
     }

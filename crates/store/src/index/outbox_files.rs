@@ -391,9 +391,17 @@ impl Index {
             outbox.hold(reference);
             outbox.end = outbox.end.max(reference.end());
         }
-        for copy in outbox.copies.clone() {
+        let [first, second] = outbox.copies.clone();
+        for (copy, other) in [(&first, &second), (&second, &first)] {
+            let has_records = |file| outbox.files.get(&file).is_some_and(|live_bytes| *live_bytes > 0);
+            copy.pass_over_damaged_files(&self.folder.mends, |file| has_records(file) && !other.has_file(file))?;
             for file in copy.stored()? {
                 outbox.note_file(file);
+                if copy.is_passed_over(file) {
+                    // New records go to another file, and the scrub moves the rest there.
+                    outbox.end = outbox.end.max((file + 1) * STRIDE_BYTES);
+                    *outbox.has_mended.get_mut() = true;
+                }
             }
             outbox.end = outbox.end.max(copy.stored_end()?);
         }
@@ -534,7 +542,7 @@ impl Index {
         };
         for copy in unsound {
             let is_mended = self.folder.write_forgivingly([copy], offset, &bytes).is_ok() && copy.has(offset, &bytes);
-            if is_mended {
+            if is_mended || copy.is_passed_over(reference.file()) {
                 locked(&outbox.mended).insert(key.to_vec());
             }
             if is_mended && !outbox.has_mended.swap(true, Ordering::Relaxed) {

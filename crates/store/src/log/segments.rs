@@ -12,9 +12,9 @@ use std::{
     },
 };
 
-use instep_disk::{Disk, File, PAGE_BYTES, is_bad_sector};
+use instep_disk::{Disk, File, PAGE_BYTES, is_bad_sector, is_damaged_file};
 
-use crate::{locked, plausible};
+use crate::{locked, plausible, spare::Mends};
 
 /// Byte `n` is in the file named `n / segment_bytes`. Any thread may use it.
 #[derive(Debug)]
@@ -43,6 +43,8 @@ pub struct Segments {
     are_overwrites_synced: AtomicBool,
     /// A copy, from which the pages are read that the disk fails to read here.
     stand_in: OnceLock<Arc<Segments>>,
+    /// See [`Segments::pass_over_damaged_files`].
+    passed_over: OnceLock<BTreeSet<u64>>,
 }
 
 #[derive(Debug, Clone)]
@@ -101,6 +103,7 @@ impl Segments {
             extents_end,
             are_overwrites_synced,
             stand_in,
+            passed_over: OnceLock::new(),
         })
     }
 
@@ -116,6 +119,37 @@ impl Segments {
 
     pub fn stand_in(&self, copy: Arc<Self>) {
         self.stand_in.get_or_init(|| copy);
+    }
+
+    /// Does without the files that the file system refuses to open, unless one `is_needed`. Such a file cannot be replaced
+    /// or removed either, so it reads as missing, and writes to it are dropped. Call it before any other use.
+    pub fn pass_over_damaged_files(&self, mends: &Mends, is_needed: impl Fn(u64) -> bool) -> io::Result<()> {
+        let mut damaged = self.stored()?;
+        damaged.retain(|segment| {
+            self.disk.open(&self.path(*segment)).is_err_and(|error| is_damaged_file(&error)) && !is_needed(*segment)
+        });
+        for segment in self.passed_over.get_or_init(|| damaged) {
+            mends.note(&self.path(*segment));
+        }
+        Ok(())
+    }
+
+    /// Whether a segment has a file that opens.
+    pub fn has_file(&self, segment: u64) -> bool {
+        matches!(self.file(segment, false), Ok(Some(_)))
+    }
+
+    pub fn is_passed_over(&self, segment: u64) -> bool {
+        self.passed_over.get().is_some_and(|segments| segments.contains(&segment))
+    }
+
+    /// Removes a file that is no longer wanted. One that the file system refuses to look up has to wait for its repair.
+    fn remove_unwanted(&self, segment: u64) -> io::Result<()> {
+        let path = self.path(segment);
+        match self.disk.remove(&path) {
+            Err(_) if self.disk.open(&path).is_err_and(|error| is_damaged_file(&error)) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     /// Finds the extents of a node's log. Call it before any other use.
@@ -178,7 +212,7 @@ impl Segments {
 
     fn file(&self, segment: u64, create: bool) -> io::Result<Option<Arc<dyn File>>> {
         let mut files = locked(&self.files);
-        if segment < self.floor.load(Ordering::Relaxed) {
+        if segment < self.floor.load(Ordering::Relaxed) || self.is_passed_over(segment) {
             return Ok(None);
         }
         if let Some(file) = files.get(&segment) {
@@ -479,7 +513,7 @@ impl Segments {
         };
         drop(closing);
         locked(&self.named).retain(|&segment| segment >= first);
-        self.stored()?.range(..first).try_for_each(|&segment| self.disk.remove(&self.path(segment)))
+        self.stored()?.range(..first).try_for_each(|&segment| self.remove_unwanted(segment))
     }
 
     /// Leaves nothing of the bytes before `offset`: the segment that has it gets zeros, durably.
@@ -500,7 +534,7 @@ impl Segments {
     pub fn drop_segment(&self, segment: u64) -> io::Result<()> {
         locked(&self.files).remove(&segment);
         locked(&self.named).remove(&segment);
-        self.disk.remove(&self.path(segment))
+        self.remove_unwanted(segment)
     }
 
     /// Where the segments begin that have not been dropped.

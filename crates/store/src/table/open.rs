@@ -76,7 +76,11 @@ impl Table {
         }
         if !stale.is_empty() {
             disk.sync_dir(&shape.dir)?;
-            stale.iter().flat_map(|path| shape.copies(path)).try_for_each(|path| disk.remove(&path))?;
+            for path in stale.iter().flat_map(|path| shape.copies(path)) {
+                if let Err(error) = disk.remove(&path) {
+                    tracing::warn!(%error, path, "cannot delete a run that is no longer needed");
+                }
+            }
         }
         Ok(Self {
             overlay: Shards::new(shape.is_split),

@@ -144,3 +144,49 @@ fn a_merge_that_fails_after_its_rename_leaves_no_run() {
     assert!(store.take_job_error().is_some());
     assert_eq!(runs_of_metadata(&disk), runs);
 }
+
+#[test]
+fn a_device_goes_on_without_a_copy_whose_inode_is_damaged() {
+    for path in
+        ["outbox/00000000", "spare-outbox/00000000", "index-1/spare-commits/0000000000", "index-1/spare-meta-1-1"]
+    {
+        let disk = SimDisk::new(0);
+        let mut store = device(&disk, OVERLAY_BYTES);
+        for number in 0..2 {
+            store.put_meta(&[b'o', number], b"flushed").unwrap();
+            add_run(&mut store, number, 10);
+        }
+        store.put_meta(b"other", b"not flushed").unwrap();
+        store.commit_durably().unwrap();
+        disk.ruin_inode(&format!("store/{path}"));
+        for number in 2..5 {
+            let written = Model::read(&store);
+            drop(store);
+            store = device(&disk, OVERLAY_BYTES);
+            assert!(Model::read(&store) == written, "{path}");
+            store.put_meta(&[b'o', number], &vec![number; 600_000]).unwrap();
+            store.commit_durably().unwrap();
+            scrub_all(&mut store);
+            begin_flush(&mut store);
+            store.run_jobs();
+            assert!(store.take_job_error().is_none() && store.take_damage().is_empty(), "{path}");
+        }
+        let mut copies = 0;
+        disk.any_durable(|name, bytes| {
+            let has_record = bytes.windows(11).any(|part| part == b"not flushed");
+            copies += usize::from(name.contains("outbox/") && name != format!("store/{path}") && has_record);
+            false
+        });
+        assert_eq!(copies, 2, "{path}");
+    }
+}
+
+/// See journal/bugs/damaged-inode-keeps-a-device-from-opening.md.
+#[test]
+#[should_panic = "the spare stands in"]
+fn a_device_opens_without_a_commit_log_whose_inode_is_damaged() {
+    let disk = SimDisk::new(0);
+    add_run(&mut device(&disk, OVERLAY_BYTES), 0, 10);
+    disk.ruin_inode("store/index-1/commits/0000000000");
+    Store::open(disk.shared(), instep_store::Config::device(1)).expect("the spare stands in");
+}
