@@ -1,8 +1,9 @@
-"""`cluster rebuild` beside a cluster of an earlier release, whose program lies beside the one that is checked."""
+"""`cluster rebuild` beside old nodes that still run. The program of 0.8.0 lies beside the one that is checked."""
 
 from catalogue import Seen, case
 from processes import FIRST_NODE_PORT, HOST
 from rig import Rig
+from waits import NEVER
 
 
 @case(10)
@@ -18,3 +19,24 @@ def rebuild_takes_running_nodes_of_0_8_0_for_lost(rig: Rig) -> Seen:
     rebuilt = rig.attempt("cluster", "rebuild", rig.cluster, *places, "--yes")
     tablet.save("order", {"n": 1})
     return rebuilt.code == 0, f"all three nodes run and save, and `rebuild` exits with {rebuilt.code}"
+
+
+@case(30)
+def rebuilt_cluster_is_opened_beside_old_nodes_that_the_operator_can_reach(rig: Rig) -> Seen:
+    """The old nodes start again, out of the new ones' reach. In the control they stay off."""
+    old, tablet = list(rig.start()), rig.device("tablet")
+    rig.instep("cluster", "backup", rig.cluster, rig.folder / "backup")
+    for node in old:
+        node.kill()
+    rig.instep("cluster", "rebuild", rig.cluster, *(f"{HOST}:{FIRST_NODE_PORT + at}" for at in range(3, 6)), "--yes")
+    for _ in old:
+        new = rig.new_node()
+        rig.firewall.part(new, old, resets=True)
+        new.start()
+    for node in [] if rig.is_control else old:
+        node.start()
+    rig.ready()
+    rig.instep("cluster", "restore", rig.cluster, rig.folder / "backup", "--yes")
+    opened = rig.attempt("cluster", "open", rig.cluster)
+    saves_apart = tablet.time_to_save("order", {"n": 1}, 15) < NEVER
+    return opened.code == 0 and saves_apart, f"the old nodes save: {saves_apart}; `open` said: {opened.error[:120]}"

@@ -24,7 +24,7 @@ def _rebuild_and_restore(rig: Rig, *more: object) -> Ran:
     addresses = [node.address for node in rig.nodes]
     for node in rig.nodes:
         node.wipe()
-    rig.instep("cluster", "rebuild", rig.cluster, *addresses, "--yes")
+    rig.instep("cluster", "rebuild", rig.cluster, *addresses, "--separate" if "--until" in more else "--yes")
     for _ in addresses:
         rig.new_node().start()
     rig.ready()

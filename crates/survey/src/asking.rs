@@ -12,18 +12,29 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 /// One request to one node. All are safe to repeat, and a failure while this process was suspended says nothing of the node.
 pub async fn ask(client: &Client, node: &NodeInfo, request: &AdminRequest) -> Result<AdminReply, ClientError> {
+    ask_in_order(client, node, &[request]).await
+}
+
+/// The same for a request that has no answer. It returns once the node has taken it.
+pub async fn tell(client: &Client, node: &NodeInfo, request: &AdminRequest) -> Result<(), ClientError> {
+    ask_in_order(client, node, &[request, &AdminRequest::Status]).await.map(drop)
+}
+
+async fn ask_in_order(client: &Client, node: &NodeInfo, requests: &[&AdminRequest]) -> Result<AdminReply, ClientError> {
     loop {
         let asking = Stopwatch::start();
-        match ask_once(client, node, request).await {
+        match ask_once(client, node, requests).await {
             Err(_) if asking.has_slept() => {}
             reply => return reply,
         }
     }
 }
 
-async fn ask_once(client: &Client, node: &NodeInfo, request: &AdminRequest) -> Result<AdminReply, ClientError> {
+async fn ask_once(client: &Client, node: &NodeInfo, requests: &[&AdminRequest]) -> Result<AdminReply, ClientError> {
     let mut session = client.session(node);
-    session.send(&ToNode::Admin(instep_wire::encode(request)));
+    for request in requests {
+        session.send(&ToNode::Admin(instep_wire::encode(request)));
+    }
     tokio::time::timeout(ANSWER_WITHIN, session.hear()).await.unwrap_or(Err(ClientError::Silent))?;
     loop {
         if let ToDevice::Admin(reply) = session.receive_within(ANSWER_WITHIN).await? {

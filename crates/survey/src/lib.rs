@@ -10,7 +10,7 @@ mod devices;
 mod health;
 mod survey;
 
-pub use asking::{ask, ask_each};
+pub use asking::{ask, ask_each, tell};
 pub use clock::{ClockError, ClusterClock};
 pub use condition::condition;
 pub use devices::{DeviceSummary, Devices, Membership, Seen, Types, rosters_of};

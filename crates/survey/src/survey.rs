@@ -111,7 +111,9 @@ pub struct Survey {
 impl Survey {
     /// Asks the nodes of the client's map, and then those that their answers name.
     pub async fn take(client: &Client, depth: Depth) -> Self {
-        Self { nodes: BTreeMap::new() }.complete(client, depth, client.map().nodes).await
+        let survey = Self { nodes: BTreeMap::new() }.complete(client, depth, client.map().nodes).await;
+        // A leaver's key may have leaked, so its word is the last resort.
+        if survey.is_guess() { survey.complete(client, depth, client.leavers.clone()).await } else { survey }
     }
 
     /// The same for a node that has its `own` answer, and may be unable to reach its own address.

@@ -33,7 +33,16 @@ fn members(shell: &Shell, space: &str) -> String {
 
 /// Rebuilds the cluster at these addresses, and starts its nodes.
 pub fn rebuild(shell: &Shell, addresses: &[String], start: impl Fn(usize) -> Running) -> Vec<Running> {
-    shell.run(&format!("cluster rebuild c --yes {}", addresses.join(" ")));
+    rebuild_with("--yes", shell, addresses, start)
+}
+
+pub fn rebuild_with(
+    option: &str,
+    shell: &Shell,
+    addresses: &[String],
+    start: impl Fn(usize) -> Running,
+) -> Vec<Running> {
+    shell.run(&format!("cluster rebuild c {option} {}", addresses.join(" ")));
     let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
     map.nodes.iter().map(|node| start(node.index.into())).collect()
 }
@@ -213,7 +222,7 @@ fn a_wrong_folder_is_named_and_left_alone() {
 
     shell.run(&format!("space create north {ACCESS}"));
     shell.run("cluster backup c b");
-    shell.fails(2, "cluster restore c b --until 2001-01-01T00:00:00Z", "the sources have no changes");
+    shell.fails(2, "cluster restore c b --until 2001-01-01T00:00:00Z", "rebuild --separate");
     in_shell(&shell, "rm b/packs/*");
     shell.fails(1, "verify b", "--full");
     assert_eq!(shell.json("cluster backup c b")["changes"], 1);

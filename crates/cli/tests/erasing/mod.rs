@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use instep_server::testing::wait_for;
+use instep_server::testing::{reserve_port, wait_for};
 use memchr::memmem;
 use serde_json::json;
 
-use crate::backups::{addresses, enrol, put, rebuild, sync};
+use crate::backups::{addresses, enrol, put, rebuild, rebuild_with, sync};
+use crate::restoring::in_shell;
 use crate::retention::expire_the_note;
 use crate::{ACCESS, Shell, three_nodes};
 
@@ -114,14 +115,12 @@ fn the_journal_erases_again_what_a_backup_or_an_old_tablet_brings_back() {
 }
 
 #[test]
-fn only_a_rebuilt_cluster_can_be_restored_to_before_an_erasure() {
+fn only_a_separate_cluster_can_be_restored_to_before_an_erasure() {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);
     let nodes = [0, 1, 2].map(&start);
     shell.run(&format!("space create north {ACCESS}"));
-    for device in ["ada", "ben"] {
-        enrol(&shell, device, "north");
-    }
+    enrol(&shell, "ada", "north");
     let object = put(&shell, "ada", MARKER.as_bytes());
     sync(&shell, "ada");
     shell.run("cluster backup c b");
@@ -134,11 +133,19 @@ fn only_a_rebuilt_cluster_can_be_restored_to_before_an_erasure() {
     shell.fails(3, &format!("get {object} --device ada"), "has been erased");
     drop(nodes);
 
-    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    let nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.fails(2, &restore, "rebuild --separate");
+    drop(nodes);
+
+    let _nodes = rebuild_with("--separate", &shell, &addresses(&shell), &start);
+    shell.fails(2, "cluster restore c b --until 2001-01-01T00:00:00Z", "the sources have no changes");
     shell.run(&restore);
     shell.run("cluster open c");
-    sync(&shell, "ben");
-    assert_eq!(shell.run(&format!("get {object} --device ben")), MARKER);
+    enrol(&shell, "rescuer", "north");
+    assert_eq!(shell.run(&format!("get {object} --device rescuer")), MARKER);
+
+    shell.run(&format!("space retain north --type reading --keep 365d --yes {ACCESS}"));
+    shell.fails(2, &restore, "already has the rule");
 }
 
 #[test]
@@ -179,4 +186,51 @@ fn erase_and_expire_in_an_absence(has_table: bool) {
     expire_the_note(&shell);
     sync(&shell, "ada");
     assert_eq!(files_with_marker(&shell.path("ada")), Vec::<PathBuf>::new());
+}
+
+#[test]
+fn records_and_files_of_a_deleted_space_come_back_by_way_of_a_separate_cluster() {
+    let (shell, copy) = (Shell::new(), Shell::new());
+    let _up = shell.start("cluster up c", "ready");
+    shell.run(&format!("space create north {ACCESS}"));
+    enrol(&shell, "ada", "north");
+    let (order, photo) = (json!({"no": "WO-1", "note": "007"}), "photo".repeat(100_000));
+    fs::write(shell.path("orders.jsonl"), order.to_string()).unwrap();
+    fs::create_dir(shell.path("files")).unwrap();
+    fs::write(shell.path("files/site.txt"), &photo).unwrap();
+    const RECORDS: &str = "--records orders.jsonl --type order --name-field no";
+    shell.run(&format!("import {RECORDS} --device ada"));
+    shell.run("import files --type photo --device ada");
+    sync(&shell, "ada");
+    shell.run("cluster backup c b");
+    let until = humantime::format_rfc3339_millis(std::time::SystemTime::now());
+    shell.run(&format!("space delete north --yes {ACCESS}"));
+
+    in_shell(
+        &shell,
+        &format!(
+            "rm -r files orders.jsonl; mkdir {0}/c; cp -a c/*.* c/journal {0}/c; cp -a b {0}",
+            copy.path("").display()
+        ),
+    );
+    let ports = [(); 3].map(|()| reserve_port());
+    copy.run(&format!("cluster rebuild c --separate {} {} {}", ports[0].1, ports[1].1, ports[2].1));
+    let _separate = copy.start("cluster up c", "ready");
+    copy.run(&format!("cluster restore c b --space north --until {until} --yes"));
+    copy.run("cluster open c");
+    enrol(&copy, "rescuer", "north");
+    copy.run(&format!("export {RECORDS} --device rescuer"));
+    copy.run("export files --type photo --device rescuer");
+
+    in_shell(&copy, &format!("cp -a files orders.jsonl {}", shell.path("").display()));
+    shell.run(&format!("space create again {ACCESS}"));
+    enrol(&shell, "ben", "again");
+    shell.run(&format!("import {RECORDS} --device ben"));
+    shell.run("import files --type photo --device ben");
+    sync(&shell, "ben");
+    enrol(&shell, "office", "again");
+    shell.run("export back --type photo --device office");
+    assert_eq!(fs::read_to_string(shell.path("back/site.txt")).unwrap(), photo);
+    let rows = shell.run("export --records - --type order --name-field no --device office");
+    assert_eq!(rows.parse::<serde_json::Value>().unwrap(), order);
 }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::{
     ACCESS, Shell,
-    backups::{addresses, enrol, put, rebuild, sync},
+    backups::{addresses, enrol, put, rebuild, rebuild_with, sync},
     three_nodes,
 };
 
@@ -99,7 +99,7 @@ fn a_mistaken_expiry_is_undone_by_a_restore_and_the_old_backup_then_takes_no_mor
     shell.run("cluster backup c b");
 
     drop(nodes);
-    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    let _nodes = rebuild_with("--separate", &shell, &addresses(&shell), &start);
     shell.run(&format!("cluster restore c b --until {before} --yes"));
     shell.run("cluster open c");
     assert_eq!(shell.json(&format!("space retain north {ACCESS}")), json!([]));

@@ -3,11 +3,12 @@
 use std::fs;
 
 use instep_net::{generate_key, read_cluster};
+use instep_server::testing::{reserve_port, wait_for};
 use serde_json::json;
 
 use crate::backups::{addresses, rebuild};
 use crate::restoring::in_shell;
-use crate::{ACCESS, Shell, once_recovered, three_nodes};
+use crate::{ACCESS, Running, Shell, once_recovered, three_nodes};
 
 #[test]
 fn no_command_that_writes_takes_a_name_for_the_start_of_an_id() {
@@ -67,7 +68,11 @@ fn a_lost_space_that_a_restore_has_left_out_is_not_opened_empty() {
     shell.run("cluster restore c b --space north --yes");
     once_recovered(&shell, "c");
     shell.fails(1, "cluster open c", "\"south\" is in the sources");
+    in_shell(&shell, "cp -a c second; rm second/restores.json");
+    shell.fails(1, "cluster open second", "a restore from another copy");
     shell.run("cluster restore c b --space south --yes");
+    once_recovered(&shell, "second");
+    shell.run("cluster open second");
     shell.run("cluster open c");
 }
 
@@ -92,4 +97,26 @@ fn a_restore_that_has_stopped_is_not_ended_by_one_of_another_space_or_source() {
     }
     shell.run("cluster restore c ./b/ --space north --yes");
     shell.run("cluster open c");
+}
+
+#[test]
+fn nodes_that_only_a_draft_leaves_out_are_found_and_are_not_taken_for_lost() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let mut nodes = [0, 1, 2].map(&start);
+    shell.run("cluster status c --wait 30");
+    let ports = [(); 2].map(|()| reserve_port());
+    let replace = format!("cluster replace-node c 1={} 2={}", ports[0].1, ports[1].1);
+    let replacing = Running { child: shell.command(&replace).spawn().unwrap(), nodes: Vec::new() };
+    let file = || read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    wait_for("the draft", || (file().version > 1).then_some(()));
+    drop(replacing);
+    nodes[0].end_with("KILL");
+
+    assert_eq!(shell.json("cluster status c")["map_version"], 1);
+    let rebuild = format!("cluster rebuild c --yes {}", addresses(&shell).join(" "));
+    shell.fails(1, &rebuild, "still answers");
+    drop(nodes);
+    shell.run(&rebuild);
+    assert_eq!(file().superseded.len(), 5);
 }

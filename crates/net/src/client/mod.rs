@@ -107,6 +107,8 @@ pub struct Client {
     pub patience: Duration,
     /// Nodes that are known to be silent. No call begins with one.
     pub avoided: BTreeSet<NodeIndex>,
+    /// The nodes that the map leaves out, if it may be only a draft. They may then be all that is left of the cluster.
+    pub leavers: Vec<NodeInfo>,
 }
 
 impl Client {
@@ -122,6 +124,7 @@ impl Client {
             dialer: Arc::new(TcpDialer),
             patience: PATIENCE,
             avoided: BTreeSet::new(),
+            leavers: Vec::new(),
         }
     }
 

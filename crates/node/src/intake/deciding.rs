@@ -110,7 +110,7 @@ impl Intake {
             let outcome = outcome.unwrap_or(Outcome::Now(Verdict::Unavailable));
             let contest = match &outcome {
                 Outcome::Log(new) if !is_restore => {
-                    let for_names = self.naming.contest(log, ledger, (conn, cleared), batch, new);
+                    let for_names = self.naming.contest(log, ledger, (conn, cleared), batch, new, brings_back);
                     for_names.max(deleting::contest(ledger, cleared, deletions, new))
                 }
                 _ => Contest::Won,

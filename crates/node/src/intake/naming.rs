@@ -11,13 +11,16 @@ use instep_wire::{ConnId, Now, Offered, Record, ShortName};
 
 use super::{Intake, LONGEST_WAIT, last_id, uploads::Name};
 use crate::{
-    ledger::{Claim, ClaimId, Ledger},
+    ledger::{Claim, ClaimId, Closure, Ledger},
     log::{Log, News},
     replication::{Clearance, Replication},
 };
 
 /// How long after its batch's last offer a claim is closed, unless payloads are coming.
 const KEPT: Duration = LONGEST_WAIT.saturating_add(Duration::from_secs(5));
+
+/// How long new first puts wait once their space has been opened, so that devices can first bring back the saved ones that it has lost.
+const HEAD_START: Duration = Duration::from_secs(120);
 
 /// The node's open claims.
 #[derive(Default)]
@@ -26,6 +29,8 @@ pub(super) struct Naming {
     open: BTreeMap<Name, (ClaimId, Now)>,
     /// Those that the co-owners have yet to be told are closed.
     closed: Vec<ClaimId>,
+    /// What has been opened lately, and when its [`HEAD_START`] ends.
+    opened: Option<(Closure, Now)>,
 }
 
 /// A writer with every right claims too, or a tablet's put could turn up later and be merged into its saved one.
@@ -72,6 +77,7 @@ impl Naming {
         (conn, cleared): (ConnId, Clearance<'_>),
         batch: &[Record],
         new: &News<'_>,
+        brings_back: bool,
     ) -> Contest {
         let unknown = new.iter().filter(|(record, basis)| record.change.has_name() && basis.tip().heads.is_empty());
         let mut unknown = unknown.peekable();
@@ -81,6 +87,9 @@ impl Naming {
         let Ok(members) = cleared.members(log) else { return Contest::Yields };
         if !unknown.any(|(record, _)| takes_claim(&members.logged, record)) {
             return Contest::Won;
+        }
+        if !brings_back && self.opened.as_ref().is_some_and(|(opened, _)| opened.closes(&cleared.space())) {
+            return Contest::Yields;
         }
         // A grant may have come since the claim was made, or another batch may end with the same change.
         let needed = claim_for(&members.logged, cleared.space(), batch);
@@ -103,11 +112,19 @@ impl Naming {
 }
 
 impl Intake {
+    /// Notes that a `closure` has ended.
+    pub fn note_opening(&mut self, closure: &Closure, now: Now) {
+        let (opened, until) = self.naming.opened.get_or_insert_default();
+        opened.merge(closure);
+        *until = now + HEAD_START;
+    }
+
     /// Closes the claims whose batches are decided, and on a `beat` those whose devices have not come back.
     pub fn close_claims(&mut self, replication: &mut Replication, beat: bool, now: Now) {
         self.close_claims_of_deletions(replication);
-        let Naming { open, closed } = &mut self.naming;
+        let Naming { open, closed, opened } = &mut self.naming;
         if beat {
+            opened.take_if(|(_, until)| now >= *until);
             let lapsed = open.extract_if(.., |name, (_, until)| {
                 !self.loads.contains_key(&name.0) || now >= *until && !self.uploads.is_parked(name)
             });

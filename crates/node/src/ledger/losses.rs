@@ -9,6 +9,7 @@ use instep_model::{ChangeId, ClusterMap, NodeIndex, SpaceId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::restore_mark::RestoreMark;
 use crate::map::{Layout, Owners, QUORUM};
 
 /// How many opened losses are remembered. A node that has slept through more closes the spaces again, which is safe.
@@ -63,12 +64,33 @@ impl Closure {
     /// Whether the losses that are not `known` may have come after those that are, and not merely have been told later.
     pub fn may_have_recurred(&self, known: &BTreeSet<LossId>) -> bool {
         let (old, new): (Vec<_>, Vec<_>) = self.nodes.iter().partition(|(loss, _)| known.contains(loss));
-        new.iter().any(|(_, node)| !self.spaces.is_empty() || old.iter().any(|(_, other)| other == node))
+        new.iter().any(|(_, node)| self.returned().next().is_some() || old.iter().any(|(_, other)| other == node))
     }
 
     /// The spaces that devices, late backups or a restore have brought back.
     pub fn returned(&self) -> impl Iterator<Item = SpaceId> {
-        self.spaces.values().copied()
+        self.spaces.values().copied().filter(|space| RestoreMark::of(*space).is_none())
+    }
+
+    /// [`Closure::losses`], without those that only stand for a [`RestoreMark`].
+    pub fn losses_of_data(&self) -> impl Iterator<Item = LossId> {
+        let of_spaces = self.spaces.iter().filter(|(_, space)| RestoreMark::of(**space).is_none());
+        self.losses_of_nodes().chain(of_spaces.map(|(loss, _)| *loss))
+    }
+
+    /// Whether it has this mark.
+    pub fn has_mark(&self, mark: RestoreMark) -> bool {
+        self.marks().any(|other| other == mark)
+    }
+
+    /// The restores that have begun, and have not ended.
+    pub fn unfinished_restores(&self) -> BTreeSet<u64> {
+        let unfinished = self.marks().filter(|mark| !self.has_mark(RestoreMark { is_end: true, ..*mark }));
+        unfinished.map(|mark| mark.restore).collect()
+    }
+
+    fn marks(&self) -> impl Iterator<Item = RestoreMark> {
+        self.spaces.values().copied().filter_map(RestoreMark::of)
     }
 
     /// Whether it closes a space, which need not exist.

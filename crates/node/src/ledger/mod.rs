@@ -9,6 +9,7 @@ mod earlier;
 mod floors;
 pub(crate) mod losses;
 mod pledges;
+mod restore_mark;
 mod sections;
 
 use std::{
@@ -27,6 +28,7 @@ use instep_wire::{BootId, Position};
 pub use losses::{Closure, LossId};
 pub(crate) use losses::{Losses, OwnLoss};
 pub(crate) use pledges::Pledges;
+pub use restore_mark::RestoreMark;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -9,7 +9,7 @@ use instep_store::Result;
 use instep_wire::Now;
 
 use crate::{
-    ledger::{Ledger, LossId, Losses},
+    ledger::{Ledger, LossId, Losses, RestoreMark},
     log::Log,
     ready::Ready,
 };
@@ -43,7 +43,9 @@ fn was_checked(log: &Log, ledger: &Ledger, space: SpaceId) -> Result<bool> {
 
 /// Whatever is logged of the space afterwards reaches the disk only once the ledger has this.
 pub(crate) fn close_by_name(log: &Log, ledger: &mut Ledger, ready: &mut Ready, space: SpaceId, now: Now) {
-    tracing::warn!(%space, "what was lost of a space has come back; it is closed until `cluster open`");
+    if RestoreMark::of(space).is_none() {
+        tracing::warn!(%space, "what was lost of a space has come back; it is closed until `cluster open`");
+    }
     let id = LossId(ledger.boot().0).beside(&instep_wire::encode(&(space, log.end(), now)));
     ledger.losses.close_space(id, space);
     ready.persist_ledger();

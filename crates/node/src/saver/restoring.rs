@@ -4,6 +4,7 @@ use instep_model::SpaceId;
 
 use super::Saver;
 use crate::{
+    ledger::RestoreMark,
     losses::{keeping, returning},
     status::AdminReply,
 };
@@ -27,6 +28,9 @@ impl Saver {
         if *closure == self.enforced {
             return;
         }
+        if closure.is_empty() {
+            self.intake.note_opening(&self.enforced, self.now);
+        }
         self.enforced.clone_from(closure);
         self.ready.persist_ledger();
         self.replication.tell_losses(&self.log, &self.ledger, &mut self.ready);
@@ -37,7 +41,10 @@ impl Saver {
     }
 
     pub(super) fn close_for_restore(&mut self, mut spaces: Vec<SpaceId>) {
-        spaces.retain(|space| !self.ledger.is_closed(*space));
+        spaces.retain(|space| match RestoreMark::of(*space) {
+            Some(mark) => !self.ledger.losses.closure().has_mark(mark),
+            None => !self.ledger.is_closed(*space),
+        });
         for space in spaces {
             returning::close_by_name(&self.log, &mut self.ledger, &mut self.ready, space, self.now);
         }

@@ -209,3 +209,25 @@ fn a_tablet_that_only_creates_brings_whole_signoffs_back_to_a_restored_cluster()
     world.settle();
     assert!(written.iter().all(|written| world.has_two_copies(written.change)));
 }
+
+#[test]
+fn after_a_restore_a_saved_signoff_has_a_head_start_over_a_new_put_of_its_name() {
+    let (mut world, [ada, ben]) = crew();
+    let backups = world.back_up_cluster();
+    world.isolate(ben);
+    let saved = sign(&mut world, ada, "WO-1");
+    world.sync(ada);
+    world.run_for(secs(5));
+    let rival = sign(&mut world, ben, "WO-1");
+    world.isolate(ada);
+    world.restore_cluster(&backups);
+    world.reconnect(ben);
+    let order = world.create(ben, "order");
+    world.wait_saved(order.change);
+    world.run_for(secs(45));
+    assert!(!world.is_saved(rival.change));
+    assert_prevails(&mut world, &saved, (ben, &rival));
+
+    let other = sign(&mut world, ben, "WO-2");
+    world.wait_until("the head start is over", secs(150), |world| world.is_saved(other.change));
+}

@@ -41,14 +41,14 @@ pub async fn run(folder: &ClusterFolder) -> Result<()> {
     } else {
         // An earlier run may have been interrupted before it had put the folder right.
         if in_force.succeeds(&file) {
-            correct_marks(folder, &file, in_force)?;
+            correct_marks(folder, &survey, &file, in_force)?;
             write_cluster(&folder.cluster_file(), in_force)?;
         }
         return print(format_args!("no change is under way; map version {} is in force", in_force.version));
     };
-    correct_marks(folder, newest, &map)?;
+    correct_marks(folder, &survey, newest, &map)?;
     if file.version > in_force.version {
-        correct_marks(folder, &file, &map)?;
+        correct_marks(folder, &survey, &file, &map)?;
     }
     write_cluster(&folder.cluster_file(), &map)?;
     see_through(&client, &map).await?;
@@ -110,9 +110,12 @@ async fn withdraw(client: &Client, survey: &Survey, target: &ClusterMap, withdra
 }
 
 /// The nodes that were to leave stay, and those that were to join have used up their numbers.
-fn correct_marks(folder: &ClusterFolder, withdrawn: &ClusterMap, map: &ClusterMap) -> Result<()> {
+fn correct_marks(folder: &ClusterFolder, survey: &Survey, withdrawn: &ClusterMap, map: &ClusterMap) -> Result<()> {
     for node in map.nodes.iter().filter(|node| withdrawn.node(node.index).is_none()) {
-        Retirement::clear(folder, node.index)?;
+        // After a restore, the mark may be that of an earlier replacement, and `cluster open` has to see it.
+        if survey.closure().is_empty() || Retirement::of(folder, node.index) == Some(Retirement::Removed) {
+            Retirement::clear(folder, node.index)?;
+        }
     }
     let unmarked = withdrawn.nodes.iter().filter(|node| Retirement::of(folder, node.index).is_none());
     for node in unmarked.filter(|node| map.node(node.index).is_none()) {

@@ -30,7 +30,7 @@ impl Listing {
         let spaces = BTreeSet::from_iter(survey.closed_spaces().filter(SpaceSummary::can_be_checked).map(|it| it.id));
         let is_settled = why_unsettled(survey).is_none();
         let is_complete = is_settled && closure.returned().all(|space| spaces.contains(&space));
-        Self { losses: closure.losses().collect(), checkable_spaces: spaces, is_complete }
+        Self { losses: closure.losses_of_data().collect(), checkable_spaces: spaces, is_complete }
     }
 
     /// Notes that it has been shown. Whoever cannot write the folder cannot open the cluster from it either.
@@ -57,7 +57,8 @@ impl Listing {
     /// What has happened since, so that the operator has members to check.
     pub fn news(&self, survey: &Survey) -> Option<String> {
         let (closure, is_new) = (survey.closure(), |loss| !self.losses.contains(&loss));
-        let (has_new_loss, is_same_closure) = (closure.losses().any(is_new), !closure.losses().all(is_new));
+        let (has_new_loss, is_same_closure) =
+            (closure.losses_of_data().any(is_new), !closure.losses_of_data().all(is_new));
         let is_listed = |space: &SpaceSummary| is_same_closure && self.checkable_spaces.contains(&space.id);
         let (listed, unlisted): (Vec<_>, Vec<_>) = survey.closed_spaces().partition(is_listed);
         // With no further loss, only the operator can have added to a complete list.

@@ -5,6 +5,7 @@ mod backup;
 mod devices;
 mod drafting;
 pub mod expire;
+mod leavers;
 mod listing;
 mod lost_payloads;
 pub mod notes;
@@ -262,7 +263,11 @@ pub fn admin_client(folder: &ClusterFolder) -> Result<Client> {
         ))
     );
     let map = read_cluster(&folder.cluster_file())?;
-    Ok(Client::new(read_admin_key(&folder.admin_key(), &map)?, map))
+    let key = read_admin_key(&folder.admin_key(), &map)?;
+    let leavers = leavers::of(folder, &map)?;
+    let mut client = Client::new(key, map);
+    client.leavers = leavers;
+    Ok(client)
 }
 
 /// A node whose zone is left out or misspelt counts as a zone by itself, so spaces would get two copies in its real one.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use instep_backup::{Intent, Journal};
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS};
-use instep_net::{Client, ClusterFolder, Stopwatch, read_cluster, read_key, write_cluster};
+use instep_net::{Client, ClientError, ClusterFolder, LinkError, Stopwatch, read_cluster, read_key, write_cluster};
 use instep_node::{AdminReply, AdminRequest, Status};
 
 use super::listing::{Listing, ShownLosses};
@@ -43,6 +43,7 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     if !closure.is_empty() {
         ensure_no_replaced_key(folder, survey.require_newest()?)?;
         ensure_no_stray_node(folder, survey.require_newest()?)?;
+        ensure_old_nodes_have_left(&client, survey.require_newest()?).await?;
         if let Some(latest_ms) = journal.latest_ms() {
             note(format_args!("The journal's latest entry is of {}.", date(latest_ms)));
         }
@@ -130,6 +131,25 @@ fn ensure_no_stray_node(folder: &ClusterFolder, map: &ClusterMap) -> Result<()> 
          added after the backups and still run, they save apart from the cluster. Let them reach the other nodes, or \
          switch them off and run `instep cluster remove-node` for each. Or stop all nodes, and use `instep cluster rebuild`"
     );
+    Ok(())
+}
+
+/// The new nodes of a rebuilt cluster tell the old ones to leave, but may be unable to reach some that this machine can.
+async fn ensure_old_nodes_have_left(client: &Client, map: &ClusterMap) -> Result<()> {
+    for (node, reply) in ask_each(client, map.superseded.iter(), &AdminRequest::Status).await {
+        let goes_on = match reply {
+            Ok(AdminReply::Status(status)) => !status.removed,
+            Ok(_) | Err(ClientError::Link(LinkError::Version(_))) => true,
+            Err(_) => false,
+        };
+        ensure!(
+            !goes_on,
+            "nothing was opened: node {} from before the rebuild still runs at {}, and has not heard of it. Two such nodes \
+             save apart from the cluster. Stop it, and run `instep cluster restore` with its folder",
+            node.index,
+            node.address
+        );
+    }
     Ok(())
 }
 

@@ -1,15 +1,15 @@
 //! `instep cluster rebuild`: a lost cluster's next map, of a new era and with none of its nodes.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use instep_model::NodeIndex;
-use instep_net::{clock_ms, read_cluster, read_key, write_cluster, write_key};
+use instep_net::{Client, ClientError, LinkError, clock_ms, read_cluster, read_key, write_cluster, write_key};
 
 use super::proposing::take_turn;
 use super::retirement::{Retirement, numbers_in, unused_index};
 use super::{Folder, admin_client, first_map, unfinished};
 use crate::exit::bad_input;
-use crate::operate::survey::{Depth, Survey};
+use crate::operate::survey::{Depth, Survey, Unanswered};
 use crate::output::{is_answered_yes, note, print};
 
 #[derive(Args)]
@@ -36,18 +36,14 @@ pub async fn run(Rebuild { folder, nodes, separate, yes }: Rebuild) -> Result<()
     let folder = folder.files();
     let client = admin_client(&folder)?;
     let _turn = take_turn(&folder.admin_key()).await?;
-    let (lost, admin) = (read_cluster(&folder.cluster_file())?, read_key(&folder.admin_key())?);
+    let (mut lost, admin) = (read_cluster(&folder.cluster_file())?, read_key(&folder.admin_key())?);
+    lost.nodes.extend(client.leavers.iter().cloned());
     // With the old keys or numbers, the old site or an old folder could join, and bring its members unchecked.
     let (map, keys) = first_map(&admin, &nodes, unused_index(&folder, &lost)?)?;
     let map = map.begin_era(&admin, lost.version, era_clock())?;
     let map = if separate { map.forked(&admin)? } else { map.superseding(&admin, &lost)? };
-    if !separate && let Some(node) = Survey::take(&client, Depth::Nodes).await.answering().next() {
-        bail!(
-            "nothing was changed: node {} still answers at {}; stop all the old nodes first. To make a second cluster \
-             beside them, copy the folder, and rebuild the copy with --separate",
-            node.index,
-            node.address
-        );
+    if !separate {
+        ensure_no_node_runs(&client).await?;
     }
     // A cluster that is out of reach looks like a lost one.
     if !separate && !yes {
@@ -83,4 +79,26 @@ pub async fn run(Rebuild { folder, nodes, separate, yes }: Rebuild) -> Result<()
     }
     note("Start each on an empty folder with the new cluster file, and then run `instep cluster restore`.");
     print(folder.cluster_file().display())
+}
+
+async fn ensure_no_node_runs(client: &Client) -> Result<()> {
+    let lost = client.map();
+    for (node, answer) in Survey::take(client, Depth::Nodes).await.nodes.values() {
+        let is_running = match answer {
+            Ok(_) | Err(Unanswered::Refused(_)) => true,
+            Err(Unanswered::Failed(ClientError::Unavailable | ClientError::Link(LinkError::Version(_)))) => true,
+            // The cluster has gone on from another copy of the folder.
+            Err(Unanswered::Failed(ClientError::Link(LinkError::OtherNode(map)))) => map.updates(&lost),
+            Err(Unanswered::Failed(_)) => false,
+        };
+        let how = answer.as_ref().err().map(|error| format!(" ({error})")).unwrap_or_default();
+        ensure!(
+            !is_running,
+            "nothing was changed: node {} still answers at {}{how}; stop all the old nodes first. To make a second \
+             cluster beside them, copy the folder, and rebuild the copy with --separate",
+            node.index,
+            node.address
+        );
+    }
+    Ok(())
 }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::proposing::steady_map;
 use super::request::Reshape;
 use super::safeguards::{ensure_fit, ensure_no_loss};
-use super::{Folder, Waiting, admin_client, notes, reshape};
+use super::{Folder, Waiting, admin_client, leavers, notes, reshape};
 use crate::operate::journal::{audit::Audit, deletions};
 use crate::operate::survey::{Depth, Survey};
 use crate::output::{note, print};
@@ -55,6 +55,7 @@ async fn keep_journal(folder: &ClusterFolder, client: &Client) -> Result<()> {
 async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Waiting) -> Result<()> {
     let client = admin_client(folder)?;
     let survey = Survey::take(&client, Depth::Nodes).await;
+    leavers::review(folder, &survey);
     let silent = survey.silent_in(survey.require_newest()?);
     let Ok(map) = steady_map(&survey) else { return print("nothing was repaired: the map is being changed") };
     let (dead, recent): (Vec<_>, Vec<_>) = silent.iter().partition(|node| absence(&survey, **node) >= after);

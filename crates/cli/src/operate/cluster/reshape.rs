@@ -18,6 +18,7 @@ use instep_node::AdminRequest;
 
 use super::admin_client;
 use super::drafting::Draft;
+use super::leavers;
 use super::proposing::{VoteWatch, pause_after, propose, take_turn};
 use super::request::Reshape;
 use super::retirement::{Retirement, unused_index};
@@ -52,7 +53,9 @@ pub async fn run(folder: &ClusterFolder, reshape: Reshape, accept_loss: bool, wa
         let leavers = survey.nodes.values().map(|(node, _)| node).filter(|node| target.node(node.index).is_none());
         let last = watch(&client, &target, &leavers.collect::<Vec<_>>(), accept_loss).await?;
         ensure!(command.reshape.is_done_in(&last), "map version {} has withdrawn or undone the change", last.version);
-        if !Survey::take(&client, Depth::Nodes).await.closure().is_empty() {
+        let survey = Survey::take(&client, Depth::Nodes).await;
+        leavers::review(folder, &survey);
+        if !survey.closure().is_empty() {
             note(
                 "Spaces are closed to devices. `instep cluster status` lists them, and `instep cluster open` opens them.",
             );
@@ -300,6 +303,7 @@ impl Command<'_> {
         // The new node of a command that comes after this one needs the file as it is.
         let is_ahead = |file: ClusterMap| file.succeeds(target) && survey.proposals().contains(&&file);
         if !file.is_ok_and(is_ahead) {
+            leavers::note(self.folder, survey.in_force().unwrap_or(target), target)?;
             write_cluster(&self.folder.cluster_file(), &target.for_file(survey.in_force()))?;
         }
         self.client.learn(target);

@@ -39,7 +39,7 @@ pub struct Restore {
     /// Restore only this space, given by its name or id; repeatable
     #[arg(long = "space", value_name = "SPACE")]
     spaces: Vec<String>,
-    /// Leave out the backups' runs after this time in UTC, such as "2027-03-01 14:00:00"
+    /// In a separate cluster, leave out the backups' runs after this time in UTC, such as "2027-03-01 14:00:00"
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<u64>,
     /// Also restore the changes whose large payloads a backup had yet to fetch. Devices wait for those payloads
@@ -57,6 +57,14 @@ fn parse_time(text: &str) -> Result<u64> {
 pub async fn run(restore: Restore) -> Result<()> {
     let folder = restore.folder.files();
     let client = admin_client(&folder)?;
+    // The real cluster's devices would bring back what that undoes, and the journal must go on repeating it there.
+    ensure!(
+        restore.until.is_none() || client.map().fork.is_some(),
+        bad_input(
+            "nothing was restored: --until works only in a cluster from `instep cluster rebuild --separate`; export the \
+             objects there, and import them here"
+        )
+    );
     let mut journal = journal::read(&folder)?;
     let sources = restore.sources.iter().map(|path| open_source(path, client.id(), restore.until));
     let sources = sources.collect::<Result<Vec<_>>>()?;
@@ -101,8 +109,9 @@ pub async fn run(restore: Restore) -> Result<()> {
         sources: restore.sources.iter().map(canonical).collect::<Result<_>>()?,
         chosen: plan.spaces.iter().map(|(id, edits)| (*id, label(*id, &members_from(*id, edits, &client)))).collect(),
         left_out: left_out(&others, &client, &journal),
+        is_of_all_spaces: restore.spaces.is_empty(),
     };
-    undertaking.begin(&folder).await?;
+    undertaking.begin(&folder, &client, &survey).await?;
     Journal::record(&folder.0, &undoings).context("nothing was restored: cannot write the journal")?;
     let restored = with_connections(&client, move |network| {
         let bar = spinner("restoring");
@@ -111,7 +120,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     let restored = restored.await.context("the restore has stopped, and can be run again")?;
     journal::replay(&folder, &client, &spaces).await?;
     let survey = settled(&client).await;
-    undertaking.end(&folder, &Survey::take(&client, Depth::Nodes).await.closure()).await?;
+    undertaking.end(&folder, &client, &Survey::take(&client, Depth::Nodes).await).await?;
     // What was shown above counts as their listing, once two owners serve each.
     if let Ok(survey) = survey {
         Listing::of(&survey).keep_only(&spaces, &folder);

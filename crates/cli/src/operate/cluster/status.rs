@@ -13,7 +13,7 @@ use instep_node::Lack;
 use serde::Serialize;
 
 use super::listing::{Listing, ShownLosses};
-use super::{Folder, admin_client, lost_payloads::Accepted, open::why_unsettled};
+use super::{Folder, admin_client, leavers, lost_payloads::Accepted, open::why_unsettled};
 use crate::operate::journal::audit::{Audit, Findings};
 use crate::operate::journal::deletions;
 use crate::operate::survey::{Depth, Health, NodeRow, SpaceSummary, Survey, ZoneRow};
@@ -97,6 +97,7 @@ pub async fn run(show: Show) -> Result<()> {
         report.print(&mut io::stdout().lock(), show.all)?;
     }
     Listing::of(&survey).keep(&folder);
+    leavers::review(&folder, &survey);
     ShownLosses::keep(&folder, &findings.losses);
     if let (Some(first), Some(_)) = (report.journal.first(), show.wait) {
         bail!("the cluster is not healthy: {first}");

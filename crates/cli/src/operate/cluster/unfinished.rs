@@ -1,18 +1,22 @@
 //! What restores have left to do since the cluster was last opened. `cluster open` waits for it.
+//!
+//! The cluster's folder has the details. The nodes only keep a [`RestoreMark`], for the sake of other copies of that folder.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures_util::future::join_all;
 use instep_disk::durable;
-use instep_model::SpaceId;
-use instep_net::ClusterFolder;
-use instep_node::{Closure, LossId};
+use instep_model::{OWNERS, SpaceId};
+use instep_net::{Client, ClusterFolder, fresh_random};
+use instep_node::{AdminRequest, Closure, LossId, RestoreMark};
 use serde::{Deserialize, Serialize};
 
 use super::notes;
 use super::proposing::take_turn;
+use crate::operate::survey::{Survey, tell};
 
 /// An empty file in the cluster's folder, from a rebuild or the start of a restore until a restore has ended.
 const MARK: &str = "restore-unfinished";
@@ -28,6 +32,8 @@ pub struct Undertaking {
     pub chosen: BTreeMap<SpaceId, String>,
     /// The other spaces in its sources that the cluster should have.
     pub left_out: BTreeMap<SpaceId, String>,
+    /// Whether it has no `--space`. It then stands in for the restores that other folders have begun.
+    pub is_of_all_spaces: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -35,6 +41,9 @@ struct Progress {
     spaces: BTreeMap<SpaceId, SpaceProgress>,
     /// The nodes' losses when the last restore ended. A further one may have taken what was restored.
     losses: BTreeSet<LossId>,
+    /// The restores that this folder has marked on the nodes.
+    #[serde(default)]
+    marked: BTreeSet<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -47,9 +56,11 @@ struct SpaceProgress {
 
 impl Undertaking {
     /// Call it before anything is sent.
-    pub async fn begin(&self, folder: &ClusterFolder) -> Result<()> {
+    pub async fn begin(&self, folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<()> {
         await_a_restore(folder)?;
+        let restore = fresh_random();
         let begin = |progress: &mut Progress| {
+            progress.marked.insert(restore);
             for (id, label) in self.chosen.iter().chain(&self.left_out) {
                 let space = progress.spaces.entry(*id).or_default();
                 space.label.clone_from(label);
@@ -58,11 +69,13 @@ impl Undertaking {
                 }
             }
         };
-        update(folder, begin).await
+        update(folder, begin).await?;
+        mark_on_nodes(client, survey, [RestoreMark { restore, is_end: false }]).await
     }
 
-    /// Call it once all is saved, with what closes spaces then.
-    pub async fn end(&self, folder: &ClusterFolder, closure: &Closure) -> Result<()> {
+    /// Call it once all is saved, with a new `survey`.
+    pub async fn end(&self, folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<()> {
+        let closure = survey.closure();
         let end = |progress: &mut Progress| {
             let losses = BTreeSet::from_iter(closure.losses_of_nodes());
             let has_lost_more = !losses.is_subset(&progress.losses);
@@ -76,9 +89,40 @@ impl Undertaking {
                 }
             }
         };
-        update(folder, end).await?;
+        let progress = update(folder, end).await?;
+        if progress.left(&closure).is_empty() {
+            let mut ended = closure.unfinished_restores();
+            ended.retain(|restore| self.is_of_all_spaces || progress.marked.contains(restore));
+            mark_on_nodes(client, survey, ended.into_iter().map(|restore| RestoreMark { restore, is_end: true }))
+                .await?;
+        }
         remove(&mark(folder))
     }
+}
+
+impl Progress {
+    /// A space that was left out counts only if the `closure` shows that it has lost data.
+    fn left(&self, closure: &Closure) -> Vec<String> {
+        let mut left = Vec::new();
+        for (id, SpaceProgress { label, begun_from, is_restored }) in &self.spaces {
+            if let Some(source) = begun_from.first() {
+                left.push(format!("the restore of {label} from {source} has not ended"));
+            } else if !is_restored && closure.closes(id) {
+                left.push(format!("{label} is in the sources, and has not been restored"));
+            }
+        }
+        left
+    }
+}
+
+/// One node is enough, since it tells the others.
+async fn mark_on_nodes(client: &Client, survey: &Survey, marks: impl IntoIterator<Item = RestoreMark>) -> Result<()> {
+    let request =
+        AdminRequest::Restore { close: marks.into_iter().map(RestoreMark::as_space).collect(), lacking: Vec::new() };
+    let nodes = survey.require_newest()?.nodes.iter().filter(|node| survey.answer(node.index).is_some());
+    let outcomes = join_all(nodes.take(OWNERS).map(|node| tell(client, node, &request))).await;
+    ensure!(outcomes.iter().any(Result::is_ok), "no node answers; run this again");
+    Ok(())
 }
 
 /// Notes that the cluster needs a restore, of spaces that are not known yet.
@@ -88,23 +132,18 @@ pub fn await_a_restore(folder: &ClusterFolder) -> Result<()> {
     written.with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// What is left to restore, in words. A space that was left out counts only if the `closure` shows that it has lost data.
+/// What is left to restore, in words.
 pub fn left_to_do(folder: &ClusterFolder, closure: &Closure) -> Result<Option<String>> {
-    let progress: Progress = notes::read(&folder.0.join(PROGRESS))?;
-    let mut left = Vec::new();
-    for (id, SpaceProgress { label, begun_from, is_restored }) in &progress.spaces {
-        if let Some(source) = begun_from.first() {
-            left.push(format!("the restore of {label} from {source} has not ended"));
-        } else if !is_restored && closure.closes(id) {
-            left.push(format!("{label} is in the sources, and has not been restored"));
-        }
-    }
+    let mut left = notes::read::<Progress>(&folder.0.join(PROGRESS))?.left(closure);
     if left.len() > SPACES_NAMED {
         let more = left.split_off(SPACES_NAMED).len();
         left.push(format!("further spaces that are left: {more}"));
     }
     if left.is_empty() && mark(folder).try_exists()? {
         left.push("no restore has ended since the cluster was rebuilt, or since one was begun".into());
+    }
+    if left.is_empty() && !closure.unfinished_restores().is_empty() {
+        left.push("a restore from another copy of the cluster's folder has not ended, or has left spaces out".into());
     }
     Ok((!left.is_empty()).then(|| left.join("; ")))
 }
@@ -120,12 +159,13 @@ fn mark(folder: &ClusterFolder) -> PathBuf {
 }
 
 /// Restores of several spaces may run side by side.
-async fn update(folder: &ClusterFolder, change: impl FnOnce(&mut Progress)) -> Result<()> {
+async fn update(folder: &ClusterFolder, change: impl FnOnce(&mut Progress)) -> Result<Progress> {
     let _turn = take_turn(&folder.admin_key()).await?;
     let path = folder.0.join(PROGRESS);
     let mut progress = notes::read(&path)?;
     change(&mut progress);
-    notes::write(&path, &progress)
+    notes::write(&path, &progress)?;
+    Ok(progress)
 }
 
 fn remove(path: &Path) -> Result<()> {
