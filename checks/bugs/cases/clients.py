@@ -176,7 +176,13 @@ def the_cluster_saves_a_part_of_an_http_batch_of_puts(rig: Rig) -> Seen:
         importer.batch([{"type": "asset", "name": str(name), "patch": fields} for name in range(start, start + 500)])
     importer.sync()
     link.shape(80_000)
-    puts = importer.batch([{"type": "asset", "name": str(name), "patch": {"retired": True}} for name in range(count)])
+    rows = [{"type": "asset", "name": str(name), "patch": {"retired": True}} for name in range(count)]
+    code, reply = importer.call("POST", f"{importer.base}/batch", {"writes": rows})
+    if reply.get("error") == "too_large" and not rig.is_control:
+        retired = importer.ok("GET", f"{importer.base}/named/asset/0")["value"].get("retired", False)
+        return retired, f"the batch is refused as too large; its first put was made: {retired}"
+    need(code == 200, f"the batch is taken: {code}")
+    puts = reply["writes"]
     until(lambda: importer.status()["unsaved"] < count, "a put is saved", 120, 0.01)
     importer.kill()
     tablet = rig.device("tablet", [])

@@ -25,8 +25,8 @@ fn value(device: &Device, id: &str) -> Value {
     device.run(&format!("get {id} --json")).json()["value"].take()
 }
 
-#[test]
-fn a_named_import_catches_up_although_its_first_dial_is_slow() {
+/// A laptop that has missed a put runs `command` on its old row, and its first dial is slow.
+fn check_catches_up(command: &str) {
     let cluster = Cluster::start();
     let [office, laptop] = ["office", "laptop"].map(|name| cluster.device(name, "order"));
     let order = put(&laptop, OPEN);
@@ -39,24 +39,23 @@ fn a_named_import_catches_up_although_its_first_dial_is_slow() {
     };
     tell_nodes(Signal::STOP);
     thread::scope(|scope| {
-        scope.spawn(|| laptop.pipe(&format!("{IMPORT} --wait"), OPEN).text());
+        scope.spawn(|| laptop.pipe(command, OPEN).text());
         // This gives the import time to go wrong.
         thread::sleep(Duration::from_secs(6));
         tell_nodes(Signal::CONT);
     });
-    assert_eq!(value(&laptop, &order)["state"], "open");
+    office.sync();
+    assert_eq!(value(&office, &order)["state"], "open");
+}
+
+#[test]
+fn a_named_import_catches_up_although_its_first_dial_is_slow() {
+    check_catches_up(&format!("{IMPORT} --wait"));
 }
 
 #[test]
 fn a_put_that_waits_catches_up_too() {
-    let cluster = Cluster::start();
-    let [office, laptop] = ["office", "laptop"].map(|name| cluster.device(name, "order"));
-    let order = put(&laptop, OPEN);
-    office.sync();
-    put(&office, CLOSED);
-    put(&laptop, OPEN);
-    office.sync();
-    assert_eq!(value(&office, &order)["state"], "open");
+    check_catches_up("put - --type order --name A-1 --wait --timeout 60s");
 }
 
 #[test]
