@@ -51,6 +51,8 @@ pub(crate) struct Barriers {
     spaces: BTreeMap<SpaceId, Barrier>,
     /// The spaces in which a session is waiting. The others only repeat theirs with the heartbeat.
     awaited: BTreeSet<SpaceId>,
+    /// How many were left when some were last forgotten.
+    left: usize,
 }
 
 /// How far a barrier has come.
@@ -127,6 +129,12 @@ impl Barriers {
     pub fn forget(&mut self, chosen: impl Fn(&SpaceId) -> bool) {
         self.spaces.retain(|space, _| !chosen(space));
         self.awaited.retain(|space| !chosen(space));
+        self.left = self.spaces.len();
+    }
+
+    /// Whether so many have been begun that the unused ones must not wait for the next sweep. Any key can name any space.
+    pub fn have_piled_up(&self) -> bool {
+        self.spaces.len() > 2 * self.left + instep_wire::limits::CHANNELS
     }
 }
 

@@ -104,7 +104,7 @@ impl Intake {
             // The log counts a dead change as held, but its author must not be told that it is saved.
             let is_all_new = matches!(&plan, Ok(Plan::Fits(new)) if new.len() == batch.len());
             let outcome = match !is_restore && !is_all_new && batch.iter().any(|record| log.is_doomed(space, record)) {
-                true => self.verdict_on_dead(log, conn, space).map(Outcome::Then),
+                true => plan.and_then(|plan| self.decide_on_dead(log, terms, batch, plan)),
                 false => plan.and_then(|plan| self.decide(log, ledger, ready, terms, plan, now)),
             };
             let outcome = outcome.unwrap_or(Outcome::Now(Verdict::Unavailable));
@@ -121,8 +121,8 @@ impl Intake {
                 Outcome::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
                 Outcome::Log(new) => {
                     let is_lacking = |key: &_| self.restorers.lacks(conn, key);
-                    let live = batch.iter().filter(|it| !is_restore || !log.is_doomed(space, it));
-                    let large = live.filter_map(|record| record.large_payload(space));
+                    let large =
+                        batch.iter().filter_map(|it| it.large_payload(space).filter(|_| !log.is_doomed(space, it)));
                     let large = Vec::from_iter(large.filter(|key| !is_lacking(key)));
                     let taken = if large.is_empty() || !second_copies.is_empty() {
                         let logged = run.log(log, payloads, &new, is_lacking).map_err(|_| Rebuff::Unavailable);
@@ -180,11 +180,25 @@ impl Intake {
             .map(Verdict::Outdated)
     }
 
-    /// Only a member hears of a deletion, so any other sender would wait for it in vain.
-    fn verdict_on_dead(&self, log: &mut Log, conn: ConnId, space: SpaceId) -> Result<Verdict> {
-        let Some(Load { sender, .. }) = self.loads.get(&conn) else { return Ok(Verdict::Unavailable) };
-        let is_member = log.members(space)?.logged.role(sender).is_some();
-        Ok(if is_member { Verdict::Gone } else { Verdict::Refused(Refusal::NotPermitted) })
+    /// Only a member hears of a deletion, so any other sender would wait for it in vain. If all that is left of its batch is
+    /// here, that was saved before its sender was revoked. If nothing is left, only the sender knows whether it was.
+    fn decide_on_dead<'a>(
+        &self,
+        log: &mut Log,
+        Terms { conn, cleared, brings_back, .. }: Terms<'_>,
+        batch: &[Record],
+        plan: Plan<'a>,
+    ) -> Result<Outcome<'a>> {
+        let Some(Load { sender, .. }) = self.loads.get(&conn) else { return Ok(Outcome::Then(Verdict::Unavailable)) };
+        let space = cleared.space();
+        let is_all_dead = batch.iter().all(|record| log.is_doomed(space, record));
+        if log.members(space)?.logged.role(sender).is_some() || is_all_dead && brings_back {
+            return Ok(Outcome::Then(Verdict::Gone));
+        }
+        Ok(match plan {
+            Plan::Fits(new) if new.is_empty() && !is_all_dead => Outcome::Log(new),
+            _ => Outcome::Then(Verdict::Refused(Refusal::NotPermitted)),
+        })
     }
 
     fn decide<'a>(
@@ -299,12 +313,10 @@ impl Intake {
         // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
         let most_types = TYPES_PER_SPACE * if brings_back { OWNERS } else { 1 };
         let types = || records().filter(|it| it.nonce.is_some()).map(|record| &record.ty);
-        if !log.has_room_for(space, types(), most_types) {
-            let members = &log.members(space)?.logged;
-            let counted = Vec::from_iter(types().filter(|ty| !retention::is_current(members, ty, clock_ms)));
-            if !log.has_room_for(space, counted.into_iter(), most_types) {
-                return refuse(Refusal::TooManyTypes);
-            }
+        if !log.has_room_for(space, types(), most_types)
+            && !retention::fit_beside_periods(log, space, types(), most_types, clock_ms)?
+        {
+            return refuse(Refusal::TooManyTypes);
         }
         if self.paused {
             return Ok(Outcome::Now(self.why_not_now().into()));

@@ -193,8 +193,8 @@ impl Intake {
         let Part { space, standing, batch, .. } = part;
         self.answers.offered += part.records.len() as u64 + u64::from(part.piece.as_ref().is_some_and(|it| it.is_last));
         let gathered = if is_owner_or_tells(ledger, &mut self.answers, conn, space) {
-            let is_member = log.members(space).is_ok_and(|members| members.logged.role(&sender).is_some());
-            self.gathering.add(sender, is_member, part, now)
+            let is_writer = log.members(space).is_ok_and(|members| members.logged.role(&sender) >= Some(Role::Writer));
+            self.gathering.add(sender, is_writer, part, now)
         } else {
             Gathered::NoRoom
         };
@@ -245,7 +245,9 @@ impl Intake {
         }
         load.waiting_bytes += cost;
         self.total.waiting_bytes += cost;
-        self.offered.insert(space);
+        if !log.has_nothing_of(space) {
+            self.offered.insert(space);
+        }
         if !self.waiting.is_empty() || !self.decided.is_empty() || log.has_unsaved(space) {
             replication.offers_overlap(now, offered.records.len(), self.waiting.is_empty());
         }

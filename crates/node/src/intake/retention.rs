@@ -1,6 +1,8 @@
 //! What intake asks of rules of retention, of cutoffs, and of new objects of the types that have them.
 
-use instep_model::{DeviceId, Extension, Members, SpaceId, TypeName, limits::RETAINED_TYPES};
+use std::collections::BTreeSet;
+
+use instep_model::{DeviceId, Extension, Members, RetentionRule, SpaceId, TypeName, limits::RETAINED_TYPES};
 use instep_rules::Cutoff;
 use instep_store::Result;
 use instep_wire::{Record, Refusal};
@@ -91,11 +93,29 @@ pub(super) fn is_sealed(members: &Members, Record { ty, change, .. }: &Record) -
     members.retention(ty).sealed_ms().is_some_and(|end_ms| ty.period_end_ms() <= end_ms) && !change.is_purge()
 }
 
-/// Whether devices whose clocks are right, or behind, now put new objects in this period, or will next. It is admitted
-/// past the limit on types, which the periods of clocks that are ahead may have filled.
-pub(super) fn is_current(members: &Members, period: &TypeName, clock_ms: u64) -> bool {
-    let retention = members.retention(period);
-    let next_ms = || clock_ms.saturating_add(retention.rule().map_or(0, |rule| rule.period_ms()));
-    retention.has_periods()
-        && [0, clock_ms, next_ms()].into_iter().any(|at| retention.period_for(period, at) == *period)
+/// Whether these types are admitted although the space has the `most` that it may, periods included. One writer's wrong
+/// clock can make that many periods, which must not keep out the types and periods of others.
+pub(super) fn fit_beside_periods<'a>(
+    log: &mut Log,
+    space: SpaceId,
+    types: impl Iterator<Item = &'a TypeName>,
+    most: usize,
+    clock_ms: u64,
+) -> Result<bool> {
+    let members = &log.members(space)?.logged;
+    let (plain, odd): (Vec<_>, Vec<_>) =
+        types.filter(|ty| !is_timely(members, ty, clock_ms)).partition(|ty| ty.is_plain());
+    let names = || BTreeSet::from_iter(log.types(space).chain(plain.iter().copied()).map(TypeName::plain_str));
+    let are_known = log.has_room_for(space, plain.iter().copied(), 0);
+    Ok(log.has_room_for(space, odd.into_iter(), most) && (are_known || names().len() <= most))
+}
+
+/// Whether devices whose clocks are right, or behind, have put new objects in this period within `keep`, or will next.
+fn is_timely(members: &Members, period: &TypeName, clock_ms: u64) -> bool {
+    let (retention, end_ms) = (members.retention(period), period.period_end_ms());
+    let is_on_time = |rule: RetentionRule| {
+        let latest_ms = rule.period_end_ms(clock_ms.saturating_add(rule.period_ms()));
+        end_ms.is_multiple_of(rule.period_ms()) && (clock_ms.saturating_sub(rule.keep_ms)..=latest_ms).contains(&end_ms)
+    };
+    retention.has_periods() && (retention.period_for(period, 0) == *period || retention.rule().is_some_and(is_on_time))
 }

@@ -22,6 +22,10 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
+    fn new(space: SpaceId, admin: DeviceId) -> Self {
+        Self { saved: Members::new(space, admin), logged: Members::new(space, admin), deletion: None }
+    }
+
     fn apply_saved(&mut self, change: &Change) {
         self.saved.apply(change);
         if self.saved.is_deleted() {
@@ -34,13 +38,15 @@ pub(super) struct MemberCache {
     admin: DeviceId,
     /// Only for spaces in use.
     loaded: BTreeMap<SpaceId, Membership>,
+    /// For the last space that was asked about, of those that the log has nothing of. Any key can name any number of them.
+    unknown: Option<Membership>,
     /// The names of other spaces that have been read. A space's id is a hash of its name, so that never changes.
     names: RefCell<HashMap<SpaceId, String>>,
 }
 
 impl MemberCache {
     pub fn new(admin: DeviceId) -> Self {
-        Self { admin, loaded: BTreeMap::new(), names: RefCell::default() }
+        Self { admin, loaded: BTreeMap::new(), unknown: None, names: RefCell::default() }
     }
 
     pub fn edit_logged(&mut self, space: SpaceId, edit: &Change) {
@@ -70,8 +76,10 @@ impl Log {
     /// The space's members.
     pub fn members(&mut self, space: SpaceId) -> Result<&Membership> {
         if !self.members.loaded.contains_key(&space) {
-            let none = Members::new(space, self.members.admin);
-            let mut members = Membership { saved: none.clone(), logged: none, deletion: None };
+            let mut members = Membership::new(space, self.members.admin);
+            if self.has_nothing_of(space) {
+                return Ok(self.members.unknown.insert(members));
+            }
             self.read_saved_edits(space, |change| members.apply_saved(change))?;
             members.logged = members.saved.clone();
             for change in self.unsaved_edits(space) {
@@ -118,4 +126,14 @@ impl Log {
         members.apply(&start.changes.first()?.change);
         Some(names.entry(space).or_insert(members.name()?.to_owned()).clone())
     }
+}
+
+#[test]
+fn nothing_is_kept_of_spaces_that_the_log_lacks() {
+    let store = Store::open(instep_disk::SimDisk::new(0).shared(), store::Config::node(0)).unwrap();
+    let mut log = Log::new(store, DeviceId::default(), None, u64::MAX);
+    for space in (0..10).map(|number| SpaceId([number; 32])) {
+        assert_eq!(log.members(space).unwrap().logged, Members::new(space, DeviceId::default()));
+    }
+    assert_eq!(log.members.loaded.len(), 0);
 }

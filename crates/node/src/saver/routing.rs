@@ -89,6 +89,8 @@ impl Saver {
             Frame::Device(ToNode::Recall { space, request, changes }) => {
                 if !self.ledger.is_closed_to(id, space)
                     && let Some(cleared) = Clearance::of(&self.replication, &self.ledger, space)
+                    // The answer would tell a revoked device which objects have been edited since.
+                    && cleared.members(&mut self.log).is_ok_and(|members| members.saved.role(&id).is_some())
                 {
                     self.intake.recall(&self.log, cleared, conn, &changes);
                 }

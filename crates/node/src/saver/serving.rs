@@ -89,7 +89,7 @@ impl Saver {
         feed.visit(&mut self.source(), now);
         self.send_relay_notes(feed);
         self.sightings.add(feed.take_sightings(false, now));
-        if std::mem::take(&mut self.serving.is_sweep_due) {
+        if std::mem::take(&mut self.serving.is_sweep_due) || self.barriers.have_piled_up() {
             let (followed, offered) = (feed.subscriptions(), self.intake.take_offered());
             self.barriers.forget(|space| !followed.contains_key(space) && !self.backups.awaits_barrier(space));
             self.log.sweep(|space| followed.contains_key(space) || offered.contains(space));

@@ -28,6 +28,7 @@ mod refill;
 mod replays;
 mod restorer;
 mod retention;
+mod revoked;
 mod salvage;
 mod saving;
 mod shuffled;

@@ -97,6 +97,7 @@ fn the_present_period_and_the_next_are_admitted_although_wrong_clocks_have_fille
     operator.cluster.save(0, operator.space, &far);
     let verdicts = operator.cluster.decide(0, operator.space, &near);
     assert_eq!(verdicts, [Verdict::Saved, Verdict::Saved, Verdict::Refused(Refusal::TooManyTypes)]);
+    assert_eq!(operator.offer_as(&writer(), &operator.object("invoice".parse().unwrap())), Verdict::Saved);
 }
 
 #[test]
@@ -212,4 +213,19 @@ fn a_lifted_type_takes_names_only_if_no_absent_owner_can_hold_a_cutoff() {
         }
         assert_eq!(operator.offer_as(&writer(), &operator.named("WO-1")), verdict);
     }
+}
+
+/// An open bug: a store never forgets that a type has had a name.
+#[test]
+#[should_panic(expected = "the type expires")]
+fn a_type_expires_once_the_named_object_beside_its_rule_is_erased() {
+    let mut operator = Operator::new();
+    operator.cluster.run(seconds(5));
+    assert_eq!(operator.offer(&keep(1000)), Verdict::Saved);
+    let named = operator.named("WO-1");
+    let change = Change::purge(&admin(), &named.root(operator.space).unwrap()).unwrap();
+    for record in [named, Record { ty: photo(), nonce: None, change }] {
+        assert_eq!(operator.offer_as(&admin(), &record), Verdict::Saved);
+    }
+    assert_eq!(operator.offer(&expire(2000, Some(1000))), Verdict::Saved, "the type expires");
 }

@@ -116,6 +116,13 @@ impl Uploader {
                 self.send_again(last);
             }
             Verdict::ParentMissing | Verdict::Contested => self.put_to_rest(last),
+            // A device that is shut out never gets the deletion. It is told this only of a batch that is all dead.
+            Verdict::Gone if answers.facts.is_denied && membership_agreed && outbox.was_saved(last) => {
+                if outbox.unsaved.contains(&last) {
+                    return Ok(Outcome::Refused(outbox.members(last).collect(), Reason::NotPermitted));
+                }
+                self.take_saved(io, outbox, last);
+            }
             Verdict::Gone => {
                 self.put_to_rest(last);
                 return Ok(Outcome::Gone(last));

@@ -542,20 +542,23 @@ fn cut_off_once_saved(world: &mut World, tablet: Tablet, photo: instep_model::Tr
     world.drop_connections(tablet, None);
 }
 
-/// An open bug: the node refuses the whole of the repeated offer.
 #[test]
-#[should_panic(expected = "saved writes are refused")]
-fn a_saved_batch_is_not_refused_after_a_part_has_expired_and_its_author_is_revoked() {
-    let (mut world, writer, _) = depot(Options::small(22));
-    let tablet = world.join(writer.space, &["photo", "order"]);
-    let photo = fill(&mut world, writer, "photo", 1, None)[0];
-    cut_off_once_saved(&mut world, tablet, photo);
-    expire_all(&mut world, writer.space);
-    world.grant(&[tablet], None);
-    world.run_for(secs(5));
-    world.reconnect(tablet);
-    world.run_for(secs(60));
-    assert_eq!(world.status(tablet).refused, 0, "saved writes are refused");
+fn a_saved_batch_is_not_refused_after_a_part_or_all_has_expired_and_its_author_is_revoked() {
+    for does_all_expire in [false, true] {
+        let (mut world, writer, _) = depot(Options::small(22));
+        if does_all_expire {
+            retain(&mut world, writer.space, "order", true);
+        }
+        let tablet = world.join(writer.space, &["photo", "order"]);
+        let photo = fill(&mut world, writer, "photo", 1, None)[0];
+        cut_off_once_saved(&mut world, tablet, photo);
+        expire_all(&mut world, writer.space);
+        world.grant(&[tablet], None);
+        world.run_for(secs(5));
+        world.reconnect(tablet);
+        world.run_for(secs(60));
+        assert_eq!(world.status(tablet).refused, 0, "saved writes are refused");
+    }
 }
 
 #[test]
