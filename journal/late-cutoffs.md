@@ -25,6 +25,17 @@ The seal and the first time at which a rule was due are left out of `Retention`'
 
 `model::cutoffs` in `crates/rules` plays all stories of ten steps on real members. It finds a loss with each of four parts left out. It has no seals and no roles; the node's tests have those.
 
+## What a tester found in the first version
+
+| what | why | now |
+|---|---|---|
+| `cluster expire` exited with 0 although types had failed | their errors were gathered and never reported | it fails, and names each |
+| a lost seal took later grants with it, even with a whole journal | it was judged like its cutoff | a seal deletes nothing, and always comes back |
+| a shorter `keep` ended the seal of a cutoff that an absent owner held; a repeated lift barred names, and moved the period of keyed writes | every edit of a rule told the time | only the lift of a standing rule does |
+| one node's slow clock refused lifts and seals | the owner that was drawn decided | it takes two |
+
+Their cases are in `checks/bugs/cases/seals.py`.
+
 ## Costs
 
 - A lift or a longer `keep` exits with 1 while an owner is away, although it is saved.
@@ -35,5 +46,6 @@ The seal and the first time at which a rule was due are left out of `Retention`'
 ## What is left
 
 - The objects that were due when an absent owner logged their cutoff still go when it returns.
+- A lost cutoff that is taken back passes over edits since the restore. Refusing all such cutoffs would cost the grants behind them.
 - An edit that only an absent owner has logged is not seen by the second look.
 - Devices of 0.9.0 still use the oldest period after a lift, and show a given-up cutoff's periods only after a restart.

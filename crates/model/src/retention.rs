@@ -191,11 +191,11 @@ impl Retention {
         Extension::Retain { ty: ty.plain(), rule, replaces: tags.take(REPLACED).collect() }
     }
 
-    /// [`Retention::edit_to`], behind an edit that tells the time if a rule ends with it. That ends any seal, and gives
-    /// the objects after a lift [their period](Retention::period_for).
+    /// [`Retention::edit_to`], behind an edit that tells the time if it lifts the rule that stands. That gives later
+    /// objects [their period](Retention::period_for).
     pub fn edits_to(&self, ty: &TypeName, rule: Option<RetentionRule>, clock_ms: u64) -> Vec<Extension> {
         let mut edits = Vec::new();
-        if rule.is_none() || self.rule().is_some() {
+        if rule.is_none() && self.rule().is_some() {
             edits.push(Extension::Expire { ty: ty.plain(), now_ms: self.next_time_ms(clock_ms), cutoff_ms: None });
         }
         edits.push(self.edit_to(ty, rule, &[]));

@@ -2,9 +2,10 @@
 
 use std::{fs, time::Duration};
 
-use instep_model::{Extension, SpaceId};
+use instep_model::{Change, Extension, Heads, Kind, Payload, Retention, Root, SpaceId, TypeName};
 use instep_net::{Client, clock_ms, read_cluster, read_key};
 use instep_server::testing::{block_on, wait_for};
+use instep_wire::Record;
 use serde_json::json;
 
 use super::{
@@ -102,4 +103,36 @@ fn a_revocation_behind_a_cutoff_that_may_not_come_back_is_signed_afresh() {
     shell.run("cluster open c");
     assert_eq!(shell.json(&format!("space retain north {ACCESS}")), json!([]));
     assert_eq!(shell.json(&format!("space list {ACCESS}"))[0]["objects"], 1);
+}
+
+#[test]
+fn a_type_that_fails_is_named_and_holds_up_no_other() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let [_first, _second, third] = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    let (client, space) = admin(&shell);
+    let key = read_key(&shell.path("c/admin.key")).unwrap();
+    // The first is held back under a seal, which cannot be ended while an owner is away.
+    for (ty, even_if_edited) in [("alarm", false), ("note", true)] {
+        let ty = TypeName::new(ty).unwrap();
+        let root = Root { space, ty: ty.in_period(1000), author: key.id(), nonce: [0; 16] };
+        let change = Change::sign(
+            &key,
+            root.id(),
+            Heads::one(root.id().as_change()),
+            0,
+            Kind::Opaque,
+            Payload::Inline("".into()),
+        );
+        let record = Record { ty: root.ty, nonce: Some(root.nonce), change: change.unwrap() };
+        block_on(client.offer(space, &[record])).unwrap();
+        let rule = Retention::default().edit(&ty, Some(3_600_000), even_if_edited, 1);
+        block_on(client.extend_by_all(space, &[rule, Extension::Seal { ty, now_ms: clock_ms(), end_ms: 1000 }]))
+            .unwrap();
+    }
+    drop(third);
+    shell.fails(1, "cluster expire c --yes", "type \"alarm\": writes to its old objects wait");
+    let rules = shell.json(&format!("space retain north {ACCESS}"));
+    assert_eq!([&rules[0]["objects"], &rules[1]["objects"]], [1, 0]);
 }

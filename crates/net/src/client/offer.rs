@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use instep_model::limits::CHUNK_BYTES;
 use instep_model::{ChangeId, PayloadHash, SpaceId, chunk_hash};
-use instep_wire::{PayloadKey, PayloadMessage, PayloadPart, Record, ToDevice, ToNode, Verdict};
+use instep_wire::{PayloadKey, PayloadMessage, PayloadPart, Record, Refusal, ToDevice, ToNode, Verdict};
 
 use super::{Attempts, Client, ClientError, Session};
 
@@ -34,9 +34,16 @@ impl Client {
         let unsaved = records.iter().map(|record| record.change.id()).collect();
         let mut offering = Offering { space, records, unsaved, payload, recent_payloads: Vec::new() };
         let mut attempts = Attempts::new(self, space);
+        let mut slow_node = None;
         loop {
             let (node, unsaved_before) = (attempts.node(), offering.unsaved.len());
-            let Err(error) = offering.attempt(self.session(&node)).await else { return Ok(()) };
+            let Err(mut error) = offering.attempt(self.session(&node)).await else { return Ok(()) };
+            // One node's clock may be the wrong one, so it takes two to refuse a time.
+            if matches!(error, ClientError::Refused(_, Refusal::AheadOfClock))
+                && *slow_node.get_or_insert(node.index) == node.index
+            {
+                error = ClientError::Unavailable;
+            }
             if offering.unsaved.len() < unsaved_before {
                 attempts.progressed();
             }

@@ -45,9 +45,12 @@ pub(super) fn refusal(
     if change.has_name() {
         return Ok((!takes_names(log, space, ty, origin)?).then_some(Refusal::Named));
     }
+    // A refusal of a lost edit takes all later ones with it, so only what deletes is refused then.
+    let is_brought_back = matches!(origin, Origin::BroughtBack(_));
     let (ty, now_ms, rule, end_ms) = match Extension::of(change) {
         Some(Ok(Extension::Retain { ty, rule, .. })) => (ty, rule.map_or(0, |rule| rule.since_ms), rule, None),
         Some(Ok(Extension::Expire { ty, now_ms, cutoff_ms })) => (ty, now_ms, None, cutoff_ms),
+        Some(Ok(Extension::Seal { ty, now_ms, .. })) if is_brought_back => (ty, now_ms, None, None),
         Some(Ok(Extension::Seal { ty, now_ms, end_ms })) => (ty, now_ms, None, Some(end_ms)),
         _ => return Ok(None),
     };
@@ -56,8 +59,7 @@ pub(super) fn refusal(
         Vec::from_iter(log.types(space).filter(|it| it.plain_str() == ty.as_str()).map(TypeName::period_end_ms));
     let members = &log.members(space)?.logged;
     let retention = members.retention(&ty);
-    // A refusal of a lost edit takes all later ones with it, so only what deletes is refused then.
-    if !matches!(origin, Origin::BroughtBack(_)) {
+    if !is_brought_back {
         // Owners decide side by side, so a name can get in beside a rule. The cutoff that would delete it is refused then.
         if has_names && (rule.is_some() || end_ms.is_some()) {
             return Ok(Some(Refusal::Named));

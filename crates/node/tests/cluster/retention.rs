@@ -125,6 +125,8 @@ fn a_device_brings_back_no_cutoff_that_the_rule_forbids_or_that_reaches_objects_
         assert_eq!(operator.offer_as(&writer(), &object), Verdict::Saved);
         let [rule, cutoff] = [keep(1000), expire(2000, Some(1000))].map(|it| edit_after(&operator.last_edit, &it));
         assert_eq!(operator.offer_as(&writer(), &cutoff), GIVE_IT_UP);
+        let lost_seal = edit_after(&operator.last_edit, &seal(1999, 1000));
+        assert_eq!(operator.offer_as(&writer(), &lost_seal), Verdict::Saved, "a seal deletes nothing");
         assert_eq!(operator.offer_as(&writer(), &rule), Verdict::Saved);
         assert_eq!(operator.offer_as(&writer(), &cutoff), if has_undated_object { GIVE_IT_UP } else { Verdict::Saved });
         assert_eq!(operator.cluster.agree(operator.space), u64::from(has_undated_object));

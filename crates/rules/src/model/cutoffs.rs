@@ -180,6 +180,16 @@ fn no_late_cutoff_reaches_what_was_made_with_no_rule_and_no_lift_is_lost_behind_
 }
 
 #[test]
+fn neither_a_shorter_rule_nor_a_repeated_lift_tells_a_time_which_would_end_a_seal_or_move_a_period() {
+    let mut world = World::new(None, 1000);
+    for (keep_ms, told_ms) in [(Some(KEEP_MS), 0), (Some(KEEP_MS - 1), 0), (None, 3000), (None, 3000)] {
+        world.retain(keep_ms);
+        assert_eq!(world.retention().told_ms(), told_ms);
+        world.clock_ms += 1000;
+    }
+}
+
+#[test]
 fn each_part_of_the_rule_for_late_cutoffs_is_needed() {
     for flaw in [Flaw::SilentLift, Flaw::OldestPeriod, Flaw::RuleIsEnough, Flaw::NothingIsSignedAfresh] {
         println!("{flaw:?}: {:?}", World::new(Some(flaw), 1000).counterexample(STEPS).expect("the flaw does no harm"));

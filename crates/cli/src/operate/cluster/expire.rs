@@ -127,8 +127,12 @@ fn report(visits: &[Visit], format: Format) -> Result<()> {
     }
     let expired = lines(visits, "expired");
     format.print(&result, if expired.is_empty() { "nothing has expired".into() } else { expired.join("\n") })?;
-    let failure = |visit: &Visit| Some(format!("\n  {}: {:#}", visit.space.label(), visit.failure.as_ref()?));
-    let failures = String::from_iter(visits.iter().filter_map(failure));
+    let mut failures = String::new();
+    for visit in visits {
+        for failure in visit.failure.iter().chain(&visit.failed_types) {
+            failures += &format!("\n  {}: {failure:#}", visit.space.label());
+        }
+    }
     ensure!(failures.is_empty(), "not all spaces could be seen to:{failures}");
     Ok(())
 }
