@@ -9,7 +9,10 @@
 **Fix.** A run that finds no room prunes and tries again, and payloads go first. That alone would not help a deletion that is made when the disk is
 already full, since no run would commit it. So payloads leave some room, and a run goes on with its changes without them.
 
-**Cost.** Up to 64 MiB stay free. **Left:** if packs or another program fill the disk to its last byte, and no payload is due, there is no room for a
-new catalog.
+**Wrong guess.** That first fix took payloads for all that can fill a disk. A second tester filled it with small changes, and no run committed the
+deletion. So changes leave that room too, and a run that finds none makes a pass that keeps only new members and purges, and moves no cut.
 
-**Tests.** `backups::a_backup_whose_disk_is_full…`, and the case `…never_gives_up_deleted_data`.
+**Cost.** Up to 64 MiB stay free, and while the disk is full each run receives its whole backlog. **Left:** if another program or a quota leaves no byte
+free, and no payload is due, there is no room for a new catalog. On a small disk, the live part of a pack may not fit beside it.
+
+**Tests.** `backups::a_backup_whose_disk_is_full…` and `…full_of_small_changes…`, and the cases `…never_gives_up_deleted_data` and in `full_backups.py`.

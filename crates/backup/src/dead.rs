@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use instep_model::{Deletion, SpaceId};
 use instep_node::backup_protocol::Block;
 use instep_rules::{Cause, Deletions, Listing, Subject};
-use instep_wire::{Offered, PayloadKey, Record};
+use instep_wire::{PayloadKey, Record};
 
-use crate::{Result, archive::decode};
+use crate::{Result, archive::filter};
 
 pub(crate) struct Dead(BTreeMap<SpaceId, Deletions>);
 
@@ -42,20 +42,11 @@ impl Dead {
         })
     }
 
-    /// The block without its dead changes. The rest of each batch stays together.
+    /// The block without its dead changes.
     pub fn take_out_of(&self, block: Block) -> Result<Block> {
         if !self.has_any_in(block.space) {
             return Ok(block);
         }
-        let is_live = |record: &&Record| !self.has_record(block.space, record);
-        let (mut records, mut changes) = (Vec::new(), 0);
-        for batch in decode(&block)?.batches() {
-            Offered::begin_batch(&mut records, batch.iter().filter(is_live).count());
-            for record in batch.iter().filter(is_live) {
-                record.encode(&mut records);
-                changes += 1;
-            }
-        }
-        Ok(Block { changes, records: records.into(), ..block })
+        filter(&block, |record| !self.has_record(block.space, record))
     }
 }

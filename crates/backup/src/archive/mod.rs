@@ -18,7 +18,7 @@ use instep_disk::{Disk, LOCK_FILE, Lock};
 use instep_model::{Deletion, DeviceId};
 use instep_node::backup_protocol::{Block, Parcel};
 use instep_payload::Files;
-use instep_wire::{Offered, PayloadKey};
+use instep_wire::{Offered, PayloadKey, Record};
 use lost_payloads::LostPayloads;
 use pack::PackWriter;
 pub use pruning::Pruned;
@@ -43,6 +43,20 @@ pub struct Archive {
 pub(crate) fn decode(block: &Block) -> Result<Offered> {
     Offered::decode(&block.records, block.space, usize::MAX)
         .map_err(|_| Error::Damaged(format!("a block of space {}", block.space)))
+}
+
+/// A block with only the changes to `keep`. The rest of each batch stays together.
+pub(crate) fn filter(block: &Block, keep: impl Fn(&Record) -> bool) -> Result<Block> {
+    let (mut records, mut changes) = (Vec::new(), 0);
+    for batch in decode(block)?.batches() {
+        let kept = batch.iter().filter(|record| keep(record));
+        Offered::begin_batch(&mut records, kept.clone().count());
+        for record in kept {
+            record.encode(&mut records);
+            changes += 1;
+        }
+    }
+    Ok(Block { changes, records: records.into(), ..*block })
 }
 
 impl Archive {
@@ -102,8 +116,8 @@ impl Archive {
         self.catalog.lacking.iter().filter(move |key| !dead.has_payload(key))
     }
 
-    /// Payloads leave up to 64 MiB free, so that a deletion can still be added, and a pack written again.
-    pub(crate) fn room_for_payloads(&self) -> u64 {
+    /// Objects and payloads leave up to 64 MiB free, so that a deletion can still be added, and a pack written again.
+    pub(crate) fn spare_bytes(&self) -> u64 {
         let room = self.disk.room();
         room.free_bytes.saturating_sub(room.headroom_bytes() / 4)
     }

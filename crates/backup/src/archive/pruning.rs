@@ -144,26 +144,28 @@ impl Archive {
             return Ok(None);
         }
         let mut writer = self.new_pack(pack.run)?;
-        let mut changes_taken_out = reader.index.iter().map(|it| u64::from(it.changes)).sum();
+        let mut changes_kept = 0;
         let mut damaged = Vec::new();
         for listed in reader.index.iter().filter(|it| !is_replaced(it)) {
-            match live_part(listed) {
+            let block = self.read_or_take_spare(pack, &reader, listed);
+            match block.and_then(|block| dead.take_out_of(block)) {
                 Ok(block) if block.changes == 0 => {}
                 Ok(block) => {
-                    changes_taken_out -= u64::from(block.changes);
+                    changes_kept += u64::from(block.changes);
                     writer.add(&block)?;
                 }
                 Err(Error::Damaged(_)) if listed.tier != Tier::Members && dead.has_space(listed.space) => {}
                 Err(Error::Damaged(_)) => {
                     damaged.push(listed.space);
-                    changes_taken_out -= u64::from(listed.changes);
+                    changes_kept += u64::from(listed.changes);
                     writer.add_damaged(&reader, listed)?;
                 }
                 Err(error) => return Err(error),
             }
         }
         let successor = (writer.record_bytes > 0).then(|| writer.finish(&*self.disk)).transpose()?;
-        Ok(Some(Rewritten { successor, changes_taken_out, damaged }))
+        let changes: u64 = reader.index.iter().map(|it| u64::from(it.changes)).sum();
+        Ok(Some(Rewritten { successor, changes_taken_out: changes.saturating_sub(changes_kept), damaged }))
     }
 
     fn replace(&mut self, pack: &Pack, Rewritten { successor, damaged, .. }: Rewritten) -> Result<()> {

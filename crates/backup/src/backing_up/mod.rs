@@ -1,14 +1,17 @@
 //! One run of a backup. Each node makes one pass over its log for all the spaces that it is asked for, side by side with the others.
 
+mod deletions_only;
 mod payloads;
 mod with_pruning;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io::{self, ErrorKind},
     ops::Range,
     time::Duration,
 };
 
+use deletions_only::DeletionsOnly;
 use instep_model::{NodeIndex, OWNERS, SpaceId};
 use instep_node::{
     AdminReply, AdminRequest,
@@ -104,6 +107,7 @@ struct Backup<'a> {
     archive: &'a mut Archive,
     options: &'a BackupOptions,
     began: Now,
+    deletions_only: Option<DeletionsOnly>,
     waiting: BTreeMap<SpaceId, Task>,
     passes: BTreeMap<NodeIndex, Pass>,
     payloads: Payloads,
@@ -120,45 +124,28 @@ pub fn back_up(
     options: &BackupOptions,
     watch: &mut dyn FnMut(&BackedUp),
 ) -> Result<BackedUp> {
-    let began = network.now();
-    archive.require_fork_of(network.map())?;
-    let outcome = BackedUp {
-        failed: vanished(archive, spaces),
-        lost_packs: archive.find_lost_packs()?,
-        damage: if options.is_full { archive.scrub(|_| true)? } else { Vec::new() },
-        ..BackedUp::default()
-    };
     let last_run_ms = archive.catalog.run.time_ms;
-    archive.begin_run(options.time_ms, network.map().era());
-    let catalog = &mut archive.catalog;
-    if options.is_full {
-        catalog.forget_cuts();
-    }
-    let task = |space: &SpaceId| {
-        // The owner that has made a cut repeats nothing after it.
-        let first = catalog.cut(space, &network.map().owners(space)).0.first().map(|position| position.node);
-        (*space, Task { first, ..Task::default() })
-    };
-    let waiting = spaces.iter().map(task).collect();
-    // The scrub has checked all payloads but those that only a damaged block names.
-    let payloads = Payloads::new(network, archive, options.is_full && !outcome.damage.is_empty());
-    let backup = Backup {
-        network,
-        archive,
-        options,
-        began,
-        waiting,
-        passes: BTreeMap::new(),
-        payloads,
-        reached: Vec::new(),
-        outcome,
-    };
-    let mut outcome = backup.run(watch)?;
+    let mut outcome = Backup::new(network, archive, spaces, options)?.run(watch)?;
     // This can take long, so it must not stand in the way of what is new.
     if !options.is_full {
         outcome.damage = archive.scrub_share(last_run_ms)?;
     }
     Ok(outcome)
+}
+
+/// Adds only what those spaces have saved of members and purges, and moves no cut.
+fn take_deletions(
+    network: &mut dyn Network,
+    archive: &mut Archive,
+    spaces: &[SpaceId],
+    options: &BackupOptions,
+) -> Result<()> {
+    let options = BackupOptions { is_full: false, ..options.clone() };
+    let mut backup = Backup::new(network, archive, spaces, &options)?;
+    backup.deletions_only = Some(DeletionsOnly::new(backup.archive)?);
+    backup.payloads = Payloads::default();
+    backup.run(&mut |_| ())?;
+    Ok(())
 }
 
 /// The live spaces of the backup that are not among the cluster's `spaces`.
@@ -170,7 +157,48 @@ fn vanished(archive: &Archive, spaces: &[SpaceId]) -> BTreeMap<SpaceId, String> 
     vanished.map(|space| (*space, why.into())).collect()
 }
 
-impl Backup<'_> {
+impl<'a> Backup<'a> {
+    fn new(
+        network: &'a mut dyn Network,
+        archive: &'a mut Archive,
+        spaces: &[SpaceId],
+        options: &'a BackupOptions,
+    ) -> Result<Self> {
+        let began = network.now();
+        archive.require_fork_of(network.map())?;
+        let outcome = BackedUp {
+            failed: vanished(archive, spaces),
+            lost_packs: archive.find_lost_packs()?,
+            damage: if options.is_full { archive.scrub(|_| true)? } else { Vec::new() },
+            ..BackedUp::default()
+        };
+        archive.begin_run(options.time_ms, network.map().era());
+        let catalog = &mut archive.catalog;
+        if options.is_full {
+            catalog.forget_cuts();
+        }
+        let task = |space: &SpaceId| {
+            // The owner that has made a cut repeats nothing after it.
+            let first = catalog.cut(space, &network.map().owners(space)).0.first().map(|position| position.node);
+            (*space, Task { first, ..Task::default() })
+        };
+        let waiting = spaces.iter().map(task).collect();
+        // The scrub has checked all payloads but those that only a damaged block names.
+        let payloads = Payloads::new(network, archive, options.is_full && !outcome.damage.is_empty());
+        Ok(Self {
+            network,
+            archive,
+            options,
+            began,
+            deletions_only: None,
+            waiting,
+            passes: BTreeMap::new(),
+            payloads,
+            reached: Vec::new(),
+            outcome,
+        })
+    }
+
     fn run(mut self, watch: &mut dyn FnMut(&BackedUp)) -> Result<BackedUp> {
         let mut tick_at = Now::ZERO;
         while !(self.waiting.is_empty() && self.passes.is_empty() && self.payloads.is_idle()) {
@@ -319,7 +347,18 @@ impl Backup<'_> {
         if parcel.read_to.is_some_and(has_read_on) {
             pass.saved_by = self.network.now();
         }
-        self.archive.add(&parcel, pass.saved_by - self.began)?;
+        let delay = pass.saved_by - self.began;
+        if let Some(deletions_only) = &self.deletions_only {
+            if parcel.cuts.is_some() {
+                self.passes.remove(&node);
+            }
+            return self.archive.add(&deletions_only.part_of(&parcel)?, delay);
+        }
+        let bytes: usize = parcel.blocks.iter().map(|block| block.records.len()).sum();
+        if bytes as u64 > self.archive.spare_bytes() {
+            return Err(io::Error::new(ErrorKind::StorageFull, "its disk has no room for more changes").into());
+        }
+        self.archive.add(&parcel, delay)?;
         self.outcome.changes += parcel.blocks.iter().map(|block| u64::from(block.changes)).sum::<u64>();
         for key in parcel.payloads {
             self.payloads.want(self.archive, node, key);

@@ -62,7 +62,7 @@ pub(super) struct Payloads {
     stuck_since: Option<Now>,
     given_up: Vec<Wanted>,
     checks_stored: bool,
-    /// Why no more are fetched. The run still takes its changes, since the deletions among them are what frees room.
+    /// Why no more are fetched. The run still takes its changes, which are smaller.
     no_room: Option<Error>,
 }
 
@@ -128,7 +128,7 @@ impl Payloads {
         line.heard = network.now();
         line.unanswered -= 1;
         if line.answered_chunks == 0 && chunk.is_some() {
-            if line.queue.front().is_some_and(|wanted| wanted.key.len > archive.room_for_payloads()) {
+            if line.queue.front().is_some_and(|wanted| wanted.key.len > archive.spare_bytes()) {
                 return Err(
                     io::Error::new(ErrorKind::StorageFull, "its disk has no room for more large payloads").into()
                 );

@@ -6,7 +6,7 @@ use instep_disk::Disk;
 use instep_model::SpaceId;
 use instep_wire::Now;
 
-use super::{BackedUp, BackupOptions, back_up};
+use super::{BackedUp, BackupOptions, back_up, take_deletions};
 use crate::{Archive, Network, Pruned, Result};
 
 /// Makes a run into the backup on `disk`, and takes out what has been dead or replaced for longer than `undo`.
@@ -19,38 +19,65 @@ pub fn back_up_and_prune(
     undo: Duration,
     watch: &mut dyn FnMut(&BackedUp),
 ) -> Result<(BackedUp, Pruned)> {
-    let admin = network.map().admin;
-    let open = || Archive::open_or_create(disk.clone(), admin);
-    let began = network.now();
-    let time_at = |now: Now| options.time_ms + (now - began).as_millis() as u64;
-    let mut attempt = || -> Result<_> {
-        // An earlier attempt may have left answers on their way.
-        for node in Vec::from_iter(network.map().nodes.iter().map(|node| node.index)) {
-            network.close(node);
-        }
-        let mut archive = open()?;
-        let options = BackupOptions { time_ms: time_at(network.now()), ..options.clone() };
-        let done = back_up(network, &mut archive, spaces, &options, watch)?;
-        let pruned = archive.prune(time_at(network.now()), undo, done.failed.keys().copied().collect())?;
-        Ok((done, pruned))
-    };
-    let no_room = match attempt() {
+    let mut attempts = Attempts { began: network.now(), network, disk, spaces, options, undo };
+    let no_room = match attempts.back_up_and_prune(watch) {
         Err(error) if error.is_disk_full() => error,
         outcome => return outcome,
     };
-
-    let freed = make_room(open()?, options.time_ms, undo)?;
+    let freed = attempts.make_room()?;
     if freed.changes + freed.payloads == 0 {
         return Err(no_room);
     }
-    let (done, mut pruned) = attempt()?;
+    let (done, mut pruned) = attempts.back_up_and_prune(watch)?;
     pruned.changes += freed.changes;
     pruned.payloads += freed.payloads;
     Ok((done, pruned))
 }
 
-/// No run can end, so none can say which spaces to spare. Only what is due goes.
-fn make_room(mut archive: Archive, now_ms: u64, undo: Duration) -> Result<Pruned> {
-    archive.remove_unlisted_packs()?;
-    archive.prune(now_ms, undo, BTreeSet::new())
+struct Attempts<'a> {
+    network: &'a mut dyn Network,
+    disk: Arc<dyn Disk>,
+    spaces: &'a [SpaceId],
+    options: &'a BackupOptions,
+    undo: Duration,
+    began: Now,
+}
+
+impl Attempts<'_> {
+    fn back_up_and_prune(&mut self, watch: &mut dyn FnMut(&BackedUp)) -> Result<(BackedUp, Pruned)> {
+        let (mut archive, options) = self.start_afresh()?;
+        let done = back_up(self.network, &mut archive, self.spaces, &options, watch)?;
+        let pruned = archive.prune(self.now_ms(), self.undo, done.failed.keys().copied().collect())?;
+        Ok((done, pruned))
+    }
+
+    /// No run can end, so none can say which spaces to spare. Only what is due goes.
+    fn make_room(&mut self) -> Result<Pruned> {
+        match self.take_deletions() {
+            // An earlier deletion may be due.
+            Err(error) if error.is_disk_full() => {}
+            outcome => outcome?,
+        }
+        let (mut archive, _) = self.start_afresh()?;
+        archive.prune(self.now_ms(), self.undo, BTreeSet::new())
+    }
+
+    fn take_deletions(&mut self) -> Result<()> {
+        let (mut archive, options) = self.start_afresh()?;
+        archive.remove_unlisted_packs()?;
+        take_deletions(self.network, &mut archive, self.spaces, &options)
+    }
+
+    /// A failed attempt leaves answers on their way, and a catalog in memory that is not the disk's.
+    fn start_afresh(&mut self) -> Result<(Archive, BackupOptions)> {
+        for node in Vec::from_iter(self.network.map().nodes.iter().map(|node| node.index)) {
+            self.network.close(node);
+        }
+        let archive = Archive::open_or_create(self.disk.clone(), self.network.map().admin)?;
+        Ok((archive, BackupOptions { time_ms: self.now_ms(), ..self.options.clone() }))
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.options.time_ms + (self.network.now() - self.began).as_millis() as u64
+    }
 }

@@ -460,3 +460,23 @@ fn a_backup_whose_disk_is_full_takes_a_deletion_and_frees_its_data_when_that_is_
     assert_eq!(Archive::open(dest.shared()).unwrap().lacking_payloads().count(), 0);
     assert_eq!(problems(&dest), [""; 0]);
 }
+
+#[test]
+fn a_backup_that_is_full_of_small_changes_takes_each_erasure_once_and_frees_their_objects() {
+    let (mut world, _, _, writer, dest) = site(Options::small(20));
+    let old = fill(&mut world, writer, "order", 20, Some(10_000));
+    run(&mut world, &dest, 0);
+    dest.set_capacity(Some(dest.used_bytes() + 60_000));
+    fill(&mut world, writer, "order", 15, Some(10_000));
+    for object in old {
+        crate::erasure::erase(&mut world, object);
+    }
+    let files = [1, 2].map(|day| {
+        assert!(back_up_and_prune(&mut world, &dest, day * DAY_MS, UNDO).unwrap_err().is_disk_full());
+        dest.files().len()
+    });
+    assert_eq!(files[0], files[1]);
+    let (done, pruned) = back_up_and_prune(&mut world, &dest, 9 * DAY_MS, UNDO).unwrap();
+    assert_eq!((done.failed.len(), pruned.changes), (0, 20));
+    assert_eq!(world.changes_in_backup(&dest).len(), 22 + 15 + 20);
+}

@@ -130,3 +130,15 @@ fn damage_to_the_pack_with_the_grants_takes_no_later_object_with_it() {
         assert_eq!(objects(&world, space), expected);
     }
 }
+
+#[test]
+fn a_pack_that_is_written_again_gets_its_damaged_grants_from_their_spare_copy() {
+    let (mut world, _, _, writer, dest) = site(Options::small(8));
+    let erased = fill(&mut world, writer, "order", 1, None)[0];
+    run(&mut world, &dest, 0);
+    crate::erasure::erase(&mut world, erased);
+    run(&mut world, &dest, 0);
+    dest.flip_byte("packs/00000001", 20);
+    assert_eq!(prune(&dest, 8).changes, 1);
+    assert_eq!(world.changes_in_backup(&dest).len(), 23);
+}
