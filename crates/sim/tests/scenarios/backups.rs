@@ -480,3 +480,16 @@ fn a_backup_that_is_full_of_small_changes_takes_each_erasure_once_and_frees_thei
     assert_eq!((done.failed.len(), pruned.changes), (0, 20));
     assert_eq!(world.changes_in_backup(&dest).len(), 22 + 15 + 20);
 }
+
+/// A known issue: there is no room for the catalog that would let a pack go.
+#[test]
+#[should_panic(expected = "the deleted space is not freed")]
+fn a_backup_frees_nothing_on_a_disk_without_a_byte_to_spare() {
+    let (mut world, space, _, _, dest) = site(Options::small(21));
+    run(&mut world, &dest, 0);
+    let deletion = world.delete_space(space);
+    world.wait_saved(deletion);
+    run(&mut world, &dest, 1);
+    dest.set_capacity(Some(dest.used_bytes()));
+    back_up_and_prune(&mut world, &dest, 9 * DAY_MS, UNDO).expect("the deleted space is not freed");
+}
