@@ -11,6 +11,7 @@ The folder import had lost [the same 3 s](import-gives-up-on-a-cluster-in-reach.
 Offline it goes on with a note, but with `--wait` it fails: the network could return before the wait, which would then call the dropped rows saved. A batch whose object turns pending later waits and is sent again.
 
 `put --name --wait` had the same mistake, since a command's device has often only just been opened. It now fetches its object first, for one more round trip.
+One fetch was not enough: it takes a slow dial for no network. The first test missed that, since it read the value from the stale device itself.
 
 **Cost.** Offline, a named import waits 30 s and not 3. A paused device does not wait.
 

@@ -4,6 +4,7 @@ use std::{
     fs::File,
     io::{self, Read, Seek},
     path::PathBuf,
+    thread,
     time::Duration,
 };
 
@@ -82,6 +83,8 @@ struct Waiting {
 
 /// How long one request waits, and so how soon a signal is noticed.
 const WAIT_SLICE: Duration = Duration::from_millis(200);
+/// The longest that a put is held back for its device to catch up.
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(30);
 const CUT_OFF: &str = "the write was cut off, and may or may not have been made";
 const QUEUED: &str = "the change is on this device, and stays queued";
 const LEFT: &str = "the write was made, so do not repeat it";
@@ -95,14 +98,24 @@ impl Waiting {
         }
         let (started, id) = (Stopwatch::start(), Root::named(space.id, ty.parse().map_err(bad_input)?, name).id());
         space.client.open(Request::new(Method::POST, "wake"))?;
-        let fetch = space.request(Method::POST, &format!("/objects/{id}/fetch"));
-        let is_current = match space.client.call::<Object>(fetch.query("timeout_ms", self.timeout.as_millis())) {
-            Ok(object) => !object.unchecked,
-            // The put itself fails with any cause that is not the link's.
-            Err(error) => !matches!(code_of(&error), Some(Code::NotHeld | Code::TimedOut)),
+        let patience = self.timeout.min(CATCH_UP_LIMIT);
+        let gets_current = || {
+            let left = patience.saturating_sub(started.elapsed());
+            let fetch = space.request(Method::POST, &format!("/objects/{id}/fetch"));
+            match space.client.call::<Object>(fetch.query("timeout_ms", left.as_millis())) {
+                Ok(object) => !object.unchecked,
+                // The put itself fails with any cause that is not the link's.
+                Err(error) => !matches!(code_of(&error), Some(Code::NotHeld | Code::TimedOut)),
+            }
         };
-        if !is_current {
-            note("the device has not caught up, and goes by what it had");
+        // A fetch takes a dial that is only slow for no network.
+        while !gets_current() {
+            if started.elapsed() >= patience {
+                note("the device has not caught up, and goes by what it had");
+                break;
+            }
+            signals::check()?;
+            thread::sleep(WAIT_SLICE);
         }
         self.timeout = self.timeout.saturating_sub(started.elapsed());
         Ok(())

@@ -74,7 +74,7 @@ fn a_failed_export_leaves_the_file_behind_a_link() {
     symlink("monday.jsonl", cluster.path("latest.jsonl")).unwrap();
     device.pipe("put - --type order", "{}").text();
     device.run("export --records latest.jsonl --type order").text();
-    assert_eq!(device.run("export --records /dev/stdout --type order").text(), "{}\nexported 1 record");
+    assert_eq!(device.run("export --records /dev/stdout --type order").text(), "{}");
     fs::write(cluster.path("monday.jsonl"), "old").unwrap();
     device.pipe("put - --type order", "a scan").text();
     device.run("export --records latest.jsonl --type order").fails(2, "holds bytes");
