@@ -78,11 +78,11 @@ fn strays_go_although_another_erasure_comes_in_each_pause() {
 }
 
 #[test]
-fn more_erasures_than_a_round_takes_need_no_pause_and_a_few_reads_each() {
+fn more_erasures_than_a_round_takes_need_no_pause_and_about_one_read_each() {
     let disk = SimDisk::new(0);
     let mut store = device(&disk, 1 << 20);
     // No type grows enough to learn a dictionary.
-    let roots = Vec::from_iter((0..17_000).map(|number| root(&ty(&format!("type{}", number % 20)), number)));
+    let roots = Vec::from_iter((0..17_000).map(|number| root(&ty(&format!("type{}", number % 40)), number)));
     for root in &roots {
         hold(&mut store, root, "personal").unwrap();
     }
@@ -94,7 +94,7 @@ fn more_erasures_than_a_round_takes_need_no_pause_and_a_few_reads_each() {
     store.commit().unwrap();
     let reads = wipe_for_one_pause(&mut store, &disk);
     assert!(!has(&disk, "personal") && !store.is_wiping());
-    assert!(reads < 3 * roots.len() as u64, "{reads}");
+    assert!(reads < roots.len() as u64 * 3 / 2, "{reads}");
 }
 
 #[test]
