@@ -55,8 +55,13 @@ impl Local {
         let dead = queued.filter(|(_, queued)| queued.id != queued.tree.erased_head()).map(|(seq, _)| seq).collect();
         self.drop_dead(core, dead, Death::Erased)?;
         self.drop_refused(core, erased)?;
+        self.wipe_dead_writes(core)
+    }
+
+    /// Has them wiped from the outbox's files, and from tables, which show queued changes too.
+    fn wipe_dead_writes(&self, core: &mut Core) -> Result<()> {
         core.store.wipe_outbox();
-        Ok(())
+        self.trees.note_erasure(core)
     }
 
     /// Takes out the changes of periods that have expired. That can be more than a commit holds, so the latest go first.
@@ -77,7 +82,7 @@ impl Local {
             fits
         });
         core.clock.again();
-        core.store.wipe_outbox();
+        self.wipe_dead_writes(core)?;
         self.purges.review_again();
         self.drop_dead(core, slice.collect(), Death::Expired)
     }

@@ -129,7 +129,7 @@ impl Trees {
         Ok(())
     }
 
-    pub(super) fn note_erasure(&self, core: &mut Core) -> Result<()> {
+    pub fn note_erasure(&self, core: &mut Core) -> Result<()> {
         let mark = core.store.committed() + 1;
         if self.last_erasure(core)? != mark {
             Table::LastErasure.put(&mut core.store, self.space, &[], &mark)?;

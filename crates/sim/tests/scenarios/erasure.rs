@@ -568,6 +568,26 @@ fn return_after_an_erasure_and_an_expiry(are_nodes_refilled: bool) {
 }
 
 #[test]
+fn tables_are_wiped_when_an_object_expires_that_was_only_in_the_outbox() {
+    let (mut world, space, _) = cluster(packing(18));
+    let tablet = world.join(space, &["order"]);
+    retain(&mut world, space, "order", true);
+    world.sync(tablet);
+    world.isolate(tablet);
+    world.create(tablet, "order");
+    let other = world.join(space, &["order"]);
+    world.sync(other);
+    personal(&mut world, other);
+    expire_all(&mut world, space);
+    world.run_for(secs(10));
+    world.crash(tablet, Crash::Kill);
+    world.reconnect(tablet);
+    world.start(tablet);
+    world.sync(tablet);
+    assert_ne!(world.replica(tablet).last_erasure(space).unwrap(), 0);
+}
+
+#[test]
 fn the_refused_list_gives_up_what_was_erased_before_it_expired_and_keeps_what_has_only_expired() {
     return_after_an_erasure_and_an_expiry(false);
 }
