@@ -23,6 +23,9 @@ A returning owner cannot judge its last records again, since a co-owner may have
 
 The seal and the first time at which a rule was due are left out of `Retention`'s encoding, since offers bear a hash of that. Whoever needs them reads the membership's history.
 
+The simulator's operator opened a restored cluster before its lost cutoffs were saved again, which `cluster open` never does. In seed 359 a tablet came first, and the space closed a second time with nobody to open it.
+That operator now waits. So the seeds no longer meet a refused cutoff, and they sign no seals either.
+
 `model::cutoffs` in `crates/rules` plays all stories of ten steps on real members. It finds a loss with each of four parts left out. It has no seals and no roles; the node's tests have those.
 
 ## What a tester found in the first version
@@ -33,6 +36,8 @@ The seal and the first time at which a rule was due are left out of `Retention`'
 | a lost seal took later grants with it, even with a whole journal | it was judged like its cutoff | a seal deletes nothing, and always comes back |
 | a shorter `keep` ended the seal of a cutoff that an absent owner held; a repeated lift barred names, and moved the period of keyed writes | every edit of a rule told the time | only the lift of a standing rule does |
 | one node's slow clock refused lifts and seals | the owner that was drawn decided | it takes two |
+| a tablet sent 400 kB of sealed edits again every few seconds | the pause of contested batches ended at 10 s | their size adds to it, by at most half of the wait so far |
+| a tablet brought back the rule that `restore --until` had undone, and the timer deleted all again | only cutoffs are refused | `--until` works only in a separate cluster |
 
 Their cases are in `checks/bugs/cases/seals.py`.
 

@@ -61,7 +61,8 @@ def _is_edit_saved(tablet: Device, reading: str, seconds: int = 5) -> bool:
     return bool(tablet.call("POST", path, {"n": time.time()})[1].get("saved"))
 
 
-def _rebuild_and_restore(rig: Rig, *more: str) -> None:
+def _rebuild_and_restore(rig: Rig, *more: str) -> bool:
+    """Returns whether it was done. Only `--until` may be refused."""
     addresses = [node.address for node in rig.nodes]
     for node in rig.nodes:
         node.wipe()
@@ -69,9 +70,13 @@ def _rebuild_and_restore(rig: Rig, *more: str) -> None:
     for _ in addresses:
         rig.new_node().start()
     rig.ready()
-    rig.instep("cluster", "restore", rig.cluster, rig.folder / "backup", "--yes", *more)
+    restored = rig.attempt("cluster", "restore", rig.cluster, rig.folder / "backup", "--yes", *more)
+    if restored.code != 0:
+        need("--until" in more and "--separate" in restored.error, f"the restore succeeds: {restored}")
+        return False
     rig.instep("cluster", "status", rig.cluster)
     rig.instep("cluster", "open", rig.cluster)
+    return True
 
 
 def _set_a_clock_back(rig: Rig) -> None:
@@ -163,7 +168,8 @@ def tablet_brings_back_the_mistaken_rule_that_a_restore_has_undone(rig: Rig) -> 
     if not rig.is_control:
         tablet.sync()
         tablet.stop()
-    _rebuild_and_restore(rig, "--until", before)
+    if not _rebuild_and_restore(rig, "--until", before):
+        return False, "a restore to a time is refused in the cluster that the tablet calls"
     newcomer = rig.device("newcomer")
     need(all(map(newcomer.has, readings)), "the readings are back")
     need(not json.loads(rig.instep("space", "retain", "yard", "--json", *rig.admin)), "no rule is in force")

@@ -25,6 +25,8 @@ mod verdicts;
 mod vouching;
 mod window;
 
+use std::time::Duration;
+
 use instep_model::NodeIndex;
 use instep_wire::{ConnId, Now, PayloadKey, RequestId, Standing};
 
@@ -51,8 +53,19 @@ use crate::{
 /// The pause of the batches that are [`OfferState::Resting`].
 #[derive(Debug, Default)]
 struct Rest {
+    /// The size of the batches that were contested in this pause.
+    contested_bytes: usize,
     outage: Outage,
     has_begun: bool,
+}
+
+impl Rest {
+    /// A seal or a claim can stand for an hour, and each try sends all its batches again. So their size adds to the pause,
+    /// by at most half of the wait so far.
+    fn until(&self) -> Now {
+        let for_bytes = Duration::from_secs_f64(self.contested_bytes as f64 / probing::BYTES_PER_S);
+        self.outage.until + for_bytes.min(self.outage.length(self.outage.until) / 2)
+    }
 }
 
 /// One space's offers.
@@ -166,7 +179,7 @@ impl Uploader {
 
     /// Offers the resting batches at once, because what they waited for may have come.
     pub fn end_rest(&mut self) {
-        self.rest = Rest { outage: Outage::default(), has_begun: self.offers.is_any_resting() };
+        self.rest = Rest { has_begun: self.offers.is_any_resting(), ..Rest::default() };
     }
 
     fn put_to_rest(&mut self, last: Seq) {

@@ -24,7 +24,7 @@ const LOST_BYTES: usize = 32 << 10;
 const OUTAGE_SHARE: u32 = 12;
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// Probes take no more of the link than this. A batch in parts is sent to each owner only once.
-const BYTES_PER_S: f64 = 8192.0;
+pub(super) const BYTES_PER_S: f64 = 8192.0;
 
 #[derive(Debug, Default)]
 pub(super) struct Probing {

@@ -83,7 +83,8 @@ impl Uploader {
             if !std::mem::replace(&mut self.rest.has_begun, true) {
                 io.pause(&mut self.rest.outage);
             }
-            if io.clock().due(self.rest.outage.until) {
+            if io.clock().due(self.rest.until()) {
+                self.rest.contested_bytes = 0;
                 self.offers.wake_resting();
             }
         }

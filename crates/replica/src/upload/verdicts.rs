@@ -115,7 +115,11 @@ impl Uploader {
                 self.told_standing = Some((io.standing(), standing));
                 self.send_again(last);
             }
-            Verdict::ParentMissing | Verdict::Contested => self.put_to_rest(last),
+            Verdict::ParentMissing => self.put_to_rest(last),
+            Verdict::Contested => {
+                self.rest.contested_bytes += outbox.size(last).bytes;
+                self.put_to_rest(last);
+            }
             // A device that is shut out never gets the deletion. It is told this only of a batch that is all dead.
             Verdict::Gone if answers.facts.is_denied && membership_agreed && outbox.was_saved(last) => {
                 if outbox.unsaved.contains(&last) {
