@@ -6,7 +6,7 @@
 
 **Cause.** Only commands with the cluster's key wrote the journal, and a missing journal read as an empty one.
 
-**Fix.** `cluster repair` copies the cluster's revocations, lesser roles and erasures into the journal. Copying at each backup would miss those after the last run, which are the ones at risk.
+**Fix.** `cluster repair` copies the cluster's revocations, lesser roles, deletions and rules into the journal. At first it left out rules and deleted spaces, and a tester lost ten objects to a rule that had been lifted from another folder. Copying at each backup would miss those after the last run, which are the ones at risk.
 
 A copy may be older than an entry that a command writes at the same time. So it takes only the file number after the last that was read, and is dropped if that is taken. With that, a copy is an ordinary entry, which 0.9.0 reads too.
 

@@ -6,10 +6,10 @@
 
 **Cause.** The journal had an entry only for each space that the nodes had at that moment. An interrupted command wrote none at all.
 
-**Fix.** The command first writes one entry for all spaces. It is repeated in every closed space that has no later entry for that device, and a grant from that folder needs `--reinstate`.
+**Fix.** The command first writes one entry for all spaces. It is repeated in every closed space that has no later entry for that device, and a grant from that folder needs `--reinstate`. `cluster repair` applies it to open spaces that have the device as a member.
 
 We first meant to apply it only to spaces that were created before it. That would let two machines' clocks decide who gets in.
 
-**Cost.** If a space's own admin has enrolled the device in a later space, a restore revokes it there too.
+**Cost.** If a space's own admin has enrolled the device in a later space, it is revoked there too, and has to be reinstated.
 
 **Test.** `journal::a_device_that_was_revoked_everywhere_stays_out…` in `crates/cli`.

@@ -8,7 +8,7 @@
 
 **Fix.** `status` and `repair` compare the open spaces with the journal, and `expire` does so for rules. `repair` repeats lost revocations and limits. It deletes nothing, since devices may have saved since, and an entry may be a drill's. `open` repeats erasures and rules once they have been shown.
 
-In an open space a lost limit counts only if a device exceeds it. 0.9.0 had left the others unrepeated at each restore, and they would have looked like a rollback after the upgrade.
+Our first version counted a lost limit only if the device exceeded it, since 0.9.0 had left the others unrepeated at each restore. Testers broke that in both directions. A lost demotion that nothing exceeded yet was overwritten by a copy, and the tablet then brought back its admin's grant. And a stale entry of 0.9.0 demoted a writer that had been enrolled anew. Now every lost limit is capped at once, but for grants by 0.9.0, which the first `repair` replaces with copies.
 
 **Cost.** `status` makes a connection or more for each space that has entries. A revoked device still gets in until the next `repair`, and a rollback that loses no entry goes unnoticed.
 

@@ -13,11 +13,8 @@ def _put(device: Device, row: Json, query: str = "") -> Json:
     return written
 
 
-@case(25)
-def a_saved_sign_off_gives_way_to_a_later_put_after_a_restore(rig: Rig) -> Seen:
-    """Its author and the office hold the sign-off, and connect a moment after the rival.
-
-    If all three are online when the cluster is opened, the rival still wins most of the time."""
+def _restore_beside_a_rival_put(rig: Rig, absence: float) -> Seen:
+    """Those who hold the saved sign-off stay away until the rival is saved, or for so many seconds."""
     rig.start()
     ada, ben, office = rig.device("ada"), rig.device("ben"), rig.device("office", role="reader")
     rig.instep("space", "grant", rig.space, ada.id, ben.id, "--role", "writer", "--create-only", "signoff", *rig.admin)
@@ -45,7 +42,7 @@ def a_saved_sign_off_gives_way_to_a_later_put_after_a_restore(rig: Rig) -> Seen:
         rig.offline(device)
     rig.open()
     ben.wake()
-    waited(ben.is_saved, 2, 0.02)
+    waited(ben.is_saved, absence, 0.02)
     for device in (ada, office):
         rig.online(device)
         device.wake()
@@ -62,6 +59,19 @@ def a_saved_sign_off_gives_way_to_a_later_put_after_a_restore(rig: Rig) -> Seen:
     values = [device.get(first["id"]).get("value") for device in (ada, office)]
     refused = [device.status()["refused"] for device in (ada, office, ben)]
     return is_lost, f"ada and the office show {values}; ada, the office and ben list {refused} changes as refused"
+
+
+@case(25)
+def a_saved_sign_off_gives_way_to_a_later_put_after_a_restore(rig: Rig) -> Seen:
+    """Its author and the office hold the sign-off, and connect a moment after the rival.
+
+    If all three are online when the cluster is opened, the rival still wins most of the time."""
+    return _restore_beside_a_rival_put(rig, 2)
+
+
+@case(160)
+def a_saved_sign_off_whose_holders_return_late_loses_its_name_after_a_restore(rig: Rig) -> Seen:
+    return _restore_beside_a_rival_put(rig, 150)
 
 
 @case(25)

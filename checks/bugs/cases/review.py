@@ -10,7 +10,7 @@ import time
 from catalogue import Seen, case
 from network import Link
 from processes import Node
-from rig import Rig
+from rig import Ran, Rig
 from waits import NEVER, aside, need, now, say, shell, until
 
 UNITS_USER = 4321
@@ -75,7 +75,8 @@ def interrupted_space_delete_takes_all_that_was_saved_since(rig: Rig) -> Seen:
     tablet = rig.device("tablet")
     crashed = _crash_in(rig, link, "space", "delete", "yard", "--yes", *rig.admin)
     is_saved = tablet.time_to_save("order", {"n": 1}, 15) < NEVER
-    is_shown = "may yet take effect" in rig.instep("cluster", "status", rig.cluster)
+    status = rig.instep("cluster", "status", rig.cluster)
+    is_shown = "may yet take effect" in status and "cannot save" in status
     crashed.start()
     rig.ready()
     rig.instep("cluster", "repair", rig.cluster)
@@ -88,8 +89,8 @@ def interrupted_space_delete_takes_all_that_was_saved_since(rig: Rig) -> Seen:
     return is_deleted and (is_saved or not is_shown or not is_journalled), seen
 
 
-@case(40)
-def revoked_admin_lets_a_device_in_after_the_members_were_checked(rig: Rig) -> Seen:
+def _revoke_an_admin_beside_its_hidden_grant(rig: Rig) -> tuple[bool, Ran]:
+    """Gives whether the grant has taken effect afterwards, and what the revocation said."""
     link = _far_apart(rig)
     admin, guest = rig.enrol("admin", role="admin"), rig.enrol("guest", role=None)
     key = admin.data / "device.key"
@@ -102,7 +103,19 @@ def revoked_admin_lets_a_device_in_after_the_members_were_checked(rig: Rig) -> S
     need(rig.is_healthy(60), "the cluster is healthy again")
     time.sleep(2)
     is_in = guest.id in rig.instep("space", "members", "yard", "--json", *rig.admin)
+    return is_in, revoked
+
+
+@case(40)
+def revoked_admin_lets_a_device_in_after_the_members_were_checked(rig: Rig) -> Seen:
+    is_in, revoked = _revoke_an_admin_beside_its_hidden_grant(rig)
     return is_in and revoked.code == 0, f"the guest is a member: {is_in}; the revocation said: {revoked}"
+
+
+@case(40)
+def grant_on_a_crashed_owner_takes_effect_after_its_admin_was_revoked(rig: Rig) -> Seen:
+    is_in, revoked = _revoke_an_admin_beside_its_hidden_grant(rig)
+    return is_in, f"the guest is a member: {is_in}; the revocation exited with {revoked.code}"
 
 
 @case(40)

@@ -42,9 +42,9 @@ pub enum Intent {
         /// The only types that a writer has.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         rights: Option<TypeRights>,
-        /// Whether it is a plain grant, which ends no revocation. 0.9.0 did not tell those from reinstatements.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        keeps_revocations: bool,
+        /// Whether it ends a revocation. It is `None` in the entries of 0.9.0, which all did.
+        #[serde(default)]
+        reinstates: Option<bool>,
     },
     /// The space is deleted.
     DeleteSpace,
@@ -84,12 +84,12 @@ impl Intent {
     /// These devices have at most this grant, or none. One that has been revoked stays so.
     pub fn limit(devices: Vec<DeviceId>, grant: Option<&Grant>) -> Self {
         let rights = grant.and_then(Grant::types).cloned();
-        Self::Limit { devices, role: grant.map(Grant::role), rights, keeps_revocations: grant.is_some() }
+        Self::Limit { devices, role: grant.map(Grant::role), rights, reinstates: Some(false) }
     }
 
     /// These devices have at most this grant, and are revoked no longer.
     pub fn reinstate(devices: Vec<DeviceId>, grant: &Grant) -> Self {
-        Self::Limit { devices, role: Some(grant.role()), rights: grant.types().cloned(), keeps_revocations: false }
+        Self::Limit { devices, role: Some(grant.role()), rights: grant.types().cloned(), reinstates: Some(true) }
     }
 
     /// The grant in an [`Intent::Limit`].

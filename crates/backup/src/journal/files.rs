@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
@@ -56,8 +56,8 @@ fn write_file(folder: &Path, number: u64, entries: &[Entry]) -> io::Result<bool>
     let lines = entries.iter().map(serde_json::to_string).collect::<Result<Vec<_>, _>>()?.join("\n");
     durable::make_subfolder(&folder.join(FOLDER))?;
     let path = Journal::path(folder, number);
-    let draft = durable::draft_of(&path)?;
-    fs::write(&draft, lines)?;
+    let mut draft = durable::draft_of(&path)?;
+    draft.write_all(lines.as_bytes())?;
     match durable::keep_new(draft, &path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
         kept => kept.map(|()| true),

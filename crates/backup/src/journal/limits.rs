@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{ChangeId, DeviceId, Grant, Members, SpaceId};
+use instep_model::{ChangeId, DeviceId, Members, SpaceId};
 
 use super::{ALL_SPACES, Filed, Gap, Intent, Journal};
 
 /// Which limits are held against a space.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Reach {
-    /// For an open one: those that it has lost, and that take a right away now.
+    /// For an open one: those that it has lost, and the revocations for all spaces that name a member.
     Open,
-    /// For a closed one: all, since devices may yet bring back higher grants. That includes the revocations for all spaces.
+    /// For a closed one: all that it lacks.
     Closed,
 }
 
@@ -24,21 +24,25 @@ struct Limits<'a> {
     grant: Option<&'a Filed>,
 }
 
+/// Whether it is a grant by 0.9.0. That left some unrepeated at a restore, and did not record it if their devices were enrolled anew.
+fn may_be_outdated(filed: &Filed) -> bool {
+    matches!(filed.entry.intent, Intent::Limit { role: Some(_), reinstates: None, .. })
+}
+
 impl Journal {
-    fn limits(&self, space: SpaceId, reach: Reach) -> BTreeMap<DeviceId, Limits<'_>> {
-        let mut entries = Vec::from_iter(self.of(space));
-        if reach == Reach::Closed {
-            entries.extend(self.of(ALL_SPACES));
-            entries.sort_by_key(|filed| filed.file);
-        }
+    fn limits(&self, space: SpaceId) -> BTreeMap<DeviceId, Limits<'_>> {
+        let mut entries = Vec::from_iter(self.of(space).iter().chain(self.of(ALL_SPACES)));
+        entries.sort_by_key(|filed| filed.file);
         let mut all = BTreeMap::<_, Limits<'_>>::new();
         for filed in entries {
-            let Intent::Limit { devices, role, keeps_revocations, .. } = &filed.entry.intent else { continue };
+            let Intent::Limit { devices, role, reinstates, .. } = &filed.entry.intent else { continue };
             for device in devices {
                 let limits = all.entry(*device).or_default();
                 *limits = match role {
                     None => Limits { revocation: Some(filed), grant: None },
-                    Some(_) if *keeps_revocations => Limits { revocation: limits.revocation, grant: Some(filed) },
+                    Some(_) if *reinstates == Some(false) => {
+                        Limits { revocation: limits.revocation, grant: Some(filed) }
+                    }
                     Some(_) => Limits { revocation: None, grant: Some(filed) },
                 };
             }
@@ -48,12 +52,12 @@ impl Journal {
 
     /// The devices that have a limit in a space.
     pub fn limited(&self, space: SpaceId) -> BTreeSet<DeviceId> {
-        self.limits(space, Reach::Closed).into_keys().collect()
+        self.limits(space).into_keys().collect()
     }
 
     /// Those of them that are revoked, but not by one of these `edits`.
     pub fn lacking_revocations(&self, space: SpaceId, edits: &BTreeSet<ChangeId>) -> BTreeSet<DeviceId> {
-        let mut all = self.limits(space, Reach::Closed);
+        let mut all = self.limits(space);
         all.retain(|_, limits| limits.revocation.is_some_and(|filed| filed.is_lost(edits)));
         all.into_keys().collect()
     }
@@ -66,12 +70,15 @@ impl Journal {
         reach: Reach,
     ) -> Vec<Gap> {
         let mut by_grant = BTreeMap::new();
-        for (device, Limits { revocation, grant }) in self.limits(space, reach) {
+        for (device, Limits { revocation, grant }) in self.limits(space) {
             let Some(lost) = revocation.into_iter().chain(grant).find(|filed| filed.is_lost(edits)) else { continue };
-            let limit = lost.entry.intent.grant();
-            let is_kept = |limit: &Grant| members.grant(&device).is_none_or(|grant| grant.within(limit) == grant);
-            if reach == Reach::Closed || !limit.as_ref().is_some_and(is_kept) {
-                by_grant.entry(limit).or_insert((lost, Vec::new())).1.push(device);
+            let counts = match reach {
+                Reach::Closed => true,
+                Reach::Open if lost.entry.space == ALL_SPACES => members.role(&device).is_some(),
+                Reach::Open => !may_be_outdated(lost),
+            };
+            if counts {
+                by_grant.entry(lost.entry.intent.grant()).or_insert((lost, Vec::new())).1.push(device);
             }
         }
         by_grant.into_iter().map(|(grant, (lost, devices))| lost.gap(Intent::limit(devices, grant.as_ref()))).collect()
@@ -79,7 +86,7 @@ impl Journal {
 
     /// What a space's `members` say of roles, and the journal does not. The space must have lost none of its entries.
     pub fn unrecorded_limits(&self, space: SpaceId, members: &Members) -> Vec<Intent> {
-        let mut all = self.limits(space, Reach::Closed);
+        let mut all = self.limits(space);
         all.retain(|device, _| members.has_named(device));
         for device in members.lowered() {
             all.entry(device).or_default();
@@ -89,9 +96,10 @@ impl Journal {
             let grant = members.grant(&device);
             let is_recorded = match (limits.revocation, &grant) {
                 (revocation, None) => revocation.is_some(),
-                // It may never have reached this space. Only the operator ends it.
-                (Some(revocation), Some(_)) => revocation.entry.space == ALL_SPACES,
-                (None, Some(_)) => limits.grant.is_some_and(|filed| filed.entry.intent.grant() == grant),
+                (Some(_), Some(_)) => false,
+                (None, Some(_)) => {
+                    limits.grant.is_some_and(|filed| filed.entry.intent.grant() == grant && !may_be_outdated(filed))
+                }
             };
             if !is_recorded {
                 groups.entry(grant).or_default().push(device);

@@ -1,8 +1,8 @@
 //! Deletions whose outcome is not known yet. Each has a file from before it is sent, which no restore repeats.
 
 use std::{
-    fs::{self, File, TryLockError},
-    io::{self, ErrorKind},
+    fs::{File, TryLockError},
+    io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
 };
 
@@ -29,8 +29,8 @@ impl Pending {
     pub fn begin(folder: &Path, entry: Entry, random: u64) -> io::Result<Self> {
         durable::make_subfolder(&folder.join(FOLDER))?;
         let path = folder.join(FOLDER).join(format!("{NAME_START}{random:016x}.json"));
-        let draft = durable::draft_of(&path)?;
-        fs::write(&draft, serde_json::to_string(&entry)?)?;
+        let mut draft = durable::draft_of(&path)?;
+        draft.write_all(&serde_json::to_vec(&entry)?)?;
         let lock = draft.as_file().try_clone()?;
         // Without locks, a running command passes for an interrupted one. It still makes its entry when it ends.
         _ = lock.try_lock();

@@ -103,3 +103,13 @@ fn a_pending_deletion_is_interrupted_once_its_command_is_gone_and_is_never_repea
     interrupted().remove(0).end().unwrap();
     assert!(interrupted().is_empty());
 }
+
+#[test]
+fn an_open_space_is_held_to_every_lost_limit_but_the_grants_of_0_9_0() {
+    let limit = Intent::limit(vec![DEVICE], Some(&WRITER));
+    assert_eq!(lacking_grants(&journal_of([entry(1, limit)]), &[], Reach::Open), [Some(WRITER)]);
+    for (role, lacking) in [(Some("writer"), Vec::new()), (None, vec![None])] {
+        let old = serde_json::from_value(serde_json::json!({"limit": {"devices": [DEVICE], "role": role}})).unwrap();
+        assert_eq!(lacking_grants(&journal_of([entry(1, old)]), &[], Reach::Open), lacking);
+    }
+}

@@ -317,7 +317,16 @@ async fn set_grant(access: &Access, whom: Whom, grant: Option<&Grant>, reinstate
     if grant.is_some() && !labels.is_empty() {
         client.set_labels(space, &labels).await.context("the grant is saved, but not the labels; run this again")?;
     }
-    if grant != Some(&Grant::Role(Role::Admin)) && was_any_admin(&before, &devices) {
+    let may_end_an_admin = match grant.map(Grant::role) {
+        None => was_any_admin(&before, &devices),
+        Some(Role::Admin) => false,
+        // A list of former admins alone is the repeat of a demotion.
+        Some(_) => {
+            devices.iter().any(|device| before.role(device) == Some(Role::Admin))
+                || devices.iter().all(|device| was_any_admin(&before, &[*device]))
+        }
+    };
+    if may_end_an_admin {
         client.hear_all_owners(space).await.context(ADMIN_IN_DOUBT)?;
     }
     let unchanged = devices.iter().filter(|device| before.grant(device).as_ref() == grant).count();

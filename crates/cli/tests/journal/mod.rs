@@ -225,3 +225,31 @@ fn an_admin_is_revoked_beside_an_absent_owner_but_that_is_no_success_yet() {
         shell.run(line);
     }
 }
+
+#[test]
+fn a_repair_takes_up_what_was_done_from_another_folder() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let (nodes, stolen) = ([0, 1, 2].map(&start), generate_key().id());
+    for space in ["north", "south"] {
+        shell.run(&format!("space create {space} {ACCESS}"));
+    }
+    shell.run(&format!("space grant north {stolen} --role writer {ACCESS}"));
+    shell.run(&format!("space retain north --type reading --keep 1d --yes {ACCESS}"));
+    shell.run("cluster backup c b");
+    in_shell(&shell, "cp -a c second");
+    shell.run(&format!("cluster revoke c {stolen}"));
+    let grant = format!("grant west {stolen} --role writer");
+    for line in ["retain north --type reading --keep forever", "delete south --yes", "create west", &grant] {
+        shell.run(&format!("space {line} --cluster second/cluster.toml --admin second/admin.key"));
+    }
+    shell.run("cluster status second --wait 30");
+    shell.run("cluster repair c");
+    assert_eq!(members(&shell, "west"), "");
+    drop(nodes);
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.run("cluster restore c b --yes");
+    assert_eq!(shell.json(&format!("space retain north {ACCESS}")), json!([]));
+    assert_eq!(shell.json(&format!("space list --deleted {ACCESS}"))[0]["name"], "south");
+}

@@ -86,16 +86,25 @@ fn a_restore_that_has_stopped_is_not_ended_by_one_of_another_space_or_source() {
     shell.run("cluster backup c b");
     in_shell(&shell, "cp -a b other");
     // This is what a restore leaves that is killed.
-    shell.run("cluster restore c b --space north --yes");
-    let progress = fs::read_to_string(shell.path("c/restores.json")).unwrap();
-    let begun = format!("\"begun_from\": {}", json!([shell.path("b").canonicalize().unwrap()]));
-    fs::write(shell.path("c/restores.json"), progress.replace("\"begun_from\": []", &begun)).unwrap();
+    let interrupt = || {
+        shell.run("cluster restore c b --space north --yes");
+        let progress = fs::read_to_string(shell.path("c/restores.json")).unwrap();
+        let begun = format!("\"begun_from\": {}", json!([shell.path("b").canonicalize().unwrap()]));
+        fs::write(shell.path("c/restores.json"), progress.replace("\"begun_from\": []", &begun)).unwrap();
+    };
 
+    interrupt();
     for other in ["b --space south", "other --space north"] {
         shell.run(&format!("cluster restore c {other} --yes"));
         shell.fails(1, "cluster open c", "the restore of \"north\" from");
     }
     shell.run("cluster restore c ./b/ --space north --yes");
+    shell.run("cluster open c");
+
+    interrupt();
+    shell.run(&format!("space delete north --yes {ACCESS}"));
+    shell.run("cluster restore c b --yes");
+    once_recovered(&shell, "c");
     shell.run("cluster open c");
 }
 

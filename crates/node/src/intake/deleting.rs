@@ -52,6 +52,11 @@ pub(super) fn contest(ledger: &Ledger, cleared: Clearance<'_>, claim: Option<Cla
 }
 
 impl Intake {
+    /// Whether all writes to a space wait for an owner that may have its deletion.
+    pub fn is_held_by_a_deletion(log: &Log, replication: &Replication, space: SpaceId, now: Now) -> bool {
+        replication.has_lingering_claim(space, name_of(space.0), now) && !log.store.is_deleted(space)
+    }
+
     /// Claims the deletions of an offer whose round has yet to begin. Nobody but an admin can hold up writes that way.
     pub(super) fn claim_deletions(
         &mut self,

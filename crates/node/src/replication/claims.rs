@@ -155,6 +155,11 @@ impl Replication {
             && self.is_checked(ledger, id, space)
     }
 
+    /// Whether a claim to this name has lasted so long that its maker must be out of reach.
+    pub fn has_lingering_claim(&self, space: SpaceId, name: ShortName, now: Now) -> bool {
+        self.claims.to(space, name).any(|id| now >= self.claims.heard[&id].at + LINGERING)
+    }
+
     fn is_checked(&self, ledger: &Ledger, id: ClaimId, space: SpaceId) -> bool {
         self.passed_round(ledger, &ledger.place(space)) > self.claims.heard[&id].round
     }

@@ -14,6 +14,7 @@ use crate::{
     devices::roster,
     driver::Remote,
     durability::disk_watch::Health,
+    intake::Intake,
     log::Fullness,
     map::{Lane, Placement},
     status::{AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Wait, WaitCause},
@@ -251,6 +252,7 @@ impl Report<'_> {
         can_write
             && replication.has_quorum(ledger, place, *now)
             && replication.has_writing_co_owner(ledger, place, *now)
+            && !Intake::is_held_by_a_deletion(log, replication, place.space, *now)
     }
 
     fn lack(&self, place: &Placement) -> Option<Lack> {

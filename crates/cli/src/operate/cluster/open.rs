@@ -109,7 +109,7 @@ async fn repeat_in_open_spaces(folder: &ClusterFolder, client: &Client, survey: 
 }
 
 fn ensure_all_is_restored(folder: &ClusterFolder, survey: &Survey) -> Result<()> {
-    if let Some(left) = unfinished::left_to_do(folder, &survey.closure())? {
+    if let Some(left) = unfinished::left_to_do(folder, survey)? {
         bail!(
             "nothing was opened: {left}; run `instep cluster restore`, or give --accept-loss to go on with what the \
              cluster has"

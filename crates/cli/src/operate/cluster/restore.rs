@@ -22,7 +22,7 @@ use super::{Folder, admin_client};
 use crate::exit::bad_input;
 use crate::operate::connections::with_connections;
 use crate::operate::journal::{self, Comparison, Membership, SPACES_AT_ONCE};
-use crate::operate::retain::span;
+use crate::operate::retain::{date, span};
 use crate::operate::survey::{Depth, Survey};
 use crate::output::{count, is_answered_yes, note, print, spinner};
 
@@ -85,6 +85,10 @@ pub async fn run(restore: Restore) -> Result<()> {
         for (&space, membership) in &present {
             ensure_nothing_is_later(&client, &journal, space, membership, until_ms).await?;
             undoings.extend(undoing(&journal, space, until_ms));
+            for Entry { name, intent, time_ms, .. } in journal.made_after(space, until_ms) {
+                let (what, when) = (journal::describe(intent), date(*time_ms));
+                note(format_args!("In {name:?} this undoes {what}, which reached the journal at {when}."));
+            }
         }
         journal.suppose(undoings.clone());
     }
@@ -120,7 +124,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     let restored = restored.await.context("the restore has stopped, and can be run again")?;
     journal::replay(&folder, &client, &spaces).await?;
     let survey = settled(&client).await;
-    undertaking.end(&folder, &client, &Survey::take(&client, Depth::Nodes).await).await?;
+    undertaking.end(&folder, &client, &Survey::take(&client, Depth::Spaces).await).await?;
     // What was shown above counts as their listing, once two owners serve each.
     if let Ok(survey) = survey {
         Listing::of(&survey).keep_only(&spaces, &folder);

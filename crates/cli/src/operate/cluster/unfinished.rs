@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use instep_disk::durable;
 use instep_model::{OWNERS, SpaceId};
 use instep_net::{Client, ClusterFolder, fresh_random};
-use instep_node::{AdminRequest, Closure, LossId, RestoreMark};
+use instep_node::{AdminRequest, LossId, RestoreMark};
 use serde::{Deserialize, Serialize};
 
 use super::notes;
@@ -73,7 +73,7 @@ impl Undertaking {
         mark_on_nodes(client, survey, [RestoreMark { restore, is_end: false }]).await
     }
 
-    /// Call it once all is saved, with a new `survey`.
+    /// Call it once all is saved, with a new `survey` of the spaces.
     pub async fn end(&self, folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<()> {
         let closure = survey.closure();
         let end = |progress: &mut Progress| {
@@ -90,7 +90,7 @@ impl Undertaking {
             }
         };
         let progress = update(folder, end).await?;
-        if progress.left(&closure).is_empty() {
+        if progress.left(survey).is_empty() {
             let mut ended = closure.unfinished_restores();
             ended.retain(|restore| self.is_of_all_spaces || progress.marked.contains(restore));
             mark_on_nodes(client, survey, ended.into_iter().map(|restore| RestoreMark { restore, is_end: true }))
@@ -101,10 +101,15 @@ impl Undertaking {
 }
 
 impl Progress {
-    /// A space that was left out counts only if the `closure` shows that it has lost data.
-    fn left(&self, closure: &Closure) -> Vec<String> {
+    /// A space that was left out counts only if it has lost data. One that has been deleted needs no restore.
+    fn left(&self, survey: &Survey) -> Vec<String> {
+        let closure = survey.closure();
+        let deleted = BTreeSet::from_iter(survey.spaces().iter().filter(|space| space.deleted).map(|space| space.id));
         let mut left = Vec::new();
         for (id, SpaceProgress { label, begun_from, is_restored }) in &self.spaces {
+            if deleted.contains(id) {
+                continue;
+            }
             if let Some(source) = begun_from.first() {
                 left.push(format!("the restore of {label} from {source} has not ended"));
             } else if !is_restored && closure.closes(id) {
@@ -133,8 +138,8 @@ pub fn await_a_restore(folder: &ClusterFolder) -> Result<()> {
 }
 
 /// What is left to restore, in words.
-pub fn left_to_do(folder: &ClusterFolder, closure: &Closure) -> Result<Option<String>> {
-    let mut left = notes::read::<Progress>(&folder.0.join(PROGRESS))?.left(closure);
+pub fn left_to_do(folder: &ClusterFolder, survey: &Survey) -> Result<Option<String>> {
+    let mut left = notes::read::<Progress>(&folder.0.join(PROGRESS))?.left(survey);
     if left.len() > SPACES_NAMED {
         let more = left.split_off(SPACES_NAMED).len();
         left.push(format!("further spaces that are left: {more}"));
@@ -142,7 +147,7 @@ pub fn left_to_do(folder: &ClusterFolder, closure: &Closure) -> Result<Option<St
     if left.is_empty() && mark(folder).try_exists()? {
         left.push("no restore has ended since the cluster was rebuilt, or since one was begun".into());
     }
-    if left.is_empty() && !closure.unfinished_restores().is_empty() {
+    if left.is_empty() && !survey.closure().unfinished_restores().is_empty() {
         left.push("a restore from another copy of the cluster's folder has not ended, or has left spaces out".into());
     }
     Ok((!left.is_empty()).then(|| left.join("; ")))

@@ -43,7 +43,9 @@ pub async fn run(up: Up) -> Result<()> {
     if let Some(ports) = &ports {
         init(&folder, &ports.addresses)?;
     }
-    let client = admin_client(&folder)?;
+    let mut client = admin_client(&folder)?;
+    // One that somebody else runs is no obstacle.
+    client.leavers.clear();
     let count = client.map().nodes.len();
     ensure!(
         up.nodes.is_none_or(|asked| usize::from(asked) == count),

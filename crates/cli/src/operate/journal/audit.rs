@@ -1,7 +1,7 @@
 //! Comparing the open spaces with the journal.
 //!
 //! Nodes cannot tell disks that were rolled back from a restart, but such a space lacks entries of the journal. The journal in
-//! turn lacks what a space's own admins have revoked and erased, until that is copied.
+//! turn lacks what was done by a space's own admins or from other folders, until that is copied.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +18,9 @@ use crate::operate::survey::{SpaceSummary, Survey};
 
 /// In the cluster's folder. It spares reading all edits of members that have not changed.
 const AGREED_FILE: &str = "journal/.agreed.json";
+
+/// How often one run tries to add its copies. Those that it cannot add wait for the next.
+const PASSES: usize = 3;
 
 /// The state of a space's members, and of its part of the journal.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -66,6 +69,7 @@ pub struct Audit<'a> {
     /// The open spaces that can be read. The others count against the cluster's health anyway.
     spaces: Vec<SpaceSummary>,
     has_all_spaces: bool,
+    deleted: Vec<SpaceSummary>,
 }
 
 impl<'a> Audit<'a> {
@@ -73,15 +77,16 @@ impl<'a> Audit<'a> {
         let mut client = client.clone();
         client.go_by(survey.in_force().context("no node answers")?);
         client.avoided = survey.silent_in(&client.map());
-        let live = survey.spaces().into_iter().filter(|space| !space.deleted);
+        let (deleted, live): (Vec<_>, Vec<_>) = survey.spaces().into_iter().partition(|space| space.deleted);
         let (spaces, others): (Vec<_>, Vec<_>) =
-            live.partition(|space| !space.closed && space.can_save && space.can_be_checked());
+            live.into_iter().partition(|space| !space.closed && space.can_save && space.can_be_checked());
         Ok(Self {
             folder,
             client,
             journal: read(folder)?,
             agreed: notes::read(&folder.0.join(AGREED_FILE)).unwrap_or_default(),
             spaces,
+            deleted,
             has_all_spaces: others.is_empty() && survey.closure().is_empty() && survey.unheard_co_owners().is_none(),
         })
     }
@@ -96,13 +101,25 @@ impl<'a> Audit<'a> {
     }
 
     /// Repeats the lost revocations and limits, and copies what the journal lacks. It deletes nothing.
-    pub async fn mend(&self) -> Result<Findings> {
+    pub async fn mend(mut self) -> Result<Findings> {
+        for _ in 1..PASSES {
+            if let (findings, true) = self.mend_once().await? {
+                return Ok(findings);
+            }
+            self.journal = read(self.folder)?;
+        }
+        Ok(self.mend_once().await?.0)
+    }
+
+    /// Also says whether its copies were kept. Any new entry drops them, even one of its own repeats.
+    async fn mend_once(&self) -> Result<(Findings, bool)> {
         let (findings, visits) = self.visit_all(async |space| self.mend_space(space).await).await;
         let (mut copies, mut agreed) = (Vec::new(), BTreeMap::new());
         for (space, visit) in visits {
             copies.extend(visit.copies);
             agreed.extend(visit.agreed.map(|state| (space, state)));
         }
+        copies.extend(self.copies_of_deletions().await);
         let is_copied = self.journal.record_copies(&self.folder.0, &copies)?;
         if self.journal.latest_ms().is_none() && is_copied && self.has_all_spaces && findings.failures.is_empty() {
             Journal::begin(&self.folder.0, clock_ms())?;
@@ -110,7 +127,7 @@ impl<'a> Audit<'a> {
         if agreed != self.agreed && self.journal.latest_ms().is_some() {
             notes::write(&self.folder.0.join(AGREED_FILE), &agreed)?;
         }
-        Ok(findings)
+        Ok((findings, is_copied))
     }
 
     /// Signs afresh what a space has lost.
@@ -152,9 +169,7 @@ impl<'a> Audit<'a> {
             // A lost cutoff needs no repeat, since `cluster expire` signs whatever is due.
             let lacking = self.journal.lacking(space, &members, &edits, Reach::Open).into_iter();
             visit.gaps.extend(lacking.filter(|gap| !matches!(gap.intent, Intent::CutOff { .. })));
-            if !visit.gaps.iter().any(|gap| gap.intent.is_limit()) {
-                visit.copies = self.copies_of_limits(space, &members).await?;
-            }
+            visit.copies = self.copies_of_edits(space, &members, &visit.gaps).await?;
         }
         if visit.gaps.is_empty() && visit.copies.is_empty() {
             visit.agreed = Some(state);
@@ -172,8 +187,19 @@ impl<'a> Audit<'a> {
         Ok(visit)
     }
 
-    async fn copies_of_limits(&self, space: SpaceId, members: &Members) -> Result<Vec<Entry>> {
-        let intents = self.journal.unrecorded_limits(space, members);
+    /// The roles and rules that the journal lacks. No copy may take the place of one of the `gaps`.
+    async fn copies_of_edits(&self, space: SpaceId, members: &Members, gaps: &[Gap]) -> Result<Vec<Entry>> {
+        let mut intents = Vec::new();
+        if !gaps.iter().any(|gap| gap.intent.is_limit()) {
+            intents = self.journal.unrecorded_limits(space, members);
+        }
+        for (ty, retention) in members.retentions() {
+            let is_lost = gaps.iter().any(|gap| matches!(&gap.intent, Intent::Retain { ty: lost, .. } if lost == ty));
+            let rule = Intent::Retain { ty: ty.clone(), rule: retention.rule() };
+            if !is_lost && !self.journal.has_retention(space, &rule) {
+                intents.push(rule);
+            }
+        }
         if intents.is_empty() {
             return Ok(Vec::new());
         }
@@ -188,6 +214,18 @@ impl<'a> Audit<'a> {
             changes: heads.iter().copied().collect(),
         };
         Ok(intents.into_iter().map(copy).collect())
+    }
+
+    /// A node's word is not enough, so each deletion's signature is checked. One that cannot be read waits for the next run.
+    async fn copies_of_deletions(&self) -> Vec<Entry> {
+        let mut copies = Vec::new();
+        for space in self.deleted.iter().filter(|space| space.can_be_checked() && !self.journal.deletes(space.id)) {
+            if let Err(ClientError::Deleted(change)) = self.client.members_among(space.id, &[]).await {
+                let (name, intent) = (space.name.clone().unwrap_or_default(), Intent::DeleteSpace);
+                copies.push(Entry { space: space.id, name, time_ms: clock_ms(), intent, changes: vec![change] });
+            }
+        }
+        copies
     }
 
     async fn copy_of_erasures(&self, space: SpaceId) -> Result<Option<Entry>> {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_backup::{Entry, Gap, Intent, Journal, Reach};
 use instep_model::{ChangeId, Extension, Members, SpaceId, TreeId};
-use instep_net::{Client, ClientError, ClusterFolder, clock_ms};
+use instep_net::{Client, ClientError, ClusterFolder};
 use instep_wire::Refusal;
 
 use super::{JournalFolder, SPACES_AT_ONCE, read};
@@ -132,9 +132,11 @@ impl Comparison<'_> {
             Intent::DeleteSpace => return Ok(vec![client.delete_space(space).await?]),
             Intent::Erase(roots) => return client.erase(space, roots).await.map(|()| Vec::new()),
             Intent::Retain { ty, rule } => members.retention(ty).edit_to(ty, *rule, &journal.edits_of_rule(space, ty)),
-            Intent::CutOff { ty, end_ms } => {
-                Extension::Expire { ty: ty.clone(), now_ms: clock_ms(), cutoff_ms: Some(*end_ms) }
-            }
+            Intent::CutOff { ty, end_ms } => Extension::Expire {
+                ty: ty.clone(),
+                now_ms: members.retention(ty).next_time_ms(end_ms.saturating_add(1)),
+                cutoff_ms: Some(*end_ms),
+            },
             Intent::RestoredTo { .. } | Intent::KeepSpace | Intent::KeepPeriods { .. } | Intent::KeepObjects(_) => {
                 unreachable!("these only undo other entries, and are no gaps")
             }
