@@ -42,6 +42,8 @@ If the office has the newest row, that is a loss. If it is one file behind, it i
 So only the row can say how new it is. With a version or a time in it, the two puts are no twins, and a conflict shows. The manual says so, and `writes/saved_put_of_a_device_in_step_loses_unseen_to_older_puts` is expected to fail.
 The first two tries together are the best choice for anybody who would rather have false conflicts than this.
 
+Nor can an offline device tell a field that has changed back from one that has not changed. Writing it in any case would undo edits.
+
 ## One key, two objects under retention
 
 An object's id has its period, so a restored folder's offline repeat in another period is a second object. That is still so. None of these was built:

@@ -10,8 +10,11 @@
 | Names were in no file | The API's contents had none | `TYPE/ID.name`, and `--name-field` for records |
 | The only copy of an on-demand photo was left out in silence | Only selected types were written, and only skipped objects counted | Present objects of on-demand types are written, and all others counted |
 
-**Cost.** If two devices start one object, and one has a null where the other has a value, that is now a conflict, which either can win. Before, the value stayed. For all later changes such a null still counts as absent.
+**What the first fix got wrong,** as a model testing it found: it stored the text as it was. Its nulls then removed the fields of another device's first put, in half of the cases.
+Replay cannot ignore them, or releases would disagree. So a null field is stored as `$null:FIELD`, which removes nothing, and the export takes the prefix off.
+
+**Cost.** The history shows that prefix, and so does an export by 0.9.0. A first put is parsed once more.
 
 **Left.** An import gives each object without a name a new id. In another space, a folder's import takes `TYPE/ID.json` for a file, so records have to go as records.
 
-**Tests.** `round_trips` in `crates/cli`.
+**Tests.** `round_trips` in `crates/cli`; `names::a_null_in_a_first_put…` in `crates/sim`.

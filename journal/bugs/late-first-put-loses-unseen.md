@@ -6,11 +6,13 @@
 
 **Cause.** A put took a pending object for a new one, and started it again. All first puts are replayed first, and all counted as seen by every later change.
 
-**Fix.** A put of a pending object fails with `not_held` if nothing of it is held, or if the row would write nothing. A live, connected device first waits up to 5 s for the object.
+**Fix.** A put of a pending object fails with `not_held`, unless the device is offline, holds an older version, and the row differs from that. A live, connected device first waits up to 5 s for the object.
 A first put's plain value now counts as seen only by a change that follows it, or follows a put of the same value in that field. See [the rules](../puts-and-conflicts.md).
 
 **What the first fix got wrong,** as a model testing it found: it failed every put of a pending object, at once. An object is pending whenever a photo of it is on its way. So 14 of 300 puts failed on a live device, and an offline one could not put a new row at all.
+The second took every changed row, and so dropped a field that such a row had changed back. A connected device can fetch, so it fails again. Going by `connected` for that refused puts for some seconds after the network had gone, so the device asks a node.
+An offline one is behind like any other, and [that has no fix](../puts-and-conflicts.md).
 
-**Cost.** An offline or thrifty device still gets `not_held` for an unchanged row of a pending object, and so does the rest of its batch. Some old objects show a conflict that was hidden.
+**Cost.** A thrifty device has to fetch a pending object before a put. One such row fails its whole batch. Just after the network has gone, a put of a pending object can take 10 s. Some old objects show a conflict that was hidden.
 
 **Tests.** `names::promises` in `crates/sim`; `puts::a_pending_object…` in `crates/cli`.

@@ -7,7 +7,7 @@
 **Cause.** A row that has changed back equals the device's stale put, and so writes nothing. The catch-up that prevents this was skipped unless the device connected within 3 s and had no `problem`. Where it ran, its result was thrown away.
 The folder import had lost [the same 3 s](import-gives-up-on-a-cluster-in-reach.md) earlier, and the newer import brought them back.
 
-**Fix.** The import always catches up. `wait_for_types` gives `Current` or `Offline`, so a caller has to choose what offline means. The import fails if its type stays pending.
+**Fix.** The import always catches up. `wait_for_types` gives `Current` or `Offline`, so a caller has to choose what offline means. The import fails if one of its objects stays pending.
 Offline it goes on with a note, but with `--wait` it fails: the network could return before the wait, which would then call the dropped rows saved. A batch whose object turns pending later waits and is sent again.
 
 `put --name --wait` had the same mistake, since a command's device has often only just been opened. It now fetches its object first, for one more round trip.

@@ -58,6 +58,8 @@ pub use instep_model::{
     TreeId, TypeName,
 };
 pub use instep_net::{Approach, Dialer, Dialing, Stream, TcpDialer, Way};
+#[doc(hidden)]
+pub use instep_replica::row_of_first_put;
 pub use instep_replica::{
     ChangeInfo, Changed, ChangedCursor, Conflict, Counts, Entry, Object, Pace, Page, PayloadReader, Refusal,
     Refused as RefusedChange, Side, State, Unsaved as UnsavedChange,

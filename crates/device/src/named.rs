@@ -62,8 +62,8 @@ impl Space {
     /// has lost. So putting a row again undoes no edit, and writes nothing: it gives the last put. A row that has changed
     /// fails with [`Error::Deleted`] if its object is deleted, and any row with [`Error::Erased`] if that is erased.
     ///
-    /// A connected device at a live pace waits up to 5 s for a pending object. If that stays pending, and nothing of it is
-    /// held or the row would write nothing, the put fails with [`Error::NotHeld`].
+    /// A connected device at a live pace waits up to 5 s for a pending object. If that stays pending, the put fails with
+    /// [`Error::NotHeld`]. An offline device cannot fetch, so it takes a row that differs from the puts that it holds.
     pub fn put_named(&self, ty: &str, name: &str, row: &(impl Display + ?Sized)) -> Result<Written> {
         let PutRow { written, is_passed_over, .. } = self.put_all_named(ty, &[(name, row)])?.remove(0);
         match is_passed_over {
@@ -121,7 +121,7 @@ impl Space {
         let device = driver.read(|replica| Ok(replica.id()))?;
         let (mut batch, mut written) = (Batch::new(driver, space), HashMap::new());
         let (mut changed, mut new, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let mut patience = ARRIVAL_PATIENCE;
+        let (mut patience, mut is_known_offline) = (ARRIVAL_PATIENCE, false);
         for Row { name, object, json } in rows {
             let object = *object;
             let entry = self.entry_once_here(ty, object, &mut patience)?;
@@ -131,7 +131,14 @@ impl Space {
                 continue;
             }
             let is_new = !is_held(&entry);
-            if is_new && is_pending(&entry) {
+            // A put that has yet to arrive may have changed a field that this row changes back.
+            if is_pending(&entry) && !is_new && !is_known_offline {
+                if self.can_reach_node(object)? {
+                    return Err(pending(name));
+                }
+                is_known_offline = true;
+            }
+            if is_pending(&entry) && is_new {
                 // No sync would help a create-only device whose name is taken.
                 self.check_may_write(ty, Right::Write)?;
                 return Err(pending(name));
@@ -144,7 +151,6 @@ impl Space {
                 batch.expect_large_payload()?;
             }
             match driver.stager.put((space, ty, name), json.as_bytes(), earlier)? {
-                // A put that has yet to arrive may have changed what this row changes back.
                 Put::Same(_) if is_pending(&entry) => return Err(pending(name)),
                 Put::Same(last) => _ = written.insert(*name, PutRow::unchanged((&last).into())),
                 Put::Deleted(last) => _ = written.insert(*name, PutRow::passed_over((&last).into())),
@@ -190,6 +196,18 @@ impl Space {
             if fetched.is_err() {
                 return look();
             }
+        }
+    }
+
+    /// It asks a node, since a device that has just lost its network still counts as connected.
+    fn can_reach_node(&self, object: TreeId) -> Result<bool> {
+        if !self.status()?.connected {
+            return Ok(false);
+        }
+        match self.inquire(object, ARRIVAL_PATIENCE)?.check(Duration::MAX) {
+            // A node has been heard, and only its answer is late.
+            Err(Error::TimedOut) => Ok(true),
+            is_checked => is_checked,
         }
     }
 

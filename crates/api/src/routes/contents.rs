@@ -93,7 +93,7 @@ fn content_at(space: &Space, entry: device::Entry) -> Result<Content> {
     content.json = match (value, patches(&history).next()) {
         (Some(value), _) => Some(JsonText(value.to_string())),
         // Merging would drop a record's nulls and reorder its fields.
-        (None, Some(only)) => String::from_utf8(payload(space, id, only)?)
+        (None, Some(only)) => String::from_utf8(as_given(space, id, only)?)
             .ok()
             .filter(|text| text.parse::<device::Json>().is_ok())
             .map(JsonText),
@@ -151,6 +151,12 @@ fn up_to(history: Vec<ChangeInfo>, heads: &Heads) -> Option<Vec<ChangeInfo>> {
 fn patches(history: &[ChangeInfo]) -> impl Iterator<Item = &ChangeInfo> {
     // An empty one only joins heads.
     history.iter().filter(|change| change.kind == Some(Kind::Patch) && change.size > 0)
+}
+
+/// The text that a patch or a row was written with.
+fn as_given(space: &Space, object: TreeId, change: &ChangeInfo) -> Result<Vec<u8>> {
+    let patch = payload(space, object, change)?;
+    Ok(if matches!(change.mark, Some(Mark::Name(_))) { device::row_of_first_put(&patch) } else { patch })
 }
 
 fn payload(space: &Space, object: TreeId, change: &ChangeInfo) -> Result<Vec<u8>> {

@@ -7,9 +7,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use instep_api::{Code, JsonText, as_utf8, bodies::BatchWrite};
+use instep_api::{
+    Code, JsonText, as_utf8,
+    bodies::{BatchWrite, Entries},
+};
 use instep_device::TypeName;
-use instep_model::{Json, Name, limits::PATCH_BYTES};
+use instep_model::{Json, Name, Root, limits::PATCH_BYTES};
 use serde_json::json;
 
 use super::{Steady, Summary, batches::Batches, ensure_selected, open_input, secrets::has_marked_secret};
@@ -40,12 +43,13 @@ impl Records<'_> {
         ensure_selected(&space.status()?, [ty])?;
         let nothing_imported = || format!("nothing was imported from {}", file.display());
         let mut copy = BufWriter::new(tempfile::tempfile_in(space.client.link.dir())?);
-        let Checked { records, superseded } = check_file(file, name_field, &mut copy).with_context(nothing_imported)?;
+        let Checked { records, names, superseded } =
+            check_file(file, name_field, &mut copy).with_context(nothing_imported)?;
         let mut copy = copy.into_inner().with_context(nothing_imported)?;
         copy.rewind()?;
 
         if name_field.is_some() && skip < records {
-            self.catch_up(space).with_context(nothing_imported)?;
+            self.catch_up(space, &names).with_context(nothing_imported)?;
         }
         if !superseded.is_empty() {
             note(format_args!("a later line replaces {} of the same name", count(superseded.len() as u64, "record")));
@@ -72,7 +76,7 @@ impl Records<'_> {
     }
 
     /// A put writes what differs from the puts that the device holds. If it lacks one, a row that has changed back writes nothing.
-    fn catch_up(&self, space: &Space) -> Result<()> {
+    fn catch_up(&self, space: &Space, names: &[String]) -> Result<()> {
         let status = match wait_for_types(space, |ty| ty == self.ty.as_str())? {
             CatchUp::Current(status) => {
                 ensure!(status.index_complete, failure(Code::NotHeld, "the index is not complete"));
@@ -81,7 +85,15 @@ impl Records<'_> {
             offline if self.waits => offline.or_fail()?,
             offline => offline.or_offline(),
         };
-        let pending = status.by_type.get(self.ty.as_str()).map_or(0, |counts| counts.pending);
+        if status.by_type.get(self.ty.as_str()).is_none_or(|counts| counts.pending == 0) {
+            return Ok(());
+        }
+        let id_of = |name: &String| Ok(Root::named(status.id, self.ty.clone(), &name.parse()?).id());
+        let (objects, mut pending) = (names.iter().map(id_of).collect::<Result<HashSet<_>>>()?, 0);
+        space.each_page(space.get("/objects").query("type", self.ty).query("state", "pending"), |page: Entries| {
+            pending += page.objects.iter().filter(|listed| objects.contains(&listed.entry.id)).count() as u64;
+            Ok(())
+        })?;
         let message = || format!("{} of type {:?} pending", count(pending, "object"), self.ty.as_str());
         ensure!(pending == 0, failure(Code::NotHeld, message()));
         Ok(())
@@ -91,6 +103,7 @@ impl Records<'_> {
 /// What the check of a file has found.
 struct Checked {
     records: u64,
+    names: Vec<String>,
     /// The indexes of the records whose name a later one has too. To put both would undo edits at every import.
     superseded: HashSet<u64>,
 }
@@ -128,7 +141,7 @@ fn check(input: impl Read, name_field: Option<&str>, copy: &mut impl Write) -> R
         writeln!(copy, "{record}")?;
         records += 1;
     }
-    Ok(Checked { records, superseded })
+    Ok(Checked { records, names: last_with_name.into_keys().collect(), superseded })
 }
 
 /// The name in a record's `field`, or what is wrong with its line. A number stands for its digits as they are written.

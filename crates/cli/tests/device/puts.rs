@@ -88,7 +88,15 @@ fn a_pending_object_takes_no_import_and_no_put_that_could_be_lost_unseen() {
         device.pipe(IMPORT, OPEN).fails(4, r#"1 object of type "order" pending"#);
         device.pipe("put - --type order --name A-1", OPEN).fails(4, r#""A-1" is pending"#);
     }
-    thrifty.pipe("put - --type order --name A-1", r#"{"no": "A-1", "state": "held"}"#).text();
+    let api = thrifty.serve();
+    wait_for("a connection", || (api.call("GET").json(200)["connected"] == true).then_some(()));
+    let changed_row = || api.send("PUT /named/order/A-1", JSON, r#"{"no": "A-1", "state": "open", "due": 2}"#);
+    changed_row().fails(409, "not_held");
+    thrifty.run("pace paused").text();
+    wait_for("no connection", || (api.call("GET").json(200)["connected"] == false).then_some(()));
+    changed_row().json(200);
+    thrifty.pipe(IMPORT, r#"{"no": "A-2"}"#).text();
+    thrifty.run("pace live").text();
     thrifty.sync();
     thrifty.pipe(IMPORT, OPEN).text();
     assert_eq!(value(&thrifty, &order)["state"], "open");

@@ -3,6 +3,7 @@
 mod edit;
 mod named;
 mod periods;
+mod row_text;
 mod sign;
 pub(crate) mod write_key;
 
@@ -23,6 +24,7 @@ use rand::rngs::StdRng;
 
 pub use self::edit::{Edit, Target, Written};
 pub use self::named::{Put, Puts};
+pub use self::row_text::row_of_first_put;
 pub(crate) use self::sign::Signed;
 use self::{periods::Periods, sign::Guess, write_key::Derived};
 use crate::{Error, Result};

@@ -7,11 +7,14 @@ use std::{collections::HashSet, num::NonZeroU64};
 
 use bytes::Bytes;
 use instep_model::{
-    DeviceId, Heads, Json, Kind, Mark, Name, OperationId, Root, SpaceId, TreeId, TypeName, merge_patch, parse_patch,
-    patch_between,
+    DeviceId, Heads, Json, Kind, Mark, Name, OperationId, Root, SpaceId, TreeId, TypeName, limits::PATCH_BYTES,
+    merge_patch, parse_patch, patch_between,
 };
 
-use super::write_key::{Derived, OF_AN_EDIT, Staged};
+use super::{
+    row_text::patch_of_row,
+    write_key::{Derived, OF_AN_EDIT, Staged},
+};
 use crate::{ChangeInfo, Error, Result, Stager, Target, Written};
 
 /// What the held puts of a named object have come to.
@@ -97,6 +100,14 @@ impl Puts {
     }
 }
 
+/// The patch that starts an object with `row`. It keeps the row's `text`, unless that would be too long or mean something else.
+fn first_patch(text: &[u8], row: &Json) -> Bytes {
+    let patch = patch_of_row(text.trim_ascii());
+    let mut value = Json::Null;
+    merge_patch(&mut value, parse_patch(&patch).unwrap_or_default());
+    if value == *row && patch.len() as u64 <= PATCH_BYTES { patch.into() } else { row.to_string().into() }
+}
+
 impl Stager {
     /// Prepares the put of a row, the `text` of a JSON object, after the `earlier` ones that are held. A field that is null counts as absent.
     pub fn put(&self, (space, ty, name): (SpaceId, &TypeName, &Name), text: &[u8], earlier: Puts) -> Result<Put> {
@@ -113,8 +124,7 @@ impl Stager {
                 let mark = Mark::Put(earlier.operation_to(&row));
                 (Target::Append { object: root.id(), parents: Some(earlier.heads) }, patch.to_string().into(), mark)
             }
-            // As it was given, so that an export gives the same text back.
-            (None, _) => (Target::Create(root.ty), Bytes::copy_from_slice(text.trim_ascii()), Mark::Name(name.clone())),
+            (None, _) => (Target::Create(root.ty), first_patch(text, &row), Mark::Name(name.clone())),
         };
         let mut content = self.patch(patch)?;
         content.derived = Some(Derived { mark, nonce: root.nonce, time_ms: None });

@@ -145,3 +145,20 @@ fn a_device_that_has_only_the_stub_starts_the_object_again() {
     world.settle();
     assert!(world.replica(second).object(space, object).unwrap().value["state"] == "done");
 }
+
+#[test]
+fn a_null_in_a_first_put_removes_no_field_of_another() {
+    let (mut world, space, _) = cluster(Options::small(0));
+    let [office, laptop] = [(); 2].map(|()| world.join(space, &["order"]));
+    let mut start_twice = |number| {
+        let name = format!("WO-{number}");
+        world.put_named(laptop, "order", &name, r#"{"crew": null}"#).unwrap();
+        world.put_named(office, "order", &name, r#"{"crew": 7}"#).unwrap().unwrap().object
+    };
+    let objects = Vec::from_iter((0..20).map(&mut start_twice));
+    world.settle();
+    for object in objects {
+        let object = world.replica(laptop).object(space, object).unwrap();
+        assert!(object.value == json!({"crew": 7}) && object.conflicts.is_empty(), "{object:?}");
+    }
+}
