@@ -8,6 +8,10 @@
 
 **Fix.** One entry says that a space was restored to a time. It undoes all that is later, and that includes earlier restores to a time. The command refuses if the cluster still has anything that it would undo. Repeated deletions get no entry, and repeated rules keep their first time.
 
-**Cost.** Commands of 0.9.0 cannot read a journal that has the new entry.
+That mended the journal, but not the cluster. A tablet that had heard of the undone rule or cutoff brought it back, and deleted all that had been saved since. No node can tell that from the return of a lost edit. So `--until` works only in a separate cluster, which those tablets ignore.
 
-**Test.** `a_restore_to_a_time_undoes…` and `a_deletion_that_was_repeated…` in `crates/backup`, and the three cases of `leads.py` that restore to a time.
+**What is left.** A purge has no time. So an erasure by a space's own admin counts from when `cluster repair` copied it, and a restore to a time in between undoes it. Dating it at the run before would make a mistaken erasure impossible to undo after a pause of the timer.
+
+**Cost.** The only way back from a deletion is to export and import, which loses histories and the ids of unnamed objects. Commands of 0.9.0 cannot read the separate cluster's journal.
+
+**Test.** `erasing::only_a_separate_cluster…` and `erasing::records_and_files_of_a_deleted_space…` in `crates/cli`; `a_restore_to_a_time_undoes…` and `a_deletion_that_was_repeated…` in `crates/backup`, and the three cases of `leads.py` that restore to a time.

@@ -1,7 +1,7 @@
 """`cluster rebuild` beside old nodes that still run. The program of 0.8.0 lies beside the one that is checked."""
 
 from catalogue import Seen, case
-from processes import FIRST_NODE_PORT, HOST
+from processes import FIRST_NODE_PORT, HOST, Device, Node
 from rig import Rig
 from waits import NEVER
 
@@ -21,9 +21,8 @@ def rebuild_takes_running_nodes_of_0_8_0_for_lost(rig: Rig) -> Seen:
     return rebuilt.code == 0, f"all three nodes run and save, and `rebuild` exits with {rebuilt.code}"
 
 
-@case(30)
-def rebuilt_cluster_is_opened_beside_old_nodes_that_the_operator_can_reach(rig: Rig) -> Seen:
-    """The old nodes start again, out of the new ones' reach. In the control they stay off."""
+def _rebuild_out_of_reach(rig: Rig) -> tuple[list[Node], Device]:
+    """Rebuilds and restores the cluster where its old nodes cannot be reached. Gives those, and their tablet."""
     old, tablet = list(rig.start()), rig.device("tablet")
     rig.instep("cluster", "backup", rig.cluster, rig.folder / "backup")
     for node in old:
@@ -33,10 +32,30 @@ def rebuilt_cluster_is_opened_beside_old_nodes_that_the_operator_can_reach(rig: 
         new = rig.new_node()
         rig.firewall.part(new, old, resets=True)
         new.start()
-    for node in [] if rig.is_control else old:
-        node.start()
     rig.ready()
     rig.instep("cluster", "restore", rig.cluster, rig.folder / "backup", "--yes")
+    return old, tablet
+
+
+def _saves_apart(rig: Rig, old: list[Node], tablet: Device) -> bool:
+    for node in [] if rig.is_control else old:
+        node.start()
+    return tablet.time_to_save("order", {"n": 1}, 15) < NEVER
+
+
+@case(30)
+def rebuilt_cluster_is_opened_beside_old_nodes_that_the_operator_can_reach(rig: Rig) -> Seen:
+    """The old nodes start again, out of the new ones' reach. In the control they stay off."""
+    old, tablet = _rebuild_out_of_reach(rig)
+    saves_apart = _saves_apart(rig, old, tablet)
     opened = rig.attempt("cluster", "open", rig.cluster)
-    saves_apart = tablet.time_to_save("order", {"n": 1}, 15) < NEVER
     return opened.code == 0 and saves_apart, f"the old nodes save: {saves_apart}; `open` said: {opened.error[:120]}"
+
+
+@case(30)
+def old_nodes_out_of_everybodys_reach_save_apart_from_a_rebuilt_cluster(rig: Rig) -> Seen:
+    """The old nodes start again once the new cluster is open. In the control they stay off."""
+    old, tablet = _rebuild_out_of_reach(rig)
+    rig.instep("cluster", "open", rig.cluster)
+    saves_apart = _saves_apart(rig, old, tablet)
+    return saves_apart, f"the old nodes save: {saves_apart}"
