@@ -13,8 +13,10 @@
 - Counting `Refused` events in the driver. That was the first guess, but they are told only once durable, which is later than reads see the refusal. The replica counts where it takes a change back.
 - Holding writes from the third pass, whatever its length. After a table of 10 s is made during a first sync, that pass could take seconds.
 
+At first all of `conflicted` was one pass. Its limit does not bound its search, and a model testing the fix saw a write wait 2.8 s beside 100,000 forked objects. Now only its finds are read again at one moment, so it can miss a conflict that arises during the search.
+
 `changed` needed nothing. A page that is not full ends on a step that finds no news, so it has listed again whatever changed while it was read.
 
 **Test.** `a_read_that_has_met_a_write_or_a_refusal_is_made_again` and `queries_and_lists_see_each_batch_whole…` in `crates/sql/tests/tables.rs`, and the cases `a_query_sees_half…`, `a_query_shows_a_refused_write_as_saved`, `a_query_calls_part_of_a_table_complete` and `page_of_contents_has_half…`.
 
-**Cost.** Beside a writer that never rests, a page of a list is read three times, and the writer waits for the third. That wait grows with the page, so a list of a million objects in one call holds writes for about a second. It was not timed.
+**Cost.** Beside a writer that never rests, a page of a list is read three times, and the writer waits for the third. That wait grows with the page, and was not timed. There is one gate for all spaces, so writes in the others wait too.

@@ -441,12 +441,24 @@ impl Space {
     pub fn conflicted(
         &self,
         ty: Option<TypeName>,
-        after: Option<TreeId>,
+        mut after: Option<TreeId>,
         limit: usize,
     ) -> Result<Page<Object, TreeId>> {
         check_limit(limit)?;
-        let filter = Filter { ty, state: Some(State::Present), may_conflict: true };
-        self.read_whole(|| self.find_conflicted(&filter, after, limit))
+        let (filter, mut ids) = (Filter { ty, state: Some(State::Present), may_conflict: true }, Vec::new());
+        loop {
+            // The limit does not bound the search, so writes wait only while its finds are read again.
+            let found = self.find_conflicted(&filter, after, limit - ids.len())?;
+            ids.extend(found.items);
+            let read =
+                || ids.iter().filter_map(|id| self.get_if_conflicted(*id).transpose()).collect::<Result<Vec<_>>>();
+            let items = self.read_whole(read)?;
+            if items.len() == limit || found.next.is_none() {
+                return Ok(Page { items, next: found.next });
+            }
+            ids = items.iter().map(|object| object.entry.id).collect();
+            after = found.next;
+        }
     }
 
     fn find_conflicted(
@@ -454,18 +466,13 @@ impl Space {
         filter: &Filter,
         mut after: Option<TreeId>,
         limit: usize,
-    ) -> Result<Page<Object, TreeId>> {
+    ) -> Result<Page<TreeId, TreeId>> {
         let mut items = Vec::new();
         loop {
             let page = self.list_by(filter, after, LIST_STEP)?;
             for entry in page.items {
-                match self.get(entry.id) {
-                    Ok(object) if object.entry.state == State::Present && !object.conflicts.is_empty() => {
-                        items.push(object)
-                    }
-                    // It has gone since it was listed, or is damaged and so turns pending.
-                    Ok(_) | Err(Error::NotFound(_) | Error::NotHeld(_) | Error::Erased(_)) => {}
-                    Err(error) => return Err(error),
+                if self.get_if_conflicted(entry.id)?.is_some() {
+                    items.push(entry.id);
                 }
                 if items.len() == limit {
                     return Ok(Page { items, next: Some(entry.id) });
@@ -475,6 +482,15 @@ impl Space {
                 return Ok(Page { items, next: None });
             }
             after = page.next;
+        }
+    }
+
+    fn get_if_conflicted(&self, id: TreeId) -> Result<Option<Object>> {
+        match self.get(id) {
+            Ok(object) if object.entry.state == State::Present && !object.conflicts.is_empty() => Ok(Some(object)),
+            // It has gone since it was listed, or is damaged and so turns pending.
+            Ok(_) | Err(Error::NotFound(_) | Error::NotHeld(_) | Error::Erased(_)) => Ok(None),
+            Err(error) => Err(error),
         }
     }
 

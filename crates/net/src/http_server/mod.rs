@@ -13,11 +13,11 @@ use http_body_util::BodyExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::graceful::GracefulShutdown;
 use hyper_util::service::TowerToHyperService;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
 
-use self::places::{Busy, Idleness, Places};
+use self::places::{Activity, Busy, Places};
 
 /// A connection ends if the head of its next request takes this long. Most clients give up an idle one sooner, so they
 /// do not race with that. An answer may take any time.
@@ -29,28 +29,19 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(250);
 ///
 /// It serves `most` connections at a time. A further one takes the place of an idle one, or waits.
 pub async fn serve_http(listener: TcpListener, routes: Router, most: usize, stop: impl Future<Output = ()>) {
-    let (mut builder, connections, mut stop) = (http1::Builder::new(), GracefulShutdown::new(), pin!(stop));
-    builder.timer(TokioTimer::new()).header_read_timeout(IDLE);
     let mut places = Places::new(most);
+    tokio::select! {
+        () = accept_all(listener, routes, &mut places) => {}
+        () = stop => {}
+    }
+    places.close().await;
+}
+
+async fn accept_all(listener: TcpListener, routes: Router, places: &mut Places) {
     loop {
-        let accepted = tokio::select! {
-            accepted = listener.accept() => accepted,
-            () = &mut stop => break,
-        };
-        match accepted {
+        match listener.accept().await {
             Ok((stream, _)) => {
-                // A streamed answer leaves in several writes, which Nagle's algorithm would hold back.
-                _ = stream.set_nodelay(true);
-                let (routes, idleness) = (TowerToHyperService::new(routes.clone()), Idleness::begin());
-                let service = service_fn({
-                    let idleness = idleness.clone();
-                    move |request| answer_while(idleness.interrupt(), routes.call(request))
-                });
-                let connection = connections.watch(builder.serve_connection(TokioIo::new(stream), service));
-                tokio::select! {
-                    () = places.admit(idleness, async { _ = connection.await }) => {}
-                    () = &mut stop => break,
-                }
+                places.admit(|activity, unwelcome| serve(stream, routes.clone(), activity, unwelcome)).await
             }
             Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
             Err(error) => {
@@ -59,11 +50,25 @@ pub async fn serve_http(listener: TcpListener, routes: Router, most: usize, stop
             }
         }
     }
-    drop(listener);
-    connections.shutdown().await;
 }
 
-/// The connection stays `busy` until the whole body has been sent, which for a stream may be never.
+async fn serve(stream: TcpStream, routes: Router, activity: Activity, unwelcome: oneshot::Receiver<()>) {
+    // A streamed answer leaves in several writes, which Nagle's algorithm would hold back.
+    _ = stream.set_nodelay(true);
+    let routes = TowerToHyperService::new(routes);
+    let service = service_fn(move |request| answer_while(activity.begin_request(), routes.call(request)));
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(IDLE);
+    let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+    tokio::select! {
+        _ = &mut connection => return,
+        _ = unwelcome => {}
+    }
+    connection.as_mut().graceful_shutdown();
+    _ = connection.await;
+}
+
+/// The connection stays `busy` until hyper has taken the whole body, which for a stream may be never.
 async fn answer_while<E>(busy: Busy, answer: impl Future<Output = Result<Response, E>>) -> Result<Response, E> {
     let keep_busy = move |error| {
         let _busy = &busy;
@@ -76,7 +81,6 @@ async fn answer_while<E>(busy: Busy, answer: impl Future<Output = Result<Respons
 mod tests {
     use axum::routing::get;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
-    use tokio::net::TcpStream;
     use tokio::time::{Instant, sleep};
 
     use super::*;
