@@ -36,6 +36,7 @@ That operator now waits. So the seeds no longer meet a refused cutoff, and they 
 | a lost seal took later grants with it, even with a whole journal | it was judged like its cutoff | a seal deletes nothing, and always comes back |
 | a shorter `keep` ended the seal of a cutoff that an absent owner held; a repeated lift barred names, and moved the period of keyed writes | every edit of a rule told the time | only the lift of a standing rule does |
 | one node's slow clock refused lifts and seals | the owner that was drawn decided | it takes two |
+| a node's folder that was restored after `cluster open` brought a cutoff, which deleted 20 of 20 new objects | a restore's cutoffs were not judged | in an open space the command judges them as a device's, and restores nothing if one fails. A space that has closed again is not checked |
 | a tablet sent 400 kB of sealed edits again every few seconds | the pause of contested batches ended at 10 s | their size adds to it, by at most half of the wait so far |
 | a tablet brought back the rule that `restore --until` had undone, and the timer deleted all again | only cutoffs are refused | `--until` works only in a separate cluster |
 

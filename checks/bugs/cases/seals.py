@@ -293,3 +293,32 @@ def tablet_sends_its_sealed_edits_again_and_again(rig: Rig) -> Seen:
     sent = status["bytes_sent"] - before
     seen = f"for 400 kB of edits, {sent // 1000} kB are sent in the second 30 s; the tablet says {status['problem']!r}"
     return sent > 1_000_000, f"{seen}; the cluster is healthy: {rig.is_healthy(5)}"
+
+
+@case(30)
+def restoring_a_folder_that_turns_up_deletes_all_that_was_saved_since(rig: Rig) -> Seen:
+    """A first rule and an expiry are younger than the backup and the copy of the cluster's folder. After the restore
+    readings are saved, and then an old node's folder is added. In the control nothing had expired."""
+    nodes = rig.start()
+    office, copy, found = rig.device("office"), rig.folder / "copy", rig.folder / "found"
+    rig.instep("cluster", "backup", rig.cluster, rig.folder / "backup")
+    shutil.copytree(rig.cluster, copy)
+    _due_reading(rig, office, 12)
+    need(rig.is_control or "expired 1" in _expire(rig).out, "the reading expires")
+    office.sync()
+    until(lambda: nodes[0].digest(rig.space) == office.status()["digest"], "the node has all")
+    office.wipe()
+    nodes[0].stop()
+    shutil.copytree(nodes[0].data, found)
+    shutil.rmtree(rig.cluster)
+    copy.rename(rig.cluster)
+    _rebuild_and_restore(rig)
+    tablet = rig.device("tablet")
+    readings = [tablet.save("reading", {"n": number})["id"] for number in range(20)]
+    added = rig.attempt("cluster", "restore", rig.cluster, found, "--yes")
+    rig.instep("cluster", "status", rig.cluster)
+    rig.attempt("cluster", "open", rig.cluster)
+    tablet.wake()
+    tablet.sync()
+    left = sum(map(tablet.has, readings))
+    return left < 20, f"{left} of 20 readings are left, which are younger than `keep`, after {added}"

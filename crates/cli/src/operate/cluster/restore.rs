@@ -13,6 +13,7 @@ use instep_backup::{Entry, Intent, Journal, Plan, Reach, Restored, Source};
 use instep_disk::ShadowDisk;
 use instep_model::{Deletion, DeviceId, Members, Root, SpaceId};
 use instep_net::{Client, ClusterFolder, clock_ms};
+use instep_rules::Cutoff;
 use instep_wire::Record;
 
 use super::listing::Listing;
@@ -93,6 +94,11 @@ pub async fn run(restore: Restore) -> Result<()> {
         journal.suppose(undoings.clone());
     }
     ensure_no_open_space_is_deleted(&journal, &survey, &present)?;
+    for (&space, Membership { members, .. }) in &present {
+        if members.name().is_some() && !survey.closure().closes(&space) {
+            ensure_no_new_object_expires(&client, space, members, &plan.spaces[&space]).await?;
+        }
+    }
     show_plan(&folder, &client, &plan, &journal, present).await?;
     let spaces = BTreeSet::from_iter(plan.spaces.keys().copied());
     ensure!(
@@ -262,6 +268,30 @@ fn ensure_no_open_space_is_deleted(
             "nothing was restored: {} is open to devices, but the journal has the deletion of the space; see `instep \
              cluster status`",
             label(space, members)
+        );
+    }
+    Ok(())
+}
+
+/// Devices may have saved in an open space since a source's cutoff was signed. So that is judged as if a device brought it back.
+async fn ensure_no_new_object_expires(
+    client: &Client,
+    space: SpaceId,
+    present: &Members,
+    edits: &[Record],
+) -> Result<()> {
+    for (ty, restored) in members_from(space, edits, client).retentions() {
+        let retention = present.retention(ty);
+        let Some(end_ms) = restored.cutoff_ms().filter(|end_ms| Some(*end_ms) > retention.cutoff_ms()) else {
+            continue;
+        };
+        let periods = client.periods(space).await?.of(ty);
+        let is_harmless = periods.range(..=end_ms).next().is_none();
+        ensure!(
+            is_harmless || Cutoff { now_ms: restored.told_ms(), end_ms }.may_come_back(retention, periods.into_keys()),
+            "nothing was restored: an expiry in the sources would delete objects of type {ty:?} that {} has, and that may \
+             be new. Restore into a cluster from `instep cluster rebuild --separate`, export there, and import here",
+            label(space, present)
         );
     }
     Ok(())
