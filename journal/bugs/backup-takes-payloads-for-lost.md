@@ -17,3 +17,4 @@ in a restore too.
 **Cost.** With an owner down and a payload that the others lack, a run fails 20 s later. Nodes of 0.9.0 still give the wrong answer.
 
 **Tests.** `backups::a_run_follows_a_space…`, `a_run_waits_for_a_piece…` and two in `backups::damage`, with their cases.
+The first version of the test of a move replaced the owners, and passed without the fix, since a removed node keeps its payloads.

@@ -410,17 +410,25 @@ fn an_erasure_can_be_undone_from_the_backup_until_its_object_leaves_that_too() {
 
 #[test]
 fn a_run_follows_a_space_to_its_new_owners_for_its_payloads() {
-    let (mut world, _, owners, writer, dest) = site(Options::small(17));
+    let (mut world, space, _, writer, dest) = site(Options::small(17));
+    world.change_nodes(6, &[], &[]);
+    world.wait_until("the map is in force", secs(60), |world| world.is_map_in_force());
+    let owners = world.owners(space);
     fill(&mut world, writer, "order", 100, Some(20_000));
     world.settle();
     let mut has_moved = false;
     let replace_the_owners = |world: &mut World| {
         if !has_moved && dest.files().iter().any(|(path, _)| path.starts_with("payloads/")) {
             has_moved = true;
-            for owner in owners {
-                world.change_map(true, Some(owner));
+            let mut seed = 0;
+            while world.owners(space).iter().any(|owner| owners.contains(owner)) {
+                seed += 1;
+                world.change_table(seed);
                 world.wait_until("the map is in force", secs(60), |world| world.is_map_in_force());
             }
+            world.wait_until("the former owners have freed the space", secs(60), |world| {
+                owners.iter().all(|owner| world.file_with_content(*owner, space).is_none())
+            });
         }
         true
     };
