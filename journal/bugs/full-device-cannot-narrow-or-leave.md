@@ -7,8 +7,12 @@
 **Causes.** Unpinning could draw all of the reserve, as a step that frees room. But it frees small content only later, by a copy that needs room first.
 Leaving named every record of the space in one commit, which can be longer than the whole reserve.
 
-**Fix.** Unpinning and discarding leave 64 KiB, for narrowing and leaving. If leaving does not fit, it keeps the space's long tables for now. They go once its payloads have, or else at the next opening or when the space is joined again.
+**Fix.** Unpinning and discarding leave 64 KiB, for narrowing and leaving. If leaving does not fit, it keeps the space's long tables for now. They go once the disk has its headroom again, or when the space is joined again.
 Putting them off always would be one path less, but the merge that wipes the space's records could then come before their removal.
+
+The first version tried only once, and again at each opening. A model testing it found that the keys stayed although room had come, and that their removals took all that leaving had freed.
+
+**Left.** A space that is mostly keys frees little until other room comes. A merge would have to drop a left space's records without a removal for each.
 
 **Cost.** A full disk takes a sixteenth fewer unpinnings.
 

@@ -12,6 +12,9 @@ A copy goes on until the disk is really full, and there it may still take 128 Ki
 
 Estimating the copy's size first was the other option. But the store knows only the size of a type's files, strays included, and the copy of a few pins among many strays is what matters here.
 
+**Again.** A model testing this fix saw a type of 9 MB dropped with 15 MiB free. Each copied byte is also in the commit log, and after a local write in its spare, until a flush.
+A copy now asks for a flush once the commits take a quarter of the free space, and on a short disk waits for it (`a_copy_that_fits_a_short_disk…`).
+
 **Cost.** A tablet with a short disk sends a small request for each space every 15 s. A copy that does not fit fills the disk for a moment before the type is dropped.
 
 **Test.** `a_tablet_whose_disk_is_short_but_not_full…` and `narrowing_on_a_short_disk…` in the simulator's `erasure`, and the cases `…short_but_not_full` and `…drops_the_pinned_object…`.

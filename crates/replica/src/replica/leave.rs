@@ -19,7 +19,7 @@ use crate::{
     trees::Log,
 };
 
-/// Removing all their records can take more than a full disk's reserve. They then go once the space's files have gone.
+/// Removing all their records can take more than a full disk's reserve. They then go once there is room.
 const LONG_TABLES: [Table; 6] =
     [Table::Keys, Table::Pins, Table::Discarded, Table::DiscardedApart, Table::Changed, Table::Erased];
 
@@ -55,12 +55,18 @@ impl Replica {
         self.long_histories = Default::default();
         self.memos.forget_checkpoints();
         self.agenda.forget(id);
+        self.uncleared.remove(&id);
         self.leavings.push(Leaving { space: id, commit, sweep: Some(self.core.files.sweep()), job: None });
         Ok(commit)
     }
 
     /// Has the large payloads of spaces removed once their leaving is durable.
     pub(super) fn go_on_leaving(&mut self) {
+        if self.core.room.bulk_bytes() > 0
+            && let Some(space) = self.uncleared.pop_first()
+        {
+            self.end_leaving(space, Ok(()));
+        }
         let mut ended = Vec::new();
         self.leavings.retain_mut(|Leaving { space, commit, sweep, job }| {
             let space = *space;
@@ -89,11 +95,21 @@ impl Replica {
 
     /// A `removal` that has failed is tried again at the next opening.
     fn end_leaving(&mut self, id: SpaceId, removal: io::Result<()>) {
-        let is_joined = self.spaces.contains_key(&id);
+        let has_any = |table: &Table| table.scan(&self.core.store, id).next().is_some();
+        let has_records = !self.spaces.contains_key(&id) && LONG_TABLES.iter().any(has_any);
+        if has_records && removal.is_ok() {
+            self.core.room.look(self.core.clock.now);
+            // Their removals take room, and only a merge gives any back.
+            if self.core.room.bulk_bytes() == 0 {
+                self.uncleared.insert(id);
+                return;
+            }
+        }
         let forget = |()| {
             self.core.commit(|core| {
-                if !is_joined {
+                if has_records {
                     remove_long_tables(&mut core.store, id)?;
+                    core.store.wipe_former_types()?;
                 }
                 Table::Left.remove(&mut core.store, id, &[])
             })

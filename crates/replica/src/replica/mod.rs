@@ -42,6 +42,8 @@ pub struct Replica {
     long_histories: LongHistories,
     memos: Memos,
     leavings: Vec<Leaving>,
+    /// The spaces that have been left, and whose last records wait for disk space to be removed.
+    uncleared: BTreeSet<SpaceId>,
     scrub: Scrub,
     wiping: wiping::Wiping,
     agenda: Agenda,
@@ -98,6 +100,7 @@ impl Replica {
             long_histories: LongHistories::default(),
             memos: Memos::default(),
             leavings: Vec::new(),
+            uncleared: BTreeSet::new(),
             scrub,
             wiping: Default::default(),
             agenda: Agenda::default(),

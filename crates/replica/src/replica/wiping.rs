@@ -12,7 +12,7 @@ use instep_wire::Now;
 use super::Replica;
 use crate::{
     Error, Output, Result,
-    core::{DiskRoom, Purpose},
+    core::{DiskRoom, Level, Purpose},
 };
 
 /// The pause after a round, or a failure.
@@ -50,7 +50,7 @@ impl Replica {
     pub(super) fn wipe(&mut self) {
         let Self { core, wiping, .. } = self;
         // The end of a job brings the next turn, and the scrub goes first since it may drop what is in the way.
-        let awaits_room = core.room.is_full() && core.store.is_flushing();
+        let awaits_room = core.room.level() < Level::Content && core.store.is_flushing();
         if !core.store.is_wiping() || core.is_backlogged() || awaits_room {
             return;
         } else if core.store.needs_scrub() {
@@ -72,6 +72,11 @@ impl Replica {
                 Wiped::Zeroing(job) => {
                     core.outputs.push_back(Output::Job(job));
                     Ok(Wiped::Some)
+                }
+                // What is copied is in the commits too, which must not take the room for the rest.
+                moved @ Wiped::Moved(..) if core.room.is_crowded_by(core.store.unflushed_bytes()) => {
+                    core.store.flush_next();
+                    Ok(moved)
                 }
                 wiped => Ok(wiped),
             }

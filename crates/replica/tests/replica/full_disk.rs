@@ -747,6 +747,7 @@ fn a_space_with_more_keys_than_the_reserve_can_remove_is_left_and_none_comes_bac
         alone.run();
         alone.disk.set_capacity(Some(alone.disk.used_bytes()));
         alone.replica.leave(alone::SPACE, alone.now).unwrap();
+        alone.run();
         alone.disk.set_capacity(None);
         if joins_again {
             alone.select(&["note"]);
@@ -754,7 +755,9 @@ fn a_space_with_more_keys_than_the_reserve_can_remove_is_left_and_none_comes_bac
             alone.replica.flush().unwrap();
             alone = alone.lose_power();
         }
-        alone.run();
+        for _ in 0..20 {
+            alone.run();
+        }
         assert_eq!(alone.stored(b"i"), 0);
     }
 }

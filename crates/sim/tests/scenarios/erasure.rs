@@ -506,6 +506,31 @@ fn a_tablet_whose_disk_is_short_but_not_full_erases_too() {
 }
 
 #[test]
+fn a_copy_that_fits_a_short_disk_is_not_crowded_out_by_its_own_commits() {
+    let (mut world, space, _) =
+        cluster(Options { reserve_bytes: None, overlay_bytes: Some(8 << 20), ..Options::large(33) });
+    let [writer, tablet] = [(); 2].map(|()| world.join(space, &["order"]));
+    let objects = fill(&mut world, writer, "order", 400, Some(15_000));
+    world.settle();
+    // The type then has strays, so an erasure has it copied.
+    world.select(tablet, &[]);
+    world.select(tablet, &["order"]);
+    world.settle();
+    world.call(tablet, |replica, _| {
+        replica.store_mut().flush_next();
+        replica.store_mut().commit().unwrap();
+    });
+    world.run_for(secs(5));
+    world.set_free_bytes(tablet, Some(10 << 20));
+    let before = world.traffic(tablet).bytes_down;
+    erase(&mut world, objects[0]);
+    world.run_for(secs(60));
+    assert_eq!(world.status(tablet).counts.pending, 0);
+    assert!(world.traffic(tablet).bytes_down < before + 100_000, "the type was dropped");
+    world.wait_until_erased();
+}
+
+#[test]
 fn narrowing_on_a_short_disk_keeps_the_pinned_object_although_the_type_is_wiped() {
     let (mut world, [writer, tablet], objects) = on_a_short_disk(32);
     world.call(tablet, |replica, now| replica.pin(tablet.space, objects[0], true, now)).unwrap();

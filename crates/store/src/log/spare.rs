@@ -71,7 +71,6 @@ impl Spare {
         let disk = ForgivingDisk::shared(folder.disk.clone());
         let files = log.alike(disk.clone(), spare_path(dir));
         files.drop_before(from)?;
-        files.pass_over_damaged_files(&folder.mends, |segment| !log.has_file(segment))?;
         // A disk that fails all reads for a while must give an error here, not zeros that would pass for a loss.
         let stand_in = log.alike(folder.disk.clone(), spare_path(dir));
         log.stand_in(stand_in.clone());

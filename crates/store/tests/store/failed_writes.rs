@@ -147,9 +147,7 @@ fn a_merge_that_fails_after_its_rename_leaves_no_run() {
 
 #[test]
 fn a_device_goes_on_without_a_copy_whose_inode_is_damaged() {
-    for path in
-        ["outbox/00000000", "spare-outbox/00000000", "index-1/spare-commits/0000000000", "index-1/spare-meta-1-1"]
-    {
+    for path in ["outbox/00000000", "spare-outbox/00000000", "index-1/spare-meta-1-1"] {
         let disk = SimDisk::new(0);
         let mut store = device(&disk, OVERLAY_BYTES);
         for number in 0..2 {

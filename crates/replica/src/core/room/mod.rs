@@ -129,6 +129,11 @@ impl DiskRoom {
         self.is_squeezed || self.room.free_bytes < self.ordinary_bytes / 4
     }
 
+    /// Whether commits of this length, which are kept twice, take much of the room that is left.
+    pub fn is_crowded_by(&self, commit_bytes: u64) -> bool {
+        commit_bytes >= (self.room.free_bytes / 4).max(FREED_COMMIT_BYTES / 2)
+    }
+
     pub fn is_tight(&self) -> bool {
         self.room.free_bytes < TIGHT_BYTES || self.has_met_quota
     }
