@@ -577,3 +577,24 @@ fn a_saved_batch_that_a_restore_has_lost_is_refused_if_its_author_is_revoked() {
     world.run_for(secs(90));
     assert_eq!(world.status(tablet).refused, 2);
 }
+
+#[test]
+fn a_backup_fails_and_keeps_what_has_expired_if_the_cluster_lacks_the_cutoff() {
+    let (mut world, writer, _) = depot(Options::small(10));
+    let dest = SimDisk::new(0);
+    let old = world.try_create(writer, "photo", Some(100_000)).unwrap();
+    world.sync(writer);
+    back_up(&mut world, &dest, &BackupOptions::at(0)).unwrap();
+    let older = dest.snapshot();
+    expire_all(&mut world, writer.space);
+    back_up(&mut world, &dest, &BackupOptions::at(1000)).unwrap();
+    world.crash(writer, Crash::Kill);
+    world.rebuild(3);
+    restore(&mut world, &[&older]).unwrap();
+    world.open_cluster();
+    world.run_for(secs(5));
+    let (done, pruned) = instep_sim::back_up_and_prune(&mut world, &dest, 60_000, secs(5)).unwrap();
+    assert!(done.failed[&writer.space].contains("a deletion in it that the cluster lacks"));
+    assert_eq!((pruned.changes, pruned.payloads), (0, 0));
+    assert!(world.changes_in_backup(&dest).contains(&old.change));
+}
