@@ -6,7 +6,7 @@
 
 **Cause.** The journal had an entry only for each space that the nodes had at that moment. An interrupted command wrote none at all.
 
-**Fix.** The command first writes one entry for all spaces. It is repeated in every closed space that has no later entry for that device, and a grant from that folder needs `--reinstate`. `cluster repair` applies it to open spaces that have the device as a member.
+**Fix.** The command first writes one entry for all spaces. It is repeated in every closed space that has no later entry for that device, and a grant from that folder needs `--reinstate`. `cluster repair` applies it to open spaces that have the device as a member. At first it passed over the spaces that it had compared before, as a tester found, since it looked only for new entries of their own.
 
 We first meant to apply it only to spaces that were created before it. That would let two machines' clocks decide who gets in.
 

@@ -77,9 +77,12 @@ impl Journal {
         self.entries.keys().copied().filter(|space| *space != ALL_SPACES)
     }
 
-    /// The number of the last file that has an entry of a space.
+    /// The number of the last file that bears on a space.
     pub fn last_file_of(&self, space: SpaceId) -> Option<u64> {
-        self.of(space).last().map(|filed| filed.file)
+        let revokes_any =
+            |filed: &&Filed| matches!(&filed.entry.intent, Intent::Limit { devices, .. } if !devices.is_empty());
+        let for_all_spaces = self.of(ALL_SPACES).iter().rfind(revokes_any);
+        self.of(space).last().into_iter().chain(for_all_spaces).map(|filed| filed.file).max()
     }
 
     /// What the entries call a space.

@@ -253,3 +253,18 @@ fn a_repair_takes_up_what_was_done_from_another_folder() {
     assert_eq!(shell.json(&format!("space retain north {ACCESS}")), json!([]));
     assert_eq!(shell.json(&format!("space list --deleted {ACCESS}"))[0]["name"], "south");
 }
+
+#[test]
+fn a_repair_finishes_a_revocation_in_a_space_that_it_has_compared_before() {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c", "ready");
+    let stolen = generate_key().id();
+    shell.run(&format!("space create north {ACCESS}"));
+    shell.run(&format!("space grant north {stolen} --role reader {ACCESS}"));
+    shell.run("cluster status c --wait 30");
+    shell.run("cluster repair c");
+    Journal::record(&shell.path("c"), &[Entry::revoking_everywhere(vec![stolen], 1)]).unwrap();
+    shell.fails(1, "cluster status c --wait 30", "the revocation of 1 device");
+    shell.run("cluster repair c");
+    assert_eq!(members(&shell, "north"), "");
+}
