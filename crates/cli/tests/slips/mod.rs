@@ -70,6 +70,8 @@ fn a_lost_space_that_a_restore_has_left_out_is_not_opened_empty() {
     shell.fails(1, "cluster open c", "\"south\" is in the sources");
     in_shell(&shell, "cp -a c second; rm second/restores.json");
     shell.fails(1, "cluster open second", "a restore from another copy");
+    shell.run("cluster restore second d0 --yes");
+    shell.fails(1, "cluster open second", "a restore from another copy");
     shell.run("cluster restore c b --space south --yes");
     once_recovered(&shell, "second");
     shell.run("cluster open second");

@@ -119,7 +119,6 @@ pub async fn run(restore: Restore) -> Result<()> {
         sources: restore.sources.iter().map(canonical).collect::<Result<_>>()?,
         chosen: plan.spaces.iter().map(|(id, edits)| (*id, label(*id, &members_from(*id, edits, &client)))).collect(),
         left_out: left_out(&others, &client, &journal),
-        is_of_all_spaces: restore.spaces.is_empty(),
     };
     undertaking.begin(&folder, &client, &survey).await?;
     Journal::record(&folder.0, &undoings).context("nothing was restored: cannot write the journal")?;

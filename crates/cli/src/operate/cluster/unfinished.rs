@@ -32,8 +32,6 @@ pub struct Undertaking {
     pub chosen: BTreeMap<SpaceId, String>,
     /// The other spaces in its sources that the cluster should have.
     pub left_out: BTreeMap<SpaceId, String>,
-    /// Whether it has no `--space`. It then stands in for the restores that other folders have begun.
-    pub is_of_all_spaces: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -92,7 +90,7 @@ impl Undertaking {
         let progress = update(folder, end).await?;
         if progress.left(survey).is_empty() {
             let mut ended = closure.unfinished_restores();
-            ended.retain(|restore| self.is_of_all_spaces || progress.marked.contains(restore));
+            ended.retain(|restore| progress.marked.contains(restore));
             mark_on_nodes(client, survey, ended.into_iter().map(|restore| RestoreMark { restore, is_end: true }))
                 .await?;
         }
@@ -148,7 +146,7 @@ pub fn left_to_do(folder: &ClusterFolder, survey: &Survey) -> Result<Option<Stri
         left.push("no restore has ended since the cluster was rebuilt, or since one was begun".into());
     }
     if left.is_empty() && !survey.closure().unfinished_restores().is_empty() {
-        left.push("a restore from another copy of the cluster's folder has not ended, or has left spaces out".into());
+        left.push("a restore from another copy of the cluster's folder has not ended or has left spaces out, and only that copy can finish it".into());
     }
     Ok((!left.is_empty()).then(|| left.join("; ")))
 }
