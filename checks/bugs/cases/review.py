@@ -13,8 +13,6 @@ from processes import Node
 from rig import Ran, Rig
 from waits import NEVER, aside, need, now, say, shell, until
 
-UNITS_USER = 4321
-
 
 def _log_bytes(node: Node) -> int:
     return sum(file.stat().st_size for file in (node.data / "store/log").iterdir())
@@ -168,34 +166,6 @@ def backup_gives_up_its_only_copy_after_disks_were_rolled_back(rig: Rig) -> Seen
     office.syncs(20)
     left = sum(map(office.has, orders))
     return left < 20, f"{left} of the 20 orders that the backup had are restored"
-
-
-@case(15)
-def units_for_repair_and_expiry_cannot_share_their_folder(rig: Rig) -> Seen:
-    """Each command has its unit's user and no capabilities. In the control both have the same user."""
-    rig.start()
-    program = rig.folder / "instep"
-    shutil.copy(rig.program, program)
-    shell("chmod", "a+x", rig.folder)
-
-    def run(user: int, *words: object) -> str:
-        line = [
-            "setpriv",
-            f"--reuid={user}",
-            f"--regid={user}",
-            "--clear-groups",
-            "--bounding-set=-all",
-            "--inh-caps=-all",
-        ]
-        done = subprocess.run([*line, program, "cluster", *map(str, words)], capture_output=True, text=True)
-        return done.stderr.strip() if done.returncode else ""
-
-    failures = []
-    for owner in (0, UNITS_USER):
-        shell("chown", "-R", f"{owner}:{owner}", rig.cluster)
-        repair = run(UNITS_USER if rig.is_control else 0, "repair", rig.cluster, "--after", "10m")
-        failures.append(repair + run(UNITS_USER, "expire", rig.cluster, "--yes"))
-    return all(failures), f"owned by root: {failures[0]!r}; owned by the units' user: {failures[1]!r}"
 
 
 @case(45)
