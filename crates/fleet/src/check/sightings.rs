@@ -37,16 +37,29 @@ pub(super) fn check_probes(run: &Merged, ledger: &Ledger, skew: Duration, findin
     });
 }
 
-/// A device that joins gets a selected tree change by change. If `heads` are one of those that the seen tree was preloaded with,
-/// this says which.
-fn place_in_preload(run: &Merged, device: usize, seen: &Sighting, heads: &[Mark]) -> Option<usize> {
-    let (plan, kind, &[head]) = (&run.plan, usize::from(seen.kind), heads) else { return None };
+/// A device that joins gets a selected tree change by change, and may write on what it has so far. This is the history that
+/// the seen tree was preloaded with, or nothing for a device that has begun with all of it.
+fn passing_preload(run: &Merged, device: usize, seen: &Sighting) -> Vec<Mark> {
+    let (plan, kind, space) = (&run.plan, usize::from(seen.kind), run.plan.devices[device].space);
     if plan.group_of(device).start != Start::Empty {
-        return None;
+        return Vec::new();
     }
-    let space = plan.devices[device].space;
-    let object = plan.object(space, kind, plan.find_preloaded(space, kind, seen.tree)?.index, false);
-    object.changes.iter().position(|(change, _)| Mark::from(change.id()) == head)
+    let Some(preloaded) = plan.find_preloaded(space, kind, seen.tree) else { return Vec::new() };
+    plan.object(space, kind, preloaded.index, false).changes.iter().map(|(change, _)| change.id().into()).collect()
+}
+
+/// The last place in a `preload` that `heads` cover.
+fn reach<'a>(ledger: &Ledger<'a>, tree: &Tree<'a>, preload: &[Mark], heads: &[Mark]) -> Option<usize> {
+    let mut covered = heads.to_vec();
+    ledger.extend(tree, &mut tree.empty_cover(), heads, |change| covered.extend(&change.wrote.parents));
+    preload.iter().rposition(|change| covered.contains(change))
+}
+
+/// Whether `head` is in the `preload`, and the other `heads` were written and do not follow it.
+fn is_passing_head<'a>(ledger: &Ledger<'a>, tree: &Tree<'a>, preload: &[Mark], head: Mark, heads: &[Mark]) -> bool {
+    let others = Vec::from_iter(heads.iter().copied().filter(|other| *other != head));
+    let place = preload.iter().position(|change| *change == head);
+    ledger.stranger(tree, &others).is_none() && reach(ledger, tree, preload, &others) < place
 }
 
 /// The tree that was seen, unless it or one of its known heads was never written.
@@ -60,10 +73,14 @@ fn identify<'l, 'a>(
     let kind = usize::from(sighting.kind);
     let tree = ledger.tree(run.plan.devices[device].space, kind, sighting.tree);
     let stranger = tree.as_ref().map_or(sighting.known.first().copied(), |tree| ledger.stranger(tree, &sighting.known));
-    if let Some(head) = stranger.filter(|_| place_in_preload(run, device, sighting, &sighting.known).is_none()) {
+    let is_passing = |head| {
+        let preload = passing_preload(run, device, sighting);
+        tree.as_ref().is_some_and(|tree| is_passing_head(ledger, tree, &preload, head, &sighting.known))
+    };
+    if let Some(head) = stranger.filter(|head| !is_passing(*head)) {
         findings.add(Broken::NeverWritten, || {
             let (device, ty) = (run.plan.device_name(device), &run.plan.types[kind]);
-            format!("{device} showed the head {head:?} for {ty} {:016x}", sighting.tree.0)
+            format!("{device} showed the head {head:?} for {ty} {:016x}, among {:?}", sighting.tree.0, sighting.known)
         });
         return None;
     }
@@ -135,8 +152,12 @@ impl Follower<'_, '_> {
             gone.retain(|head| !change.wrote.parents.contains(head));
             self.time(Measure::StubLag, change, at);
         });
-        let place = |heads: &[Mark]| place_in_preload(self.run, self.device.index, sighting, heads);
-        gone.retain(|head| place(&[*head]).is_none_or(|earlier| place(&sighting.known) <= Some(earlier)));
+        let preload = if gone.is_empty() { Vec::new() } else { passing_preload(self.run, self.device.index, sighting) };
+        if !preload.is_empty()
+            && let Some(last) = reach(ledger, &tree, &preload, &sighting.known)
+        {
+            gone.retain(|head| !preload[..=last].contains(head));
+        }
         let had_preload = seen.held.preload;
         ledger.extend(&tree, &mut seen.held, &sighting.held, |change| {
             self.time(Measure::ContentLag, change, at);
