@@ -55,11 +55,20 @@ fn reach<'a>(ledger: &Ledger<'a>, tree: &Tree<'a>, preload: &[Mark], heads: &[Ma
     preload.iter().rposition(|change| covered.contains(change))
 }
 
-/// Whether `head` is in the `preload`, and the other `heads` were written and do not follow it.
-fn is_passing_head<'a>(ledger: &Ledger<'a>, tree: &Tree<'a>, preload: &[Mark], head: Mark, heads: &[Mark]) -> bool {
-    let others = Vec::from_iter(heads.iter().copied().filter(|other| *other != head));
+/// Whether `head` is in the `preload`, and is alone or beside one write of the `device` that does not follow it.
+fn is_passing_head<'a>(
+    ledger: &Ledger<'a>,
+    tree: &Tree<'a>,
+    device: usize,
+    preload: &[Mark],
+    head: Mark,
+    heads: &[Mark],
+) -> bool {
+    let mut others = heads.to_vec();
+    others.swap_remove(heads.iter().position(|other| *other == head).expect("it is one of the heads"));
+    let is_own = |mark: &Mark| tree.changes.iter().any(|change| change.mark == *mark && change.wrote.device == device);
     let place = preload.iter().position(|change| *change == head);
-    ledger.stranger(tree, &others).is_none() && reach(ledger, tree, preload, &others) < place
+    others.len() <= 1 && others.iter().all(is_own) && reach(ledger, tree, preload, &others) < place
 }
 
 /// The tree that was seen, unless it or one of its known heads was never written.
@@ -75,7 +84,7 @@ fn identify<'l, 'a>(
     let stranger = tree.as_ref().map_or(sighting.known.first().copied(), |tree| ledger.stranger(tree, &sighting.known));
     let is_passing = |head| {
         let preload = passing_preload(run, device, sighting);
-        tree.as_ref().is_some_and(|tree| is_passing_head(ledger, tree, &preload, head, &sighting.known))
+        tree.as_ref().is_some_and(|tree| is_passing_head(ledger, tree, device, &preload, head, &sighting.known))
     };
     if let Some(head) = stranger.filter(|head| !is_passing(*head)) {
         findings.add(Broken::NeverWritten, || {

@@ -276,18 +276,21 @@ fn only_a_device_that_joins_may_pass_through_a_preloaded_history_and_only_forwar
 
 #[test]
 fn a_joining_device_may_show_a_preloaded_head_beside_a_write_but_not_beside_one_that_follows_it() {
-    for (parent, shown, is_caught) in [(0, 1, false), (1, 1, true), (1, 0, true), (2, 1, true)] {
+    for (author, parent, shown, is_caught) in
+        [(CREW, 0, 1, false), (OFFICE, 0, 1, true), (CREW, 1, 1, true), (CREW, 1, 0, true), (CREW, 2, 1, true)]
+    {
         let workload = WORKLOAD.replace("[10, 10]", "[10, 10], history = [3, 3]");
         let mut story = Story::of(&workload.replace("types = []", "types = [], start = \"empty\""));
         let old = story.plan.preloaded(0, 0)[0];
         let changes = story.plan.object(0, 0, old.index, false).changes;
         let Entry::Wrote(first) = &mut story.entries[1] else { panic!("the story begins with a write") };
+        first.device = author;
         first.parents = smallvec![changes[parent].0.id().into()];
         let known = smallvec![changes[shown].0.id().into(), change(1).into()];
         let sighting = Sighting { kind: 0, tree: old.id.prefix(), known, held: Marks::new() };
         story.entries.insert(1, Entry::Sighting { device: CREW, at: at(1_200), sighting });
         let is_named = story.report().violations.iter().any(|violation| violation.promise == Broken::NeverWritten);
-        assert_eq!(is_named, is_caught, "{parent} {shown}");
+        assert_eq!(is_named, is_caught, "{author} {parent} {shown}");
     }
 }
 

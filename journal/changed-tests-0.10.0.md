@@ -1,0 +1,19 @@
+# Tests that were changed for 0.10.0
+
+A fault test is replaced only by one as strict. Models that had written none of a change judged it, mostly by reading, and by playing the cases on 0.9.0.
+
+| test | change | verdict |
+|---|---|---|
+| `returning_owner_deletes_all…` | waits for the cutoff behind the new seal, and accepts exit 1 | as strict; it fails on 0.9.0 |
+| `…longer_keep_had_spared` | counted the old objects as lost only after exit 0 | **weaker.** The strict form is back as `…although_a_longer_keep_is_in_force`, and is expected to fail |
+| `object_expires_just_after_its_edit…` | 0.2 s between nodes, since the run no longer waits for a paused one | as strict; it fails on 0.9.0 |
+| `interrupted_space_delete…` | allows the late deletion if no write was confirmed, and it is shown and journalled | sound; it fails on 0.9.0 |
+| `revoked_admin_lets_a_device_in…` | none; it passes because the command now fails | the late grant has a case of its own, expected to fail |
+| `…mistaken_expiry_was_undone`, `tablet_brings_back_the_mistaken_rule…` | end at the refusal of `--until` | their triggers no longer happen |
+| three cases of pruning | `--undo-days 0` in place of a false clock, which is now refused | as strict; they fail on 0.9.0 |
+| `a_mistaken_expiry_is_undone…` | restores into a separate cluster | **weaker:** another refusal came first. A scenario now covers the undone cutoff |
+| `…part_of_an_http_batch_of_puts` | accepts `too_large` | it checks only that the first put was not made |
+| three tests of damaged content | flush first, since unflushed content is now mended | as strict |
+| `units_for_repair…their_folder` | dropped | the case that reads the units is as strict |
+| the runner's check of passing heads | [see its bug](bugs/runner-calls-a-preloaded-head-never-written.md) | the first form was weaker, and was narrowed. Nobody has reviewed the last |
+| `the_tablets_of_a_separate_cluster…` | backs the separate cluster up to a new folder | not reviewed |
