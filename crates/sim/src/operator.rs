@@ -57,11 +57,7 @@ impl Operator {
                     let offer = ToNode::Offer { space: *space, standing: None, records: records.into() };
                     self.actions.push_back(Action::Send(conn, encode(&offer)));
                 }
-                // `cluster open` repeats lost cutoffs first. Otherwise one that a tablet brings back can close the space again.
-                let is_cutoff =
-                    |change| matches!(Extension::of(change), Some(Ok(Extension::Expire { cutoff_ms: Some(_), .. })));
-                let awaits_cutoff = self.unsaved.iter().any(|(_, record)| is_cutoff(&record.change));
-                let open = (!self.unopened.is_empty() && !awaits_cutoff)
+                let open = (!self.unopened.is_empty())
                     .then(|| ToNode::Admin(encode(&AdminRequest::Open(self.unopened.clone()))));
                 self.actions.extend(open.map(|request| Action::Send(conn, encode(&request))));
                 let propose =

@@ -48,6 +48,10 @@ impl Store {
             moved.push(stub.id);
             self.move_history(task, space, &ty, stub)?;
         }
+        // A walk checks each record by those before it, so the old content has to outlast this step's walks.
+        if next.is_none() && self.side.wiping.tasks.first(&self.index, Kind::Walk)?.is_some() {
+            next = moved.last().copied();
+        }
         if let Some(next) = next {
             self.plan(task, &next.0);
         } else {

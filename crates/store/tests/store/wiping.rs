@@ -126,3 +126,19 @@ fn what_an_earlier_format_has_left_in_the_metadata_goes_whenever_it_is_erased() 
     wipe_for_one_pause(&mut store, &disk);
     assert_eq!(oldest_run(), before, "later erasures need no merge");
 }
+
+#[test]
+fn a_tree_that_grows_just_before_the_last_step_of_a_copy_is_not_taken_for_damaged() {
+    let (disk, order) = (SimDisk::new(0), ty("order"));
+    let mut store = device(&disk, 1 << 20);
+    hold(&mut store, &root(&order, 0), "before the copy").unwrap();
+    store.note_strays(SPACE, &order);
+    store.wipe_strays(SPACE, &order);
+    store.commit_durably().unwrap();
+    store.wipe(Leeway { copy_bytes: u64::MAX, may_begin_round: false }).unwrap();
+    store.commit_durably().unwrap();
+    hold(&mut store, &root(&order, 0), "during the copy").unwrap();
+    store.commit_durably().unwrap();
+    wipe_for_one_pause(&mut store, &disk);
+    assert!(!store.needs_scrub());
+}
