@@ -17,3 +17,7 @@ A fault test is replaced only by one as strict. Models that had written none of 
 | `units_for_repair…their_folder` | dropped | the case that reads the units is as strict |
 | the runner's check of passing heads | [see its bug](bugs/runner-calls-a-preloaded-head-never-written.md) | the first form was weaker, and was narrowed. Nobody has reviewed the last |
 | `the_tablets_of_a_separate_cluster…` | backs the separate cluster up to a new folder | not reviewed |
+| the simulator's operator | waited for lost cutoffs before it opened | **weaker,** and undone |
+| `a_tablet_without_room_for_a_copy…` | polls each 10 µs, so that the disk is full before wiping begins | as strict, but it no longer meets a disk that fills a little later |
+| `pruning_a_deletion_hides_no_damage…` | 22 changes are taken again, not 25 | as strict; all 25 must be there at the end |
+| seven planted bugs | point at the lines that have moved | six are alike; the backup's is another bug, in the new guard |

@@ -24,7 +24,7 @@ A returning owner cannot judge its last records again, since a co-owner may have
 The seal and the first time at which a rule was due are left out of `Retention`'s encoding, since offers bear a hash of that. Whoever needs them reads the membership's history.
 
 The simulator's operator opened a restored cluster before its lost cutoffs were saved again, which `cluster open` never does. In seed 359 a tablet came first, and the space closed a second time with nobody to open it.
-That operator now waits. So the seeds no longer meet a refused cutoff, and they sign no seals either.
+Making it wait took refused cutoffs out of all seeds, so that was undone. It should open again instead. The seeds sign no seals yet.
 
 `model::cutoffs` in `crates/rules` plays all stories of ten steps on real members. It finds a loss with each of four parts left out. It has no seals and no roles; the node's tests have those.
 
