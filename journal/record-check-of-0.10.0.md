@@ -1,0 +1,24 @@
+# Recorded requests, before and after the first fixes of 0.10.0
+
+Two models that had written none of the code ran a load under faults, and checked each record by about 80 rules. The load has names, keys, SQL, retention, erasure, moves, restores and rebuilds. Its checker is not yet in `checks/promises`.
+
+| code | runs | requests | faults | confirmed writes lost |
+|---|---|---|---|---|
+| ad17d811 | 12 | 550,494 | 2,189 | none |
+| ca3baa75 and 1ab104ee | 10 | 321,322 | 770 | none |
+
+Both met the known expiry of a cursor. The second found [false reports of damage](bugs/sound-tablet-reports-damage-after-a-copy.md). Two of its rules were changed, for the new conflicts of first puts and for changes of `keep`.
+Neither checked the promises about scale, the bindings, upgrades, monitoring, or wrong clocks.
+
+## Seen once, and not explained
+
+It is not known whether 0.9.0 has these.
+
+- **Two tablets said that they were in step, with another digest than all nodes.** That was 91 s after an expiry that followed restores, and that held some periods back. Both selected that type and not all others. The next grant ended it. Two like loads and 44 aimed rounds did not repeat it.
+- A former owner logged "cannot store a large payload" just after a move, and the cluster was not healthy for 60 s. Twelve more moves did not repeat it.
+- After damage to a device's index, a named object's heads went back. That was on ad17d811.
+
+## What the testers of the fixes found
+
+Each group of fixes was read and tried by a model that had written none of it. Every one of them found bugs that the fixes had brought, among them a timer that demoted a working writer, a null that removed another importer's field, and a backup's spare grants being pruned.
+The random load found only one of those. Reading a change and aiming at it found the rest. The last mends have had no such tester.
