@@ -8,8 +8,9 @@
 
 **Fix.** The plan was to stop indexing that spelling. The same statements on SQLite 3.55.0 gave the right answer, so the library was upgraded instead. A list or object is searched by the texts and numbers in it. The database has a version now, so tables of 0.9.0 are made afresh at their first use.
 
-Accents on letters that are not Latin still count. That needs a tokenizer of our own, which `rusqlite` offers only through `unsafe`.
+`unicode61` removes only the accents of Latin letters, so "ΑΘΗΝΑ" missed "Αθήνα". Folding the stored text would not do: the query's words have to be folded too, and `highlight` has to give the text as it was written.
+So a tokenizer of our own wraps it, which takes `unsafe`. It does not strip every combining mark, since the vowel signs of Hindi and the voicing marks of Japanese tell words apart.
 
-**Test.** `an_index_changes_no_result` and `a_search_finds_the_words_in_lists_and_objects…`, and the cases `an_index_turns_the_lists_in_a_report_into_text` and `search_misses_the_word_after_a_line_break_in_a_list`.
+**Test.** `an_index_changes_no_result`, `a_search_ignores_the_accents_of_every_script…` and `a_search_finds_the_words_in_lists_and_objects…`, and the cases `an_index_turns_the_lists_in_a_report_into_text` and `search_misses_the_word_after_a_line_break_in_a_list`.
 
 **Cost.** The first query after the upgrade takes as long as making its tables.

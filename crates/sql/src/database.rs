@@ -17,8 +17,9 @@ use serde_json::Value;
 
 use crate::{
     Rows, Table,
+    connection::with_temporary_files_in,
     error::{Failure, Result},
-    reader::Reader,
+    reader::{Reader, with_stack_for},
     shortage::Shortage,
     writer::Writer,
 };
@@ -114,7 +115,7 @@ impl Database {
         // Another call's commits can have half of a batch, so the reader takes its snapshot before there is one.
         let rows = reader.on_snapshot(|reader| {
             drop(guard);
-            reader.query(sql, params, &incomplete)
+            with_stack_for(sql, || reader.query(sql, params, &incomplete))
         });
         let mut readers = locked(&connections.readers);
         if readers.len() < IDLE_READERS {
@@ -155,8 +156,9 @@ impl Database {
         let attempt = || {
             let connections = self.connections.read().unwrap_or_else(PoisonError::into_inner);
             self.ensure_open()?;
+            let outcome = with_temporary_files_in(&self.folder, || work(&connections));
             // Closing interrupts whatever runs.
-            work(&connections).map_err(|failure| self.ensure_open().map_or_else(Failure::from, |()| failure))
+            outcome.map_err(|failure| self.ensure_open().map_or_else(Failure::from, |()| failure))
         };
         match attempt() {
             Err(Failure::Damaged(_)) => {

@@ -3,7 +3,7 @@
 use std::io;
 
 use instep_device::Error;
-use rusqlite::{ErrorCode, ffi};
+use rusqlite::ErrorCode;
 
 pub(crate) type Result<T> = std::result::Result<T, Failure>;
 
@@ -20,11 +20,8 @@ pub(crate) enum Failure {
 
 impl From<rusqlite::Error> for Failure {
     fn from(error: rusqlite::Error) -> Self {
-        let is_failed_write = error.sqlite_extended_error_code() == Some(ffi::SQLITE_IOERR_WRITE);
         match error.sqlite_error_code() {
             Some(ErrorCode::DiskFull) => Self::NoRoom,
-            // SQLite says no more than this of a quota that is used up.
-            Some(ErrorCode::SystemIoFailure) if is_failed_write => Self::NoRoom,
             Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::SystemIoFailure) => {
                 Self::Damaged(error)
             }

@@ -16,6 +16,7 @@
 //! A space's tables are a SQLite database in the device's folder. Each query first applies what [`Space::changed`] lists, so
 //! no thread runs while nobody asks, but after an erasure. The database is a cache: only the tables' definitions cannot be made again.
 
+mod connection;
 mod database;
 mod definitions;
 mod error;

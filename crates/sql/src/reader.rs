@@ -24,15 +24,23 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::{
+    connection,
     error::{Failure, Result},
     schema::quoted,
-    writer::{STEPS_PER_LOOK, connect},
+    writer::STEPS_PER_LOOK,
 };
 
 /// How long one query may run.
 pub const QUERY_TIME: Duration = Duration::from_secs(10);
 /// The memory that one result may take: its text, and 32 bytes for each cell.
 pub const RESULT_BYTES: usize = 256 << 20;
+
+/// Enough for the deepest expression, subquery, JSON value and search that SQLite accepts.
+const LEAST_STACK_BYTES: usize = 4 << 20;
+/// It limits expressions and subqueries to 1,000 levels each, but walks a statement before it limits the two together.
+const DEEPEST: usize = 1_000_000;
+/// A level of that walk takes at least one byte of the statement.
+const STACK_BYTES_PER_LEVEL: usize = 256;
 
 /// The pragmas that only describe. Full-text search uses the first itself.
 const PRAGMAS: [&str; 5] = ["data_version", "table_info", "table_xinfo", "table_list", "index_list"];
@@ -66,7 +74,7 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub fn open(file: &Path, is_closed: Arc<AtomicBool>) -> Result<Self> {
-        let mut connection = connect(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        let mut connection = connection::open(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, RESULT_BYTES as i32)?;
         // Otherwise a misspelt "column" is taken for text.
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DML, false)?;
@@ -166,6 +174,12 @@ impl Reader {
         }
         Ok(sources)
     }
+}
+
+/// SQLite recurses as deep as a statement nests, and an app's thread may have little stack.
+pub(crate) fn with_stack_for<T>(sql: &str, run: impl FnOnce() -> T) -> T {
+    let bytes = LEAST_STACK_BYTES + sql.len().min(DEEPEST) * STACK_BYTES_PER_LEVEL;
+    stacker::maybe_grow(bytes, bytes, run)
 }
 
 fn fingerprint(result: &impl Serialize) -> io::Result<String> {

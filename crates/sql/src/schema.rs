@@ -3,12 +3,12 @@
 use instep_device::{Error, Result};
 use instep_model::TypeName;
 
-use crate::Table;
+use crate::{Table, connection::tokenize_option};
 
 /// The most indexes of a table, and the most fields of an index or a search.
 const MOST: usize = 16;
 /// It changes with these statements, so that the tables of another release are made afresh.
-pub(crate) const VERSION: u32 = 1;
+pub(crate) const VERSION: u32 = 2;
 
 pub(crate) fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
@@ -108,11 +108,10 @@ fn create_search(ty: &TypeName, fields: &[String]) -> [String; 5] {
     let (old, new) = (values("old"), values("new"));
     let insert = format!("INSERT INTO {search} (rowid, id, {columns}) SELECT new.rowid, new.id, {new}");
     let delete = format!("DELETE FROM {search} WHERE rowid = old.rowid");
+    let tokenize = literal(&tokenize_option());
     let trigger = |event: &str| format!("CREATE TRIGGER {} AFTER {event} ON {table}", part_name(ty, event));
     [
-        format!(
-            "CREATE VIRTUAL TABLE {search} USING fts5 (id UNINDEXED, {columns}, tokenize = 'unicode61 remove_diacritics 2')"
-        ),
+        format!("CREATE VIRTUAL TABLE {search} USING fts5 (id UNINDEXED, {columns}, tokenize = {tokenize})"),
         format!("{insert} FROM {table} AS new"),
         format!("{} BEGIN {insert}; END", trigger("INSERT")),
         format!("{} BEGIN {delete}; END", trigger("DELETE")),

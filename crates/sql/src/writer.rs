@@ -19,7 +19,7 @@ use instep_model::{TreeId, TypeName};
 use rusqlite::{Connection, OpenFlags, OptionalExtension, Transaction, params};
 
 use crate::{
-    Table,
+    Table, connection,
     definitions::{self, Definitions},
     error::{Failure, Result},
     schema::{self, quoted},
@@ -43,12 +43,6 @@ const SETUP: &str = r#"
     CREATE TABLE IF NOT EXISTS "$state" (cursor TEXT NOT NULL, tables TEXT NOT NULL);
 "#;
 
-/// Only one process has a device's folder. So the index of the log can be in memory, and reading needs no free disk.
-pub(crate) fn connect(file: &Path, flags: OpenFlags) -> rusqlite::Result<Connection> {
-    let vfs = if cfg!(unix) { "unix-excl" } else { "win32" };
-    Connection::open_with_flags_and_vfs(file, flags | OpenFlags::SQLITE_OPEN_NO_MUTEX, vfs)
-}
-
 /// What of a table is out of date.
 enum Outdated {
     Rows(BTreeSet<TreeId>),
@@ -70,9 +64,10 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn open(folder: &Path, file: &Path, is_closed: Arc<AtomicBool>) -> Result<Self> {
-        let mut connection = connect(file, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?;
+        let mut connection = connection::open(file, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?;
         // It writes, which would keep a database on a full disk from opening.
         if file.metadata()?.len() == 0 {
+            connection::lay_out(&connection)?;
             connection.execute_batch("PRAGMA auto_vacuum = FULL")?;
         }
         connection.execute_batch(SETUP)?;
@@ -263,7 +258,7 @@ impl Writer {
 
 /// Fails if SQLite does not accept these tables. After that, no failure to make them is the app's fault.
 fn rehearse(tables: &Definitions) -> Result<()> {
-    let empty = Connection::open_in_memory()?;
+    let empty = connection::open_in_memory()?;
     for ty in tables.keys() {
         empty.execute_batch(&schema::create_table(ty))?;
     }

@@ -1,0 +1,36 @@
+//! Which marks a search ignores: those that people leave out when they type. Others, such as the vowel signs of Hindi and the
+//! voicing marks of Japanese, are part of a word's spelling.
+
+use std::ops::RangeInclusive;
+
+use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
+
+/// Those of Latin, Greek and Cyrillic letters, the points of Hebrew, and the vowel marks of Arabic.
+const MARKS: [RangeInclusive<char>; 4] =
+    ['\u{300}'..='\u{36f}', '\u{591}'..='\u{5c7}', '\u{64b}'..='\u{65f}', '\u{670}'..='\u{670}'];
+
+pub(super) fn all() -> impl Iterator<Item = char> {
+    MARKS.into_iter().flatten().filter(|mark| is_accent(*mark))
+}
+
+fn is_accent(character: char) -> bool {
+    MARKS.iter().any(|marks| marks.contains(&character)) && is_combining_mark(character)
+}
+
+/// A word in lower case, without its accents.
+pub(super) fn removed_from(word: &str) -> String {
+    word.nfd().filter(|character| !is_accent(*character)).map(without_stroke).nfc().collect()
+}
+
+/// Unicode does not take these apart.
+fn without_stroke(letter: char) -> char {
+    match letter {
+        'đ' => 'd',
+        'ħ' => 'h',
+        'ı' => 'i',
+        'ł' => 'l',
+        'ø' => 'o',
+        'ŧ' => 't',
+        other => other,
+    }
+}

@@ -1,0 +1,29 @@
+//! Opens SQLite with what this crate adds to it: checked files, and a search that ignores accents.
+//!
+//! SQLite takes both only as tables of C functions, which `rusqlite` does not wrap. So all of the crate's `unsafe` is here.
+
+mod accents;
+mod checksums;
+mod tokenizer;
+mod vfs;
+
+use std::path::Path;
+
+use rusqlite::{Connection, FileControl, OpenFlags, Result};
+
+pub(crate) use self::{tokenizer::tokenize_option, vfs::with_temporary_files_in};
+
+pub(crate) fn open(file: &Path, flags: OpenFlags) -> Result<Connection> {
+    let flags = flags | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    tokenizer::add_to(Connection::open_with_flags_and_vfs(file, flags, vfs::registered())?)
+}
+
+pub(crate) fn open_in_memory() -> Result<Connection> {
+    tokenizer::add_to(Connection::open_in_memory()?)
+}
+
+/// Gives the pages of a database that is still empty the size and the spare bytes that their checksums need.
+pub(crate) fn lay_out(connection: &Connection) -> Result<()> {
+    connection.pragma_update(None, "page_size", checksums::PAGE_BYTES as u32)?;
+    connection.file_control(Some("main"), FileControl::ReserveBytes(&mut (checksums::SUM_BYTES as i32)))
+}
