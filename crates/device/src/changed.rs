@@ -88,8 +88,10 @@ impl Device {
     fn fill(&self, page: &mut ChangedPage, query: &ChangedQuery) -> Result<()> {
         let (mut places, mut value_bytes) = (HashMap::<TreeId, usize>::new(), 0);
         let step = if query.with_values { VALUES_PER_STEP } else { usize::MAX };
-        while page.objects.len() < query.limit && value_bytes < VALUE_BYTES {
-            let (before, limit) = (page.next.clone(), step.min(query.limit - page.objects.len()));
+        // An object that changes again meanwhile counts again, or a few busy ones would keep the page from ever ending.
+        let mut room = query.limit;
+        while room > 0 && value_bytes < VALUE_BYTES {
+            let (before, limit) = (page.next.clone(), step.min(room));
             match self.driver.read(|replica| replica.changed_in_all_spaces(&mut page.next, query.ty.as_ref(), limit))? {
                 _ if page.next == before => return Ok(()),
                 Passed::Leaving(space) => {
@@ -99,6 +101,7 @@ impl Device {
                     page.left.push(space);
                 }
                 Passed::Objects(objects) => {
+                    room -= objects.len();
                     for mut object in objects {
                         let value =
                             if query.with_values && !object.gone { self.read_value(&mut object)? } else { None };

@@ -165,7 +165,7 @@ impl Device {
 
     /// Changes that for all spaces, and stops the transfers that the new pace does not allow. Durable on return.
     pub fn set_pace(&self, pace: Pace) -> Result<()> {
-        self.driver.set(|replica, now| replica.set_pace(pace, now))
+        self.driver.set(None, |replica, now| replica.set_pace(pace, now))
     }
 
     /// The network is back: reconnect now.
@@ -187,7 +187,7 @@ impl Device {
 
     /// Durably discards where each feed left off, so that the next connection compares ranges.
     pub fn forget_cursors(&self) -> Result<()> {
-        self.driver.set(Replica::forget_cursors)
+        self.driver.set(None, Replica::forget_cursors)
     }
 
     /// Finishes the writes in progress, stops, and unlocks the folder. Later calls on any clone fail.

@@ -172,7 +172,7 @@ impl Space {
             return driver.make_durable().map(|()| Some(written));
         }
         let batch = batch.close()?;
-        let made = driver.write(|replica, now| {
+        let made = driver.write(self.id(), |replica, now| {
             if replica.entries(space, ty, &new)?.iter().any(is_held) {
                 return Ok((replica.make_durable(now), None));
             }

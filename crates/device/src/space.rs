@@ -57,20 +57,20 @@ impl Space {
 
     /// Changes the selection. Durable on return; works offline. No type is on demand afterwards.
     pub fn select(&self, types: Selection) -> Result<()> {
-        self.driver.set(|replica, now| replica.select(self.id, types, now))
+        self.driver.set(Some(self.id), |replica, now| replica.select(self.id, types, now))
     }
 
     /// [`Space::select`], with further types that are selected object by object. The device can create objects of those. It
     /// holds, and may change, the ones that are pinned or whose writes are still on their way. The rest are skipped.
     pub fn select_with_on_demand(&self, types: Selection, on_demand: &[impl AsRef<str>]) -> Result<()> {
         let on_demand = on_demand.iter().map(|name| TypeName::new(name.as_ref())).collect::<Result<_, _>>()?;
-        self.driver.set(|replica, now| replica.select_with_on_demand(self.id, types, on_demand, now))
+        self.driver.set(Some(self.id), |replica, now| replica.select_with_on_demand(self.id, types, on_demand, now))
     }
 
     /// Forgets the space, and frees its disk. Durable on return; works offline. The device stays a member, and can join
     /// again. Fails with [`Error::UnsavedWrites`] while there are unsaved or refused changes.
     pub fn leave(&self) -> Result<()> {
-        let freed = self.driver.commit(Effect::Change, |core, now| {
+        let freed = self.driver.commit(Effect::Change, Some(self.id), |core, now| {
             let commit = core.replica.leave(self.id, now)?;
             core.waiters.forget_space(self.id);
             Ok((commit, core.waiters.begin(Topic::Left(self.id))))
@@ -90,7 +90,7 @@ impl Space {
     /// If the device does not know the object, it first asks a node, for up to 10 s. So [`Error::NotFound`] means that it
     /// was not saved before the call, and [`Error::NotHeld`] that no node could be asked.
     pub fn pin(&self, object: TreeId) -> Result<()> {
-        let pin = || self.driver.set(|replica, now| replica.pin(self.id, object, true, now));
+        let pin = || self.driver.set(Some(self.id), |replica, now| replica.pin(self.id, object, true, now));
         match pin() {
             Err(Error::NotFound(_) | Error::NotHeld(_)) => {
                 self.inquire(object, PIN_PATIENCE)?.find(Duration::MAX)?;
@@ -102,7 +102,7 @@ impl Space {
 
     /// Stops keeping a pinned object.
     pub fn unpin(&self, object: TreeId) -> Result<()> {
-        self.driver.set(|replica, now| replica.pin(self.id, object, false, now))
+        self.driver.set(Some(self.id), |replica, now| replica.pin(self.id, object, false, now))
     }
 
     /// Gets an object ahead of all other content, and waits until it is present with all that was saved before the call.
@@ -136,7 +136,7 @@ impl Space {
     /// object, which alters nothing.
     pub fn create_keyed(&self, ty: &str, key: &str, content: Content<'_>) -> Result<Written> {
         let batch = self.stage(Some(key), [Write::create(ty.parse()?, content)])?;
-        self.driver.write(|replica, now| batch.commit_one(replica, now))
+        self.driver.write(self.id, |replica, now| batch.commit_one(replica, now))
     }
 
     /// Changes an object, on top of the heads that the device holds.
@@ -161,7 +161,7 @@ impl Space {
     /// are stored, so keep those to some dozens where reads must stay quick.
     pub fn batch<'a>(&self, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Vec<Written>> {
         let batch = self.stage(None, writes)?;
-        self.driver.write(|replica, now| batch.commit(replica, now))
+        self.driver.write(self.id, |replica, now| batch.commit(replica, now))
     }
 
     /// [`Space::batch`], safe to repeat. The last write starts an object, and has the `key` as in
@@ -169,7 +169,7 @@ impl Space {
     #[doc(hidden)]
     pub fn batch_keyed(&self, key: &str, writes: Vec<Write<'_>>) -> Result<Vec<Written>> {
         let batch = self.stage(Some(key), writes)?;
-        self.driver.write(|replica, now| batch.commit(replica, now))
+        self.driver.write(self.id, |replica, now| batch.commit(replica, now))
     }
 
     /// Makes a write without waiting for its fsync. Unless this fails, `on_durable` is told how that went, under the
@@ -180,7 +180,7 @@ impl Space {
         on_durable: impl FnOnce(Result<&Written>) + Send + 'static,
     ) -> Result<Written> {
         let batch = self.stage(None, [write])?;
-        self.driver.update_for_app(|core, now| {
+        self.driver.update_for_app(self.id, |core, now| {
             let (commit, mut written) = batch.commit(&mut core.replica, now)?;
             let told = written[0].clone();
             core.when_durable(commit, Effect::Change, Box::new(move |outcome| on_durable(outcome.map(|()| &told))));
@@ -281,7 +281,9 @@ impl Space {
         let mut retry = self.driver.read(|replica| replica.begin_retry(self.id))?;
         let mut slice = || {
             self.driver.wait_for_disk()?;
-            self.driver.set(|replica, now| replica.retry_slice(&mut retry, now)).map(|()| retry.is_done())
+            self.driver
+                .set(Some(self.id), |replica, now| replica.retry_slice(&mut retry, now))
+                .map(|()| retry.is_done())
         };
         let in_part = |error| {
             Error::Unconfirmed(format!("only some of the refused changes are queued again, so repeat this: {error}"))
@@ -295,7 +297,7 @@ impl Space {
 
     /// Takes a change off the refused list, and frees its payload.
     pub fn discard_refused(&self, change: ChangeId) -> Result<()> {
-        self.driver.set(|replica, _| replica.discard_refused(self.id, change))
+        self.driver.set(Some(self.id), |replica, _| replica.discard_refused(self.id, change))
     }
 }
 
@@ -343,7 +345,7 @@ impl Space {
         &self,
         pass: impl FnMut() -> std::result::Result<T, E>,
     ) -> std::result::Result<T, E> {
-        self.driver.read_whole(pass)
+        self.driver.read_whole(self.id, pass)
     }
 
     /// For checkers: a type's heads as they are now, to be read later without holding up the device.

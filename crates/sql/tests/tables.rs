@@ -350,6 +350,19 @@ fn a_read_that_has_met_a_write_or_a_refusal_is_made_again() {
 }
 
 #[test]
+fn a_read_is_not_made_again_for_a_write_to_another_space() {
+    let (_cluster, mut tablet) = start();
+    tablet.restart();
+    let (other, mut passes) = (tablet.device.join(SpaceId([1; 32]), Selection::All).unwrap(), 0);
+    let pass = || {
+        passes += 1;
+        assert_eq!(passes, 1);
+        other.create("order", order("clip"))
+    };
+    tablet.space.read_whole(pass).unwrap();
+}
+
+#[test]
 fn queries_and_lists_see_each_batch_whole_beside_a_busy_writer() {
     let (_cluster, mut tablet) = start();
     tablet.restart();
@@ -449,4 +462,115 @@ fn only_the_spaces_that_were_used_last_keep_their_databases_open() {
     let is_open = |space: &Space| tablet.folder.path().join(format!("derived/{}/rows.sqlite-wal", space.id())).exists();
     assert!(!spaces[..4].iter().any(is_open) && spaces[4..].iter().all(is_open));
     assert_eq!(json!(spaces[0].query("SELECT count(*) FROM 'order'", &[]).unwrap().rows), json!([[0]]));
+}
+
+#[test]
+fn no_flipped_bit_of_the_database_changes_a_result() {
+    let (_cluster, mut tablet) = start();
+    tablet.restart();
+    let create = |title: String| {
+        Write::create("order".parse().unwrap(), Content::json(&json!({"title": title, "crew": "crew-7"})))
+    };
+    let titles = (0..40).map(|at| format!("torque {at}")).chain(["torque ".repeat(2000)]);
+    tablet.space.batch(titles.map(create)).unwrap();
+    let queries = [
+        r#"SELECT * FROM "order" ORDER BY id"#,
+        r#"SELECT value->>'crew', count(*) FROM "order" GROUP BY value->>'crew'"#,
+        "SELECT title FROM order_search('torque') ORDER BY id",
+    ];
+    let sound = queries.map(|sql| tablet.rows(sql));
+    tablet.device.close().unwrap();
+    let file = tablet.derived().join("rows.sqlite");
+    let bytes = fs::read(&file).unwrap();
+    let is_word = |word: &[u8]| word == b"torque" || word == b"crew-7";
+    let in_page = |(at, page): (usize, &[u8])| Some(at * 4096 + page.windows(6).rposition(is_word)?);
+    let places = Vec::from_iter(bytes.chunks(4096).enumerate().filter_map(in_page));
+    assert!(places.len() > 10, "{places:?}");
+    for place in places {
+        let mut damaged = bytes.clone();
+        damaged[place] ^= 1;
+        tablet.device.close().unwrap();
+        fs::write(&file, damaged).unwrap();
+        tablet.restart();
+        assert!(queries.map(|sql| tablet.rows(sql)) == sound, "a bit at {place} has changed a result");
+    }
+}
+
+#[test]
+fn nor_does_one_of_its_log_which_outlasts_a_crash_if_it_is_sound() {
+    let (_cluster, mut tablet) = start();
+    tablet.restart();
+    let ids = ["first", "320 Nm"].map(|title| {
+        let id = tablet.space.create("order", order(title)).unwrap().id;
+        tablet.rows("SELECT 1");
+        id
+    });
+    tablet.space.delete(ids[0]).unwrap();
+    tablet.rows("SELECT 1");
+    let files = ["rows.sqlite", "rows.sqlite-wal"].map(|name| tablet.derived().join(name));
+    let [database, mut log] = files.each_ref().map(|file| fs::read(file).unwrap());
+    let sql = r#"SELECT rowid, value->>'title' FROM "order""#;
+    // A table that is made afresh has no gap in its rows' numbers.
+    for (is_damaged, number) in [(false, 2), (true, 1)] {
+        tablet.device.close().unwrap();
+        fs::write(&files[0], &database).unwrap();
+        fs::write(&files[1], &log).unwrap();
+        tablet.restart();
+        tablet.rows("SELECT 1");
+        while is_damaged && let Some(place) = log.windows(6).position(|word| word == b"320 Nm") {
+            log[place] = b'1';
+        }
+        fs::write(&files[1], &log).unwrap();
+        assert_eq!(tablet.rows(sql), json!([[number, "320 Nm"]]));
+    }
+}
+
+#[test]
+fn a_search_ignores_the_accents_of_every_script_and_keeps_other_marks() {
+    let (_cluster, mut tablet) = start();
+    tablet.restart();
+    let same = [
+        ("Genève", "GENEVE"),
+        ("Αθήνα", "ΑΘΗΝΑ"),
+        ("ᾠδή", "ωδη"),
+        ("Орёл", "орел"),
+        ("Łódź", "lodz"),
+        ("Tromsø", "tromso"),
+        ("جِسْر", "جسر"),
+        ("גֶּשֶׁר", "גשר"),
+        ("Zu\u{308}rich", "zürich"),
+    ];
+    let other = [("がき", "かき"), ("мост", "моста")];
+    for (title, _) in same.iter().chain(&other) {
+        tablet.space.create("order", order(title)).unwrap();
+    }
+    let sql = "SELECT highlight(order_search, 1, '[', ']') FROM order_search(?)";
+    let found = |typed: &str| json!(tablet.space.query(sql, &[typed.into()]).unwrap().rows);
+    for (title, typed) in same {
+        let start = format!("{}*", String::from_iter(typed.chars().take(2)));
+        for typed in [title, typed, &start] {
+            assert_eq!(found(typed), json!([[format!("[{title}]")]]), "{typed}");
+        }
+    }
+    for (title, typed) in other {
+        assert_eq!([found(title), found(typed)], [json!([[format!("[{title}]")]]), json!([])]);
+    }
+}
+
+#[test]
+fn no_query_overflows_a_small_stack() {
+    let (_cluster, tablet) = start();
+    let sum = format!("SELECT {}", ["abs(1)"; 990].join("+"));
+    let chain = |tail: &str| {
+        let steps =
+            String::from_iter((1..=300).map(|at| format!(", t{at} AS (SELECT (SELECT * FROM t{}){tail})", at - 1)));
+        format!("WITH t0 AS (SELECT 990){steps} SELECT * FROM t300")
+    };
+    let nested = "SELECT length(json_pretty(printf('%.990c%.990c', '[', ']'), '')) / 4 + 1";
+    let run = || {
+        assert_eq!([&sum, &chain(""), nested].map(|sql| tablet.rows(sql)), [(); 3].map(|()| json!([[990]])));
+        assert!(matches!(tablet.space.query(&chain(&"+1".repeat(900)), &[]), Err(Error::Invalid(_))));
+    };
+    let small = std::thread::Builder::new().stack_size(128 << 10);
+    std::thread::scope(|scope| small.spawn_scoped(scope, run).unwrap().join().unwrap());
 }

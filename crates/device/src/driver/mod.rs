@@ -88,7 +88,7 @@ pub(crate) struct Driver {
     /// The process that has the threads. A fork has a copy of the memory, in which any lock may be held for ever.
     process: u32,
     read_only: bool,
-    gate: whole_reads::Gate,
+    gates: whole_reads::Gates,
     pub(crate) stager: Stager,
     pub(crate) put_turns: turns::Turns,
     pub(crate) events: Arc<EventLog>,
@@ -192,7 +192,7 @@ impl Driver {
             thread_id,
             process: process::id(),
             read_only: options.read_only,
-            gate: whole_reads::Gate::new(),
+            gates: Default::default(),
             stager,
             put_turns: Default::default(),
             events,
@@ -273,10 +273,15 @@ impl Driver {
         result
     }
 
-    /// [`Driver::update`], for a change that reads can see.
-    pub(crate) fn update_for_app<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
+    /// [`Driver::update`], for a change that reads of a space can see.
+    pub(crate) fn update_for_app<T>(
+        &self,
+        space: SpaceId,
+        change: impl FnOnce(&mut Core, Now) -> Result<T>,
+    ) -> Result<T> {
         self.ensure_writable()?;
-        let passage = self.gate.enter();
+        let gate = self.gates.of(space);
+        let passage = gate.enter();
         self.update(|core, now| {
             passage.count_change();
             change(core, now)
@@ -294,32 +299,42 @@ impl Driver {
         Ok(())
     }
 
-    /// Changes what the device keeps, and waits until that is durable.
-    pub(crate) fn set(&self, change: impl FnOnce(&mut Replica, Now) -> instep_replica::Result<Commit>) -> Result<()> {
-        self.commit(Effect::Change, |core, now| Ok((change(&mut core.replica, now)?, ())))
+    /// Changes what the device keeps of a space, or a setting of its own, and waits until that is durable.
+    pub(crate) fn set(
+        &self,
+        space: Option<SpaceId>,
+        change: impl FnOnce(&mut Replica, Now) -> instep_replica::Result<Commit>,
+    ) -> Result<()> {
+        self.commit(Effect::Change, space, |core, now| Ok((change(&mut core.replica, now)?, ())))
     }
 
     /// Makes a write, and waits until it is durable.
-    pub(crate) fn write<T>(&self, write: impl FnOnce(&mut Replica, Now) -> Result<(Commit, T)>) -> Result<T> {
-        self.commit(Effect::Change, |core, now| write(&mut core.replica, now))
+    pub(crate) fn write<T>(
+        &self,
+        space: SpaceId,
+        write: impl FnOnce(&mut Replica, Now) -> Result<(Commit, T)>,
+    ) -> Result<T> {
+        self.commit(Effect::Change, Some(space), |core, now| write(&mut core.replica, now))
     }
 
     /// Waits until all commits so far are durable.
     pub(crate) fn make_durable(&self) -> Result<()> {
-        self.commit(Effect::Nothing, |core, now| Ok((core.replica.make_durable(now), ())))
+        self.commit(Effect::Nothing, None, |core, now| Ok((core.replica.make_durable(now), ())))
     }
 
-    /// Makes a commit, and waits until it is durable.
+    /// Makes a commit, which reads of `space` can see, and waits until it is durable.
     pub(crate) fn commit<T>(
         &self,
         effect: Effect,
+        space: Option<SpaceId>,
         change: impl FnOnce(&mut Core, Now) -> Result<(Commit, T)>,
     ) -> Result<T> {
         self.ensure_writable()?;
         let (tell, told) = mpsc::sync_channel(1);
         let shared = &*self.shared;
         shared.calls.fetch_add(1, Relaxed);
-        let passage = (effect == Effect::Change).then(|| self.gate.enter());
+        let gate = space.map(|space| self.gates.of(space));
+        let passage = gate.as_ref().map(|gate| gate.enter());
         let made = shared.update(|core, now| {
             if let Some(passage) = passage {
                 passage.count_change();

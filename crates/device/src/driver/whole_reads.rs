@@ -1,21 +1,34 @@
 //! Reads that span objects, and must show each of the device's own batches whole.
 //!
 //! The store has no snapshots, and such a read takes the lock many times. So it makes passes until one has met no local
-//! change. To be sure of ending, it then holds the app's changes back for a last pass.
+//! change. To be sure of ending, it then holds the app's changes to that space back for a last pass.
 
 use std::{
+    collections::HashMap,
     sync::{
-        Mutex, MutexGuard,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
     thread::{self, ThreadId},
     time::{Duration, Instant},
 };
 
-use super::{Driver, fair_lock::FairLock, locked};
-use crate::{Error, Result};
+use instep_model::SpaceId;
 
-/// What each of the app's changes goes through.
+use super::{Driver, fair_lock::FairLock, locked};
+use crate::Error;
+
+/// One for each space that the app has used since the device was opened.
+#[derive(Default)]
+pub(super) struct Gates(Mutex<HashMap<SpaceId, Arc<Gate>>>);
+
+impl Gates {
+    pub(super) fn of(&self, space: SpaceId) -> Arc<Gate> {
+        locked(&self.0).entry(space).or_insert_with(|| Arc::new(Gate::new())).clone()
+    }
+}
+
+/// What each of the app's changes to a space goes through.
 pub(super) struct Gate {
     passage: FairLock<()>,
     /// The thread whose read is holding changes back.
@@ -39,7 +52,7 @@ impl Passage<'_> {
 }
 
 impl Gate {
-    pub(super) fn new() -> Self {
+    fn new() -> Self {
         Self { passage: FairLock::new(()), holder: Mutex::default(), changes: AtomicU64::default() }
     }
 
@@ -70,26 +83,25 @@ impl Driver {
     /// The result of a `pass` during which no write, refusal or change of the selection took effect. A pass must make none.
     pub(crate) fn read_whole<T, E: From<Error>>(
         &self,
-        mut pass: impl FnMut() -> std::result::Result<T, E>,
-    ) -> std::result::Result<T, E> {
+        space: SpaceId,
+        mut pass: impl FnMut() -> Result<T, E>,
+    ) -> Result<T, E> {
+        let gate = self.gates.of(space);
+        // Refusals do not go through the gate. They end by themselves once nothing more is written to the space.
+        let local_changes = || self.read(|replica| Ok(gate.changes.load(SeqCst) + replica.taken_back(space)));
         let (mut hold, mut last_took) = (None, Duration::MAX);
         loop {
-            let (began, before) = (Instant::now(), self.local_changes()?);
+            let (began, before) = (Instant::now(), local_changes()?);
             let found = pass()?;
-            if self.local_changes()? == before {
+            if local_changes()? == before {
                 return Ok(found);
             }
             // A pass that reads only what has changed gets shorter, and the writers' wait with it.
             let took = began.elapsed();
             if hold.is_none() && took >= last_took / 2 {
-                hold = self.gate.hold();
+                hold = gate.hold();
             }
             last_took = took;
         }
-    }
-
-    /// Refusals do not go through the gate. They end by themselves once nothing more is written.
-    fn local_changes(&self) -> Result<u64> {
-        self.read(|replica| Ok(self.gate.changes.load(SeqCst) + replica.taken_back()))
     }
 }

@@ -46,8 +46,8 @@ pub(crate) struct Core {
     /// Large payloads that reads have found missing or damaged.
     pub lost_payloads: Mutex<BTreeSet<PayloadKey>>,
     pub lately_saved: LatelySaved,
-    /// How many queued changes have been taken back since the opening.
-    pub taken_back: u64,
+    /// How many queued changes of each space have been taken back since the opening.
+    pub taken_back: BTreeMap<SpaceId, u64>,
     pub links: Links,
     pub clock: Clock,
     pub rng: StdRng,
@@ -91,7 +91,7 @@ impl Core {
             files,
             lost_payloads: Mutex::default(),
             lately_saved: LatelySaved::default(),
-            taken_back: 0,
+            taken_back: BTreeMap::new(),
             links: Links::default(),
             clock: Clock { now, wake_at: Some(now) },
             salt: rng.random(),

@@ -24,7 +24,7 @@ impl Local {
         if let Some(tree) = self.outbox.changes.get(&seq).map(|queued| queued.tree) {
             self.outbox.upset(tree);
         }
-        core.taken_back += 1;
+        *core.taken_back.entry(self.id).or_default() += 1;
         self.unqueue(core, seq)
     }
 

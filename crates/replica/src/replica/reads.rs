@@ -197,9 +197,9 @@ impl Replica {
         self.core.lately_saved.count()
     }
 
-    /// How many local changes have ceased to count since the replica was opened, as when they were refused.
-    pub fn taken_back(&self) -> u64 {
-        self.core.taken_back
+    /// How many of a space's local changes have ceased to count since the replica was opened, as when they were refused.
+    pub fn taken_back(&self, space: SpaceId) -> u64 {
+        self.core.taken_back.get(&space).copied().unwrap_or(0)
     }
 
     /// Moves the cursor a bounded step, past at most `limit` objects. It stays as it is once there are no more.
