@@ -139,8 +139,8 @@ impl Api {
     ) -> Result<T> {
         let deadline = tokio::time::Instant::now() + timeout;
         let waiting = async {
+            // One that gets no turn has no time left, so it only does what needs no waiting.
             let turn = tokio::time::timeout_at(deadline, self.waiters.clone().acquire_owned()).await;
-            let turn = turn.map_err(|_| instep_device::Error::TimedOut)?;
             let left = deadline.saturating_duration_since(tokio::time::Instant::now());
             let device = self.device.clone();
             let work = move || {

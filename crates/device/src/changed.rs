@@ -12,7 +12,9 @@ use crate::{Changed, ChangedCursor, Device, Error, Result, Space, State, space::
 
 /// A page ends early once its values take this much.
 const VALUE_BYTES: usize = 4 << 20;
-/// So that it does not end far beyond that, a step reads only so many.
+/// Or once reading them has taken this long. Otherwise a few objects that keep changing would keep it from ever ending.
+const VALUE_TIME: Duration = Duration::from_secs(3);
+/// So that it does not end far beyond those, a step reads only so many.
 const VALUES_PER_STEP: usize = 32;
 
 /// What to ask of [`Device::changed`].
@@ -88,10 +90,10 @@ impl Device {
     fn fill(&self, page: &mut ChangedPage, query: &ChangedQuery) -> Result<()> {
         let (mut places, mut value_bytes) = (HashMap::<TreeId, usize>::new(), 0);
         let step = if query.with_values { VALUES_PER_STEP } else { usize::MAX };
-        // An object that changes again meanwhile counts again, or a few busy ones would keep the page from ever ending.
-        let mut room = query.limit;
-        while room > 0 && value_bytes < VALUE_BYTES {
-            let (before, limit) = (page.next.clone(), step.min(room));
+        let began = Instant::now();
+        let has_enough = |value_bytes| value_bytes >= VALUE_BYTES || value_bytes > 0 && began.elapsed() >= VALUE_TIME;
+        while page.objects.len() < query.limit && !has_enough(value_bytes) {
+            let (before, limit) = (page.next.clone(), step.min(query.limit - page.objects.len()));
             match self.driver.read(|replica| replica.changed_in_all_spaces(&mut page.next, query.ty.as_ref(), limit))? {
                 _ if page.next == before => return Ok(()),
                 Passed::Leaving(space) => {
@@ -101,7 +103,6 @@ impl Device {
                     page.left.push(space);
                 }
                 Passed::Objects(objects) => {
-                    room -= objects.len();
                     for mut object in objects {
                         let value =
                             if query.with_values && !object.gone { self.read_value(&mut object)? } else { None };

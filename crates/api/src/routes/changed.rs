@@ -79,10 +79,7 @@ pub async fn list_changed_in_all_spaces(
     while page.objects.is_empty() && page.left.is_empty() && Instant::now() < deadline {
         let slice = deadline.saturating_duration_since(Instant::now()).min(WAIT_SLICE);
         let query = ChangedQuery { after: Some(page.next.clone()), ..query.clone() };
-        match api.wait(slice, move |device, timeout| device.changed(&ChangedQuery { timeout, ..query })).await {
-            Err(error) if error.error == Code::TimedOut => {}
-            later => page = later?,
-        }
+        page = api.wait(slice, move |device, timeout| device.changed(&ChangedQuery { timeout, ..query })).await?;
     }
     Ok(Json(page.into()))
 }
