@@ -16,7 +16,7 @@ A second review found two more ways. A subscription that announced samples and n
 Now those of keys that are not known for members share 64 MiB, wait only for their barriers, and can ask for nothing (`feed/src/session/doubt.rs`). And each stranger that did not read could pile up 32 MiB of refusals,
 which counted towards the budget that stops members' catch-ups. They now count apart, and past 64 MiB in all, each that holds over 16 KiB is dropped.
 
-**Left.** Strangers can hold that share, and then delay a device whose *first* frame to a node is long, until any short one has got its key known. They can still fill `--max-devices`, and each connection takes up to 16 KiB besides TLS. Members are not rationed.
+**Left.** Strangers can hold that share, and then delay a device whose *first* frame to a node is long, until any short one has got its key known. Each connection takes up to 16 KiB besides TLS. Members are not rationed.
 
 **Cost.** The first offers of a key that a node has not met share a quarter of its threads.
 

@@ -18,6 +18,13 @@ pub struct KnownKeys {
     sets: RwLock<[BTreeSet<DeviceId>; 2]>,
 }
 
+impl super::Ports {
+    /// [`KnownKeys::has`].
+    pub fn knows(&self, device: &DeviceId) -> bool {
+        self.known.has(device)
+    }
+}
+
 impl KnownKeys {
     /// Whether the key has lately been let into a space.
     pub fn has(&self, device: &DeviceId) -> bool {

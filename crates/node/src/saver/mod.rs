@@ -12,13 +12,10 @@ mod report;
 mod restoring;
 mod routing;
 mod serving;
+mod strangers;
 mod turn;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use installing::Installing;
 use instep_disk::{Disk, ForgivingDisk};
@@ -97,8 +94,7 @@ pub struct Saver {
     room_watch: RoomWatch,
     /// The connections that others have opened, unless they have turned out to be followers'.
     devices: BTreeMap<ConnId, DeviceId>,
-    /// Those of them whose devices have been refused as no members. They give way when the node is full.
-    strangers: BTreeSet<ConnId>,
+    strangers: strangers::Strangers,
     /// What the other end of each connection can do, unless that is nothing special.
     capabilities: BTreeMap<ConnId, Capabilities>,
     /// An input has come since the last turn.
@@ -140,7 +136,7 @@ impl Saver {
             timers: Timers::new(now),
             disk_watch: DiskWatch::new(disk, now),
             devices: BTreeMap::new(),
-            strangers: BTreeSet::new(),
+            strangers: strangers::Strangers::new(feed.ports().clone()),
             capabilities: BTreeMap::new(),
             stirred: true,
             installing: None,
@@ -193,8 +189,11 @@ impl Saver {
                 Some(Dial::Superseded(_)) => self.superseded.dialled(&self.ledger, &mut self.ready, conn, peer),
                 None => self.ready.close(conn),
             }
-        } else if is_admin || is_peer || self.make_room() {
+        } else if is_admin || is_peer {
             self.devices.insert(conn, peer);
+        } else if self.make_room() {
+            self.devices.insert(conn, peer);
+            self.strangers.note_newcomer(conn, peer, now);
         } else {
             self.tell(Notice::Closed(conn));
             self.ready.close(conn);
@@ -216,7 +215,7 @@ impl Saver {
     /// Whether one more device may connect, if need be in the place of the longest-standing stranger.
     fn make_room(&mut self) -> bool {
         while self.devices.len() >= self.config.max_devices {
-            let Some(conn) = self.strangers.pop_first() else { return false };
+            let Some(conn) = self.strangers.take_oldest(self.now) else { return false };
             self.ready.close(conn);
             self.forget_device(conn);
         }
@@ -262,7 +261,7 @@ impl Saver {
 
     fn forget_device(&mut self, conn: ConnId) {
         if self.devices.remove(&conn).is_some() {
-            self.strangers.remove(&conn);
+            self.strangers.forget(conn);
             self.backups.closed(conn);
             self.tell(Notice::Closed(conn));
             let keys = self.intake.closed(conn);

@@ -132,7 +132,7 @@ impl Saver {
             files: &payloads.files,
             recorder: &mut serving.recorder,
             stirred,
-            strangers,
+            strangers: &mut strangers.refused,
         }
     }
 

@@ -312,6 +312,15 @@ fn a_full_node_lets_a_device_in_for_one_that_is_no_member_and_not_for_a_member()
     let [first, second] = [51, 52].map(|seed| cluster.connect(0, key(seed).id()));
     cluster.run(seconds(1));
     assert_eq!([member, stranger, first, second].map(|conn| cluster.is_open(conn)), [true, false, true, false]);
+    // A key that never asks for a space is refused nothing, and gives way all the same.
+    let mut idle = first;
+    for seed in [53, 54] {
+        cluster.run(seconds(5));
+        let newcomer = cluster.connect(0, key(seed).id());
+        cluster.run(seconds(1));
+        assert_eq!([member, idle, newcomer].map(|conn| cluster.is_open(conn)), [true, false, true]);
+        idle = newcomer;
+    }
 }
 
 #[test]

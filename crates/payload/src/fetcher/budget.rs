@@ -1,7 +1,10 @@
 //! Which fetches the disk has room for. One begins only if all of it fits, beside what those under way have yet to write.
+//!
+//! Room is kept on a writer's word, for bytes that may come slowly or never. So no space can keep all of it from the others.
 
 use std::{collections::BTreeMap, time::Duration};
 
+use instep_model::SpaceId;
 use instep_wire::{Now, PayloadKey};
 
 use super::{Attempt, Fetch, claims::Claims};
@@ -16,6 +19,8 @@ const LONGEST_BELIEF: Duration = Duration::from_secs(3600);
 const FULLNESS_KEPT: Duration = Duration::from_secs(2);
 /// A payload that has found no room is taken to be waiting for this long. Whoever offered it tries again sooner.
 const REFUSAL_KEPT: Duration = Duration::from_secs(60);
+/// One in so many of the disk's spare bytes are open to a space, whatever is kept for others.
+const LEAST_SHARE: u64 = 8;
 
 /// The last payload that found no room, whether or not it is still being fetched.
 #[derive(Debug, Clone, Copy)]
@@ -29,10 +34,10 @@ struct Refusal {
 #[derive(Debug, Default)]
 pub(super) struct Budget {
     /// What each fetch that has begun has yet to write, and the sum.
-    promised: BTreeMap<Attempt, u64>,
+    promised: BTreeMap<Attempt, (SpaceId, u64)>,
     promised_bytes: u64,
     /// What each fetch that found no room needs.
-    waiting: BTreeMap<Attempt, u64>,
+    waiting: BTreeMap<Attempt, (SpaceId, u64)>,
     /// The longest payload that is taken to fit under such a limit, and until when.
     hidden_limit: Option<(u64, Now)>,
     full_until: Now,
@@ -52,14 +57,29 @@ pub(super) struct Look {
 }
 
 impl Budget {
-    pub fn spare_bytes(&self, files: &Files) -> u64 {
-        let spare = files.disk.room().spare_bytes().saturating_sub(self.promised_bytes);
-        self.hidden_limit.map_or(spare, |(bytes, _)| spare.min(bytes))
+    /// What a space may take of the disk's `spare` bytes, of which `kept` are spoken for. `foreign` gives other spaces' part of those.
+    fn open_bytes(&self, spare: u64, kept: u64, foreign: impl FnOnce() -> u64) -> u64 {
+        let most_foreign = spare - spare / LEAST_SHARE;
+        let excess = if kept > most_foreign { foreign().saturating_sub(most_foreign) } else { 0 };
+        let open = spare.saturating_sub(kept.saturating_sub(excess));
+        self.hidden_limit.map_or(open, |(bytes, _)| open.min(bytes))
     }
 
-    /// What these payloads may take, beside what other batches have claimed.
+    fn promised_outside(&self, space: SpaceId) -> u64 {
+        self.promised.values().filter(|(of, _)| *of != space).map(|(_, bytes)| bytes).sum()
+    }
+
+    /// What one more fetch of this space may take.
+    fn unpromised_bytes(&self, spare: u64, space: SpaceId) -> u64 {
+        self.open_bytes(spare, self.promised_bytes, || self.promised_outside(space))
+    }
+
+    /// What a batch's payloads may take, beside what other batches have claimed.
     pub fn spare_bytes_for(&self, files: &Files, keys: &[PayloadKey]) -> u64 {
-        self.spare_bytes(files).saturating_sub(self.claims.bytes_beside(keys))
+        let kept = self.promised_bytes.saturating_add(self.claims.bytes_beside(keys));
+        let outside =
+            |key: &PayloadKey| self.promised_outside(key.space).saturating_add(self.claims.bytes_outside(key.space));
+        self.open_bytes(files.disk.room().spare_bytes(), kept, || keys.first().map_or(0, outside))
     }
 
     pub fn claim(&mut self, keys: &[PayloadKey], is_new: impl Fn(&PayloadKey) -> bool) {
@@ -128,27 +148,28 @@ impl Budget {
         // Where files have no gaps, one that is begun has all its room already.
         let taken = || files.disk.open(&partial_path(&fetch.key)).and_then(|file| file.taken_bytes()).unwrap_or(0);
         let taken = if fetch.parts.as_ref().is_some_and(Parts::has_file) { taken() } else { 0 };
-        let (bytes, spare) = (fetch.bytes_left().min(fetch.key.len.saturating_sub(taken)), self.spare_bytes(files));
+        let (space, bytes) = (fetch.key.space, fetch.bytes_left().min(fetch.key.len.saturating_sub(taken)));
+        let spare = self.unpromised_bytes(files.disk.room().spare_bytes(), space);
         if bytes > spare {
-            self.waiting.insert(attempt, bytes);
+            self.waiting.insert(attempt, (space, bytes));
             self.note_refusal(bytes);
             return Err(bytes - spare);
         }
         self.note_arriving(&fetch.key);
         self.waiting.remove(&attempt);
-        self.promised.insert(attempt, bytes);
+        self.promised.insert(attempt, (space, bytes));
         self.promised_bytes += bytes;
         Ok(())
     }
 
     pub fn note_left(&mut self, attempt: Attempt, bytes: u64) {
-        if let Some(promised) = self.promised.get_mut(&attempt).filter(|promised| bytes < **promised) {
+        if let Some((_, promised)) = self.promised.get_mut(&attempt).filter(|(_, promised)| bytes < *promised) {
             self.promised_bytes -= std::mem::replace(promised, bytes) - bytes;
         }
     }
 
     pub fn release(&mut self, attempt: Attempt) {
-        self.promised_bytes -= self.promised.remove(&attempt).unwrap_or(0);
+        self.promised_bytes -= self.promised.remove(&attempt).map_or(0, |(_, bytes)| bytes);
         self.waiting.remove(&attempt);
     }
 
@@ -172,32 +193,52 @@ impl Budget {
         self.look_at = now + LOOK_EVERY;
         self.claims.keep_time(now);
         self.hidden_limit.take_if(|(_, until)| *until <= now);
-        let (room, mut spare) = (files.disk.room(), self.spare_bytes(files));
-        self.refusal.take_if(|refusal| refusal.until <= now || !refusal.is_hidden && refusal.bytes <= spare);
-        let fitting =
-            self.waiting.extract_if(.., |_, bytes| spare.checked_sub(*bytes).map(|left| spare = left).is_some());
-        let fitting = fitting.map(|(attempt, _)| attempt).collect();
-        let short_by = self.waiting.values().min().map_or(0, |bytes| bytes.saturating_sub(spare));
-        Some(Look { fitting, short_by, is_cramped: room.spare_bytes() == 0 })
+        let spare = files.disk.room().spare_bytes();
+        let open_to_all = self.open_bytes(spare, self.promised_bytes, || 0);
+        self.refusal.take_if(|refusal| refusal.until <= now || !refusal.is_hidden && refusal.bytes <= open_to_all);
+        let (mut open, mut fitting, mut shortfalls, mut taken) = (BTreeMap::new(), Vec::new(), Vec::new(), 0);
+        for (&attempt, &(space, bytes)) in &self.waiting {
+            let open = *open.entry(space).or_insert_with(|| self.unpromised_bytes(spare, space));
+            if bytes <= open.saturating_sub(taken) {
+                taken += bytes;
+                fitting.push(attempt);
+            } else {
+                shortfalls.push((bytes, open));
+            }
+        }
+        for attempt in &fitting {
+            self.waiting.remove(attempt);
+        }
+        let short_by = shortfalls.iter().map(|(bytes, open)| bytes - open.saturating_sub(taken)).min().unwrap_or(0);
+        Some(Look { fitting, short_by, is_cramped: spare == 0 })
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use instep_model::{PayloadHash, SpaceId, TreeId};
+    use instep_model::{PayloadHash, TreeId};
 
     use super::*;
+
+    fn photo(space: u8, at: u8, len: u64) -> PayloadKey {
+        let (ty, tree) = ("photo".parse().unwrap(), TreeId::default());
+        PayloadKey { space: SpaceId([space; 32]), ty, tree, hash: PayloadHash([at; 32]), len }
+    }
+
+    #[test]
+    fn a_batch_keeps_all_the_room_from_its_own_space_but_not_from_another() {
+        let disk = instep_disk::SimDisk::new(1);
+        let files = Files::open(disk.shared()).unwrap();
+        let spare = files.disk.room().spare_bytes();
+        let mut budget = Budget::default();
+        budget.claim(&[0, 1].map(|at| photo(0, at, spare.div_ceil(2))), |_| true);
+        assert_eq!([0, 1].map(|space| budget.spare_bytes_for(&files, &[photo(space, 2, 1)])), [0, spare / 8]);
+    }
 
     /// The room that is believed in once 21 of a batch's 40 photos have begun, and those at these places have met a quota.
     fn spare_bytes_after(failed: [usize; 2]) -> u64 {
         let files = Files::open(instep_disk::SimDisk::new(1).shared()).unwrap();
-        let keys = Vec::from_iter((0..41).map(|at| PayloadKey {
-            space: SpaceId::default(),
-            ty: "photo".parse().unwrap(),
-            tree: TreeId::default(),
-            hash: PayloadHash([at; 32]),
-            len: 1 << 20,
-        }));
+        let keys = Vec::from_iter((0..41).map(|at| photo(0, at, 1 << 20)));
         let mut budget = Budget::default();
         budget.claim(&keys[..40], |_| true);
         for key in &keys[..21] {

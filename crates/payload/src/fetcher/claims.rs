@@ -10,6 +10,7 @@ use std::{
 };
 
 use instep_disk::PAGE_BYTES;
+use instep_model::SpaceId;
 use instep_wire::{Now, PayloadKey};
 
 const KEPT: Duration = Duration::from_secs(15);
@@ -66,6 +67,12 @@ impl Claims {
     pub fn bytes_beside(&self, keys: &[PayloadKey]) -> u64 {
         let own = keys.iter().filter_map(|key| self.payloads.get(key));
         own.fold(self.bytes, |bytes, claim| bytes.saturating_sub(claim.bytes))
+    }
+
+    /// How much of [that](Self::bytes_beside) is kept for other spaces than this one.
+    pub fn bytes_outside(&self, space: SpaceId) -> u64 {
+        let others = self.payloads.iter().filter(|(key, _)| key.space != space);
+        others.fold(0, |bytes, (_, claim)| claim.bytes.saturating_add(bytes))
     }
 
     /// Takes a batch. Only its new payloads need room, but any of them can show that it moves.
