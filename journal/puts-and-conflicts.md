@@ -39,14 +39,21 @@ If the office has the newest row, that is a loss. If it is one file behind, it i
 | Record that the office was in step, or go by the order of saving | An importer can be in step with the cluster and behind its source. It also does nothing if the office is offline too |
 | Make no twin of a put that is made in step | The other importer's same step then undoes edits |
 
-So only the row can say how new it is. With a version or a time in it, the two puts are no twins, and a conflict shows. The manual says so, and `writes/saved_put_of_a_device_in_step_loses_unseen_to_older_puts` is expected to fail.
-The first two tries together are the best choice for anybody who would rather have false conflicts than this.
+So only the row can say how new it is, and one of the first two properties has to give. At first we kept the second. But a false conflict can be seen and settled, and a lost row cannot. So the first try is [now built](bugs/late-put-loses-unseen.md), and the second property holds only for importers that keep pace or catch up.
+The second try is not: a conflict would end although nobody had written its field, and a row that is put again would write something.
 
-Nor can an offline device tell a field that has changed back from one that has not changed. Writing it in any case would undo edits.
+### A field that has changed back
+
+All hold the row *Monday*. The office puts *Tuesday*. An offline laptop then puts *Monday*, alone or beside a change of another field. The value stays *Tuesday*, with no conflict. That is still so, and `an_offline_put_of_a_field_that_has_changed_back_counts_or_is_a_side` is expected to fail.
+
+- **If the whole row is equal,** the laptop's state and call are those of any repeated import. So it would have to store a change for every unchanged row of every offline import. The manual promises that those write nothing, and programs test that by the change that they get back.
+- **If another field differs,** the history is byte for byte that of two devices which change one field each. The manual promises that both stay, with no conflict. Unlike a twin, this put has not written the field, so it has no side to show.
+
+So either fix breaks a promise of 0.9.0 in the common story, for the sake of the rare one.
 
 ## One key, two objects under retention
 
-An object's id has its period, so a restored folder's offline repeat in another period is a second object. That is still so. None of these was built:
+An object's id has its period, so a restored folder's offline repeat in another period has other ids. [The nodes now refuse it](bugs/one-key-makes-two-objects.md). None of these was built:
 
 - **Dropping the repeat once its original comes back.** The app has the repeat's id by then. If it has written that into an order, the order would point at nothing, where today it points at a copy.
   And since any start may be on a copy, keyed writes would wait for the whole index after each.

@@ -186,8 +186,8 @@ fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]
         let operation = operation_of(item);
         let is_repeat = operation.is_some_and(|id| operations.note(id));
         twins_end = twins_end.max(operation.map_or(0, |id| last_twins[&id]));
-        let patch = if is_repeat || is_waist && open.is_empty() { None } else { read_patch(history, item)? };
-        if let Some(patch) = &patch {
+        let patch = if is_waist && open.is_empty() { None } else { read_patch(history, item)? };
+        if let Some(patch) = patch.as_ref().filter(|_| !is_repeat) {
             open.retain(|conflict| !patch.writes(&conflict.path));
         }
         if is_waist {
@@ -200,7 +200,7 @@ fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]
             }
         } else {
             let parents = Vec::from_iter(parents[at].iter().filter_map(|parent| parent.checked_sub(fork_start)));
-            fork.add(&parents, operation, patch);
+            fork.add(&parents, operation, patch, is_repeat);
         }
     }
     open.extend(fork.into_conflicts().into_iter().map(Arc::new));

@@ -3,13 +3,17 @@
 //! Each field keeps the writes that no later write of it has [seen](clock).
 
 mod clock;
+mod late_puts;
 mod sides;
 
 use std::{collections::BTreeMap, rc::Rc};
 
 use instep_model::{ChangeId, DeviceId, Json, OperationId, PayloadHash};
 
-use self::clock::{Clock, Clocks, EqualPuts, Shared, joint_reach};
+use self::{
+    clock::{Clock, Clocks, EqualPuts, Shared, joint_reach},
+    late_puts::PutField,
+};
 use crate::{Conflict, Side};
 
 /// Who made a change, and when.
@@ -196,24 +200,26 @@ impl Open {
 pub(super) struct Fork {
     clocks: Clocks,
     value: Field,
+    puts: PutField,
 }
 
 impl Fork {
     /// The fork at the start of an object that has so many `first_puts`.
     pub fn starting_with(first_puts: usize) -> Self {
-        Self { clocks: Clocks::starting_with(first_puts), value: Field::default() }
+        Self { clocks: Clocks::starting_with(first_puts), ..Self::default() }
     }
 
     /// Adds the next change in replay order, given the places of those of its parents that are in the fork.
-    /// A repeat has no `patch`.
-    pub fn add(&mut self, parents: &[usize], operation: Option<OperationId>, patch: Option<Patch>) {
+    pub fn add(&mut self, parents: &[usize], operation: Option<OperationId>, patch: Option<Patch>, is_repeat: bool) {
         let clock = self.clocks.add(parents, operation);
-        if let Some(Patch { origin, call, json }) = patch {
-            self.value.write(json, &Rc::new(origin), call, clock);
+        let Some(patch) = patch else { return };
+        self.puts.add(&patch, clock, is_repeat);
+        if !is_repeat {
+            self.value.write(patch.json, &Rc::new(patch.origin), patch.call, clock);
         }
     }
 
     pub fn into_conflicts(self) -> Vec<Open> {
-        sides::conflicts(&self.value)
+        self.puts.add_sides_to(sides::conflicts(&self.value))
     }
 }

@@ -96,8 +96,20 @@ impl Clock {
 
 /// How far along each chain any of these changes follows.
 pub(super) fn joint_reach<'a>(clocks: impl IntoIterator<Item = &'a Clock>) -> Places {
+    furthest(clocks.into_iter().flat_map(Clock::reach))
+}
+
+/// [`joint_reach`], without the changes themselves.
+pub(super) fn strictly_followed<'a>(clocks: impl Iterator<Item = &'a Clock>) -> Places {
+    furthest(clocks.flat_map(|clock| {
+        let before = clock.place.checked_sub(1).map(|place| (clock.chain, place));
+        clock.reach().filter(|(_, place)| *place != clock.place).chain(before)
+    }))
+}
+
+fn furthest(reaches: impl Iterator<Item = (usize, usize)>) -> Places {
     let mut places = Places::new();
-    for (chain, place) in clocks.into_iter().flat_map(Clock::reach) {
+    for (chain, place) in reaches {
         let reached = places.entry(chain).or_insert(place);
         *reached = place.max(*reached);
     }

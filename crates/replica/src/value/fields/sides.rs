@@ -51,7 +51,7 @@ fn by_change(field: &Field, path: Vec<String>) -> Open {
     Open { path, sides: values.into_iter().flatten().map(|(place, value)| side(origins[&place], value)).collect() }
 }
 
-fn side(Origin { change, author, time_ms }: Origin, value: Json) -> Side {
+pub(super) fn side(Origin { change, author, time_ms }: Origin, value: Json) -> Side {
     Side { value, change, author, time_ms }
 }
 

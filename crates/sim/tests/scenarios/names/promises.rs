@@ -74,6 +74,7 @@ struct Change {
     past: BTreeSet<ChangeId>,
     patch: Value,
     operation: Option<OperationId>,
+    time_ms: u64,
     /// For a put, the rows that have led to it, its own included. For an edit, none.
     feed: Vec<Value>,
     /// What its author was shown.
@@ -132,6 +133,26 @@ impl View<'_> {
             && !self.held.iter().any(|it| it.follows_any(&equals) && settles(it))
     }
 
+    /// Whether a put's value is neither there nor in a conflict, although only older puts have written that field.
+    fn has_lost_to_older_puts(&self, put: &Change, path: &[String], part: &Value) -> bool {
+        let mut rivals = self.held.iter().filter(|it| it.id != put.id && it.writes(&path[..1]));
+        put.is_put()
+            && rivals.all(|it| it.is_put() && it.time_ms < put.time_ms)
+            && at(&self.value, path) != part
+            && showing(&self.conflicts, path, part).is_empty()
+    }
+
+    /// Whether an importer has put a row after another had gone past that, and has not come as far as that one.
+    fn has_lagging_importer(&self) -> bool {
+        let catches_up = |late: &Change, ahead: &Change| {
+            self.held.iter().any(|it| it.past.contains(&late.id) && it.feed == ahead.feed)
+        };
+        self.held.iter().any(|late| {
+            let is_ahead = |it: &&&Change| it.feed.len() > late.feed.len() && it.time_ms < late.time_ms;
+            self.held.iter().filter(is_ahead).any(|ahead| !catches_up(late, ahead))
+        })
+    }
+
     /// Whether a put has overwritten an edit whose author had seen the same step of another importer.
     fn has_undone_an_edit(&self) -> bool {
         self.held.iter().enumerate().any(|(place, put)| {
@@ -152,7 +173,7 @@ impl View<'_> {
         for change in &self.held {
             for (path, part) in leaves(&change.patch, Path::new()) {
                 assert!(
-                    !self.is_lost(change, &path, part),
+                    !self.is_lost(change, &path, part) && !self.has_lost_to_older_puts(change, &path, part),
                     "{path:?} of {:?} is lost unseen in {}",
                     change.id,
                     self.story()
@@ -162,7 +183,7 @@ impl View<'_> {
         assert!(!self.has_undone_an_edit(), "a repeated step has undone an edit in {}", self.story());
         let do_importers_agree = self.held.iter().all(|it| it.is_put()) && self.one_feed().is_some();
         assert!(
-            !do_importers_agree || self.conflicts.is_empty(),
+            !do_importers_agree || self.has_lagging_importer() || self.conflicts.is_empty(),
             "importers that agree are in conflict in {}",
             self.story()
         );
@@ -234,7 +255,8 @@ impl Yard {
             let history = self.world.replica(tablet).history(tablet.space, object, None, usize::MAX).unwrap();
             let made = history.items.into_iter().find(|change| change.id == id).unwrap();
             let (patch, operation) = (serde_json::from_slice(&made.inline.unwrap()).unwrap(), made.operation);
-            self.changes.insert(id, Change { id, past, patch, operation, feed, conflicts_before });
+            self.changes
+                .insert(id, Change { id, past, patch, operation, time_ms: made.time_ms, feed, conflicts_before });
         }
 
         let after = self.view(tablet, name);
@@ -313,8 +335,8 @@ fn no_write_is_lost_unseen_and_no_repeat_does_harm() {
 }
 
 #[test]
-fn a_late_first_put_is_in_conflict_with_a_later_put_unless_it_repeats_a_row() {
-    for (due, conflicts) in [("Friday", 1), ("Monday", 0), ("Tuesday", 0)] {
+fn a_late_first_put_is_in_conflict_with_a_later_put_unless_they_agree() {
+    for (due, conflicts) in [("Friday", 1), ("Monday", 1), ("Tuesday", 0)] {
         let mut yard = Yard::new(0);
         let [office, laptop, _] = yard.tablets;
         for (tablet, due) in [(office, "Monday"), (office, "Tuesday"), (laptop, due)] {
@@ -322,6 +344,53 @@ fn a_late_first_put_is_in_conflict_with_a_later_put_unless_it_repeats_a_row() {
         }
         assert!(yard.finish().iter().all(|view| view.conflicts.len() == conflicts), "{due}");
     }
+}
+
+/// A yard in which all have the row `first`.
+fn yard_with(first: Value) -> Yard {
+    let mut yard = Yard::new(0);
+    yard.call_each(yard.tablets[0], &Call::Put(first));
+    yard.finish();
+    yard
+}
+
+#[test]
+fn a_twin_that_is_later_than_the_put_that_has_overwritten_it_is_a_side_until_its_field_is_written() {
+    let [open, closed] = ["open", "closed"].map(|state| json!({"state": state}));
+    let mut yard = yard_with(open.clone());
+    let [office, laptop, _] = yard.tablets;
+    for (tablet, row) in [(laptop, &closed), (laptop, &open), (office, &closed)] {
+        yard.call_each(tablet, &Call::Put(row.clone()));
+    }
+    for view in yard.finish() {
+        let sides = view.conflicts.iter().flat_map(|it| &it.values).map(|side| side.value.to_string());
+        assert_eq!(String::from_iter(sides), r#""closed""open""#);
+    }
+    yard.call_each(office, &Call::Put(closed.clone()));
+    assert!(yard.finish().iter().all(|view| view.value == closed && view.conflicts.is_empty()));
+}
+
+#[test]
+fn importers_that_keep_pace_or_catch_up_make_no_conflict() {
+    for steps in [&[(0, 1), (1, 1), (0, 2)][..], &[(0, 1), (0, 2), (1, 1), (1, 2)]] {
+        let mut yard = yard_with(json!({"version": 0}));
+        for (importer, version) in steps {
+            yard.call_each(yard.tablets[*importer], &Call::Put(json!({"version": version})));
+        }
+        assert!(yard.finish().iter().all(|view| view.value["version"] == 2 && view.conflicts.is_empty()));
+    }
+}
+
+/// An open bug: the device cannot tell a field that has changed back from one that it has no news of.
+#[test]
+#[should_panic(expected = "Monday is lost unseen")]
+fn an_offline_put_of_a_field_that_has_changed_back_counts_or_is_a_side() {
+    let mut yard = yard_with(json!({"due": "Monday"}));
+    let [office, laptop, _] = yard.tablets;
+    yard.call_each(office, &Call::Put(json!({"due": "Tuesday"})));
+    yard.call_each(laptop, &Call::Put(json!({"due": "Monday", "state": "closed"})));
+    let counts_or_shows = |view: &View| view.value["due"] == "Monday" || !view.conflicts.is_empty();
+    assert!(yard.finish().iter().all(counts_or_shows), "Monday is lost unseen");
 }
 
 #[test]
