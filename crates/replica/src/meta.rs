@@ -61,6 +61,8 @@ pub(crate) enum Table {
     Changed = b'j',
     /// The same for the log of all spaces, under the id zero.
     AllChanged = b'J',
+    /// The name of a type that a note in those logs stands for whole, and no value. They get its objects when it expires.
+    NotedTypes = b'N',
     /// No name and no value. The device has left the space, whose large payloads may still be on the disk.
     Left = b'l',
     /// No name and no value. Damage may have set the index back, and it has not matched a node's since.
@@ -98,7 +100,7 @@ impl Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 26] = [
+    pub const OF_A_SPACE: [Self; 27] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -117,6 +119,7 @@ impl Table {
         Self::Dropped,
         Self::Keys,
         Self::Changed,
+        Self::NotedTypes,
         Self::Outdated,
         Self::ProvenEra,
         Self::Names,

@@ -180,8 +180,9 @@ impl Changes<'_> {
             return Ok(if note.ty.is_members() { Passed::Leaving(note.space) } else { Passed::Objects(Vec::new()) });
         };
         let (ids, within) = if note.objects.is_empty() {
-            // Nothing tells any more which objects the note stood for.
-            if reader.local.trees().has_expired(&note.ty) {
+            // Only later notes can tell which objects an expired period had.
+            let trees = reader.local.trees();
+            if trees.has_expired(&note.ty) && !trees.changed_log().names_objects_of(&self.core.store, &note.ty)? {
                 return Err(Error::CursorExpired);
             }
             let after = if let Within::Type(after) = before { Some(after) } else { None };

@@ -202,7 +202,24 @@ impl ChangedLog {
     }
 
     pub fn add_type(&self, store: &mut Store, ty: &TypeName) -> Result<()> {
+        if self.may_exist() {
+            Table::NotedTypes.put(store, self.space, ty.as_str().as_bytes(), &())?;
+        }
         self.add(store, ty, &[])
+    }
+
+    /// Whether a period that a note stands for has its objects added one by one when it expires.
+    pub fn names_objects_of(&self, store: &Store, period: &TypeName) -> Result<bool> {
+        Ok(undamaged(Table::NotedTypes.get(store, self.space, period.as_str().as_bytes()))?.is_some())
+    }
+
+    /// Decides whether the objects of a period that is expiring are to be added.
+    pub fn takes_expired(&self, store: &mut Store, period: &TypeName, is_selected: bool) -> Result<bool> {
+        // So many skipped ones would push out what later cursors need.
+        if !is_selected && store.summary(self.space, period).trees > self.own.most_weight / 2 {
+            Table::NotedTypes.remove(store, self.space, period.as_str().as_bytes())?;
+        }
+        Ok(self.may_exist() && (is_selected || self.names_objects_of(store, period)?))
     }
 
     fn add(&self, store: &mut Store, ty: &TypeName, objects: &[TreeId]) -> Result<()> {

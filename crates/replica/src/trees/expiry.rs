@@ -92,7 +92,7 @@ impl Trees {
 
     fn drop_period(&mut self, core: &mut Core, period: &TypeName) -> Result<()> {
         let stubs = core.store.stub_range(self.space, period, (Prefix::MIN, Prefix::MAX));
-        let are_logged = self.selects(period) && self.changed_log.may_exist();
+        let are_logged = self.changed_log.takes_expired(&mut core.store, period, self.selects(period))?;
         if are_logged {
             Table::Expired.put(&mut core.store, self.space, period.as_str().as_bytes(), &())?;
         }

@@ -598,3 +598,18 @@ fn a_backup_fails_and_keeps_what_has_expired_if_the_cluster_lacks_the_cutoff() {
     assert_eq!((pruned.changes, pruned.payloads), (0, 0));
     assert!(world.changes_in_backup(&dest).contains(&old.change));
 }
+
+#[test]
+fn a_cursor_from_before_a_change_of_selection_is_told_of_the_objects_that_expire_after_it() {
+    for selections in [[&["photo"][..], &[]], [&[], &["photo"]]] {
+        let (mut world, writer, _) = depot(Options::small(31));
+        let tablet = world.join(writer.space, selections[0]);
+        let old = fill(&mut world, writer, "photo", 3, None);
+        world.sync(tablet);
+        let mut cursor = latest_cursor(&mut world, tablet);
+        world.select(tablet, selections[1]);
+        expire_all(&mut world, writer.space);
+        world.run_for(secs(3));
+        assert_eq!(changed(&world, tablet, &mut cursor).unwrap(), all_gone(&old));
+    }
+}
