@@ -124,7 +124,8 @@ pub struct Space {
     pub client: Client,
     /// Whether the device had joined the space when the command began.
     pub joined: bool,
-    pub(super) id: SpaceId,
+    /// Its id.
+    pub id: SpaceId,
     given: Option<String>,
 }
 

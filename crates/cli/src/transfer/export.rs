@@ -166,10 +166,14 @@ fn to_folder(wanted: &Holdings, folder: &Path) -> Result<Summary> {
 
 /// The record `json` of a named object, with that `name` in `field`.
 fn with_name(json: &str, field: &str, name: &str) -> Result<String> {
-    let Json::Object(fields) = json.parse()? else {
+    let Json::Object(mut fields) = json.parse()? else {
         return Err(failure(Code::Invalid, "its value is not a JSON object"));
     };
-    if fields.contains_key(field) {
+    // A null counts as absent.
+    if let Some(value @ Json::Null) = fields.get_mut(field) {
+        *value = Json::String(name.into());
+        return Ok(Json::Object(fields).to_string());
+    } else if fields.contains_key(field) {
         let message = format!("its field {field:?} has something else than its name; give another --name-field");
         ensure!(name_in(json, field).is_ok_and(|own| own == name), failure(Code::Invalid, message));
         return Ok(json.into());

@@ -40,9 +40,13 @@ impl FileLabel {
 
     /// The path of an object that is a file. Any writer can have chosen it, so it is not safe to use as it is.
     pub fn path_of(content: &Content) -> Option<PathBuf> {
+        Self::path_in(&content.json.as_ref()?.0)
+    }
+
+    /// [`FileLabel::path_of`] an object with this `json`.
+    pub fn path_in(json: &str) -> Option<PathBuf> {
         // A struct would be read from an array too.
-        let json = content.json.as_ref().filter(|json| json.0.trim_start().starts_with('{'))?;
-        let label: Self = serde_json::from_str(&json.0).ok()?;
+        let label: Self = serde_json::from_str(json).ok().filter(|_| json.trim_start().starts_with('{'))?;
         // After a rename, which changes only `path`, the bytes are out of date.
         let exact = label.path_bytes.filter(|bytes| String::from_utf8_lossy(&bytes.0) == label.path);
         label.is_file.then(|| exact.map_or(label.path.into(), |bytes| OsString::from_vec(bytes.0).into()))

@@ -11,7 +11,7 @@ use instep_api::{
     Code,
     bodies::{Content, Resolved},
 };
-use instep_device::TreeId;
+use instep_device::{TreeId, TypeName};
 
 use super::FileLabel;
 use crate::{everyday::Space, exit::code_of};
@@ -34,6 +34,25 @@ pub fn id_in(path: &Path) -> Option<TreeId> {
     path.file_stem()?.to_str()?.parse().ok().filter(|_| has_known_extension)
 }
 
+/// The type and id of the object that an export to `folder` has written at this `path` in it.
+pub fn object_at(folder: &Path, path: &Path) -> Option<(TypeName, TreeId)> {
+    let (id, above) = (id_in(path)?, path.parent().filter(|above| above.iter().count() == 1)?);
+    // A file can have taken the type's name.
+    let taken = split_suffix(above).map(|(name, _)| name).filter(|name| folder.join(name).exists());
+    let ty = match taken.unwrap_or(above.as_os_str()).to_str()? {
+        dots @ ("%2E" | "%2E%2E") => dots.replace("%2E", "."),
+        name => name.replace("%2F", "/"),
+    };
+    Some((TypeName::new(&ty).ok()?, id))
+}
+
+/// Where an export first tries to write the file of object `id` if its `path` is taken.
+pub fn with_suffix(path: &Path, id: TreeId) -> PathBuf {
+    let mut path = path.as_os_str().to_owned();
+    path.push(format!("~{}", &id.to_string()[..SHORT_ID_DIGITS]));
+    path.into()
+}
+
 /// For a path that ends like `NAME~ID`, the name that was taken and the start of the id.
 pub fn split_suffix(path: &Path) -> Option<(&OsStr, &str)> {
     let name = path.file_name()?.as_bytes();
@@ -53,7 +72,8 @@ pub fn has_id(path: &Path) -> bool {
 }
 
 /// The object of this space that an export has written to `path` under its id, if there is one.
-pub fn copied_object(space: &Space, path: &Path) -> Result<Option<TreeId>> {
+/// One that is deleted or erased counts only `even_if_dead`.
+pub fn copied_object(space: &Space, path: &Path, even_if_dead: bool) -> Result<Option<TreeId>> {
     let suffixed = split_suffix(path);
     let id = match (id_in(path), suffixed) {
         (Some(id), _) => id,
@@ -67,7 +87,8 @@ pub fn copied_object(space: &Space, path: &Path) -> Result<Option<TreeId>> {
         (None, None) => return Ok(None),
     };
     let content: Content = match space.client.call(space.get(&format!("/objects/{id}/content"))) {
-        Err(error) if code_of(&error) == Some(Code::Erased) => return Ok(Some(id)),
+        Err(error) if code_of(&error) == Some(Code::Erased) => return Ok(even_if_dead.then_some(id)),
+        Ok(Content { deleted: true, .. }) if !even_if_dead => return Ok(None),
         Err(error) if matches!(code_of(&error), Some(Code::NotFound | Code::NotHeld)) => return Ok(None),
         content => content?,
     };

@@ -1,7 +1,7 @@
 //! `instep import FOLDER`. Running it again finishes an interrupted import, and takes in what has changed since.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     fs::File,
     io::Read,
     panic::resume_unwind,
@@ -28,14 +28,16 @@ use super::{
     ensure_selected,
     file_label::{FileLabel, default_type},
     holdings::Holdings,
-    id_paths, leftovers,
+    id_paths,
+    import_objects::{self, Exported},
+    leftovers,
     steady::Changed,
 };
 use crate::{
     everyday::{Space, wait_for_types},
     exit::failure,
     link::Turn,
-    output::{byte_bar, count, note},
+    output::{byte_bar, count, note, object_bar},
     signals,
 };
 
@@ -65,13 +67,30 @@ enum Earlier {
     Same,
 }
 
+/// What becomes of a folder's files.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mode {
+    /// Each changes the object with its type and path, or starts one.
+    Update,
+    /// Each starts an object.
+    AllNew,
+    /// They are an export's, and give the space the objects that it lacks.
+    BringBack,
+}
+
 /// Imports every file below `folder`.
-pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, all_new: bool) -> Result<Summary> {
+pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, mode: Mode) -> Result<Summary> {
     let (mut files, mut left_out) = find(folder, space.client.link.dir(), ty).context("nothing was imported")?;
-    if !all_new {
-        left_out += leave_out_copies(space, folder, &mut files).context("nothing was imported")?;
+    let (all_new, mut objects) = (mode == Mode::AllNew, Vec::new());
+    if mode == Mode::BringBack {
+        let mut paths = files.iter().map(|file| file.path.clone()).collect();
+        objects = import_objects::gather(folder, &mut paths).context("nothing was imported")?;
+        files.retain(|file| paths.contains(&file.path));
     }
-    let types: BTreeSet<_> = files.iter().map(|file| file.ty.clone()).collect();
+    if !all_new {
+        left_out += leave_out_copies(space, folder, &mut files, mode).context("nothing was imported")?;
+    }
+    let types = BTreeSet::from_iter(files.iter().map(|it| &it.ty).chain(objects.iter().map(|it| &it.ty)).cloned());
     let _turn = space.client.link.take_turn(Turn::Import)?;
     let unended = || failure(Code::TimedOut, "nothing was imported: a write of another import has not ended in 30 s");
     ensure_selected(&space.status_after_imports()?.ok_or_else(unended)?, &types)?;
@@ -87,7 +106,15 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, all_new: bool
         )?;
         match_earlier(&earlier, folder, &mut files).context("nothing was imported")?;
     }
-    let unchanged = files.extract_if(.., |file| file.earlier == Earlier::Same).count() as u64;
+    for object in &objects {
+        object.check_name(space).with_context(|| object.at()).context("nothing was imported")?;
+    }
+    let stays = |file: &mut Found| match file.earlier {
+        Earlier::Nothing => false,
+        Earlier::Different(_) => mode == Mode::BringBack,
+        Earlier::Same => true,
+    };
+    let unchanged = files.extract_if(.., stays).count() as u64;
     let new = files.iter().filter(|file| file.earlier == Earlier::Nothing).count() as u64;
     let (changed, bytes) = (files.len() as u64 - new, files.iter().map(|file| file.size).sum());
 
@@ -96,7 +123,7 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, all_new: bool
     let bar = byte_bar("importing", bytes);
     store_all(space, folder, &files, &bar).context(stopped)?;
 
-    let report = json!({"imported": new + changed, "new": new, "changed": changed, "unchanged": unchanged, "left_out": left_out, "bytes": bytes});
+    let mut report = json!({"imported": new + changed, "new": new, "changed": changed, "unchanged": unchanged, "left_out": left_out, "bytes": bytes});
     let mut text = format!("imported {}, {}", count(new + changed, "file"), HumanBytes(bytes));
     if changed + unchanged > 0 {
         text += &format!(
@@ -106,7 +133,47 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, all_new: bool
             HumanCount(unchanged)
         );
     }
+    if mode == Mode::BringBack {
+        drop(bar);
+        let new_ids = make_all(space, &objects).context(stopped)?;
+        let (made, kept) = (new_ids.len() as u64, (objects.len() - new_ids.len()) as u64);
+        text += &format!("; and {}, beside {} that the space still had", count(made, "other object"), HumanCount(kept));
+        report["imported"] = (new + made).into();
+        report["ids"] = json!(new_ids);
+    }
     Ok((report, text))
+}
+
+/// Gives the new id of each of the `objects` that the space did not have under its old one.
+fn make_all(space: &Space, objects: &[Exported]) -> Result<BTreeMap<TreeId, TreeId>> {
+    let bar = object_bar("importing", objects.len() as u64);
+    let make = |object: &Exported| {
+        let (id, has_written) = object.make(space).with_context(|| object.at())?;
+        bar.inc(1);
+        Ok((has_written || id != object.id).then_some((object.id, id)))
+    };
+    let made = share_among_threads(objects, |objects| objects.map(make).collect::<Result<Vec<_>>>())?;
+    let new_ids = BTreeMap::from_iter(made.into_iter().flatten().flatten());
+    share_among_threads(&Vec::from_iter(new_ids.values().copied()), |ids| {
+        ids.copied().try_for_each(|id| import_objects::relink(space, id, &new_ids))
+    })?;
+    Ok(new_ids)
+}
+
+/// Has several threads `work` on the `items`. After a failure they take no more.
+fn share_among_threads<'a, T: Sync, R: Send>(
+    items: &'a [T],
+    work: impl Fn(&mut dyn Iterator<Item = &'a T>) -> Result<R> + Sync,
+) -> Result<Vec<R>> {
+    let next = AtomicUsize::new(0);
+    let work = || {
+        work(&mut std::iter::from_fn(|| items.get(next.fetch_add(1, Relaxed))))
+            .inspect_err(|_| next.store(items.len(), Relaxed))
+    };
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..THREADS).map(|_| scope.spawn(work)).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic))).collect()
+    })
 }
 
 /// The plain files below `folder`, and the number of other things. The device's own folder holds its key, and is
@@ -156,7 +223,7 @@ fn find(folder: &Path, device: &Path, ty: Option<&TypeName>) -> Result<(Vec<Foun
 }
 
 /// Takes out and counts the `files` to which an export has written objects of this space under their ids.
-fn leave_out_copies(space: &Space, folder: &Path, files: &mut Vec<Found>) -> Result<u64> {
+fn leave_out_copies(space: &Space, folder: &Path, files: &mut Vec<Found>, mode: Mode) -> Result<u64> {
     if !files.iter().any(|file| id_paths::has_id(&file.path)) {
         return Ok(0);
     }
@@ -164,7 +231,7 @@ fn leave_out_copies(space: &Space, folder: &Path, files: &mut Vec<Found>) -> Res
     wait_for_types(space, |_| false)?;
     let (folder, mut left_out) = (folder.canonicalize()?, 0);
     for file in std::mem::take(files) {
-        if let Some(id) = id_paths::copied_object(space, &folder.join(&file.path))? {
+        if let Some(id) = id_paths::copied_object(space, &folder.join(&file.path), mode == Mode::Update)? {
             note(format_args!(
                 "left out {:?}: it is an export of {id:.8}, which `instep put --object` changes",
                 file.path
@@ -203,22 +270,16 @@ fn has_bytes_of(space: &Space, content: &Content, path: &Path, size: u64) -> Res
 
 /// Stores the files on several threads. Each file that is not inline costs the device an fsync, and these overlap.
 fn store_all(space: &Space, folder: &Path, files: &[Found], bar: &ProgressBar) -> Result<()> {
-    let next = AtomicUsize::new(0);
-    let work = || {
+    let work = |files: &mut dyn Iterator<Item = &Found>| {
         let mut batches = Batches::new(space, bar);
-        while let Some(file) = files.get(next.fetch_add(1, Relaxed)) {
+        for file in files {
             let mut tries = (0..TRIES).map(|_| store(space, folder, file, &mut batches, bar));
             let stored = tries.find(|stored| !stored.as_ref().is_err_and(|error| error.is::<Changed>()));
-            let stored = stored.unwrap_or(Err(Changed.into())).with_context(|| format!("at {:?}", file.path));
-            // After a failure the other threads take no more files.
-            stored.inspect_err(|_| next.store(files.len(), Relaxed))?;
+            stored.unwrap_or(Err(Changed.into())).with_context(|| format!("at {:?}", file.path))?;
         }
         batches.flush()
     };
-    thread::scope(|scope| {
-        let threads: Vec<_> = (0..THREADS).map(|_| scope.spawn(work)).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
-    })
+    share_among_threads(files, work).map(drop)
 }
 
 fn store(space: &Space, folder: &Path, file: &Found, batches: &mut Batches, bar: &ProgressBar) -> Result<()> {

@@ -7,6 +7,7 @@ mod folder_writer;
 mod holdings;
 mod id_paths;
 mod import_files;
+mod import_objects;
 mod import_records;
 mod leftovers;
 mod local_files;
@@ -22,7 +23,6 @@ use instep_api::{Code, bodies::Status};
 use instep_device::TypeName;
 use serde_json::Value;
 
-use self::import_records::Records;
 pub use self::{
     export::{EXPORT_EXAMPLES, Export},
     file_label::FileLabel,
@@ -30,6 +30,7 @@ pub use self::{
     secrets::Secrets,
     steady::Steady,
 };
+use self::{import_files::Mode, import_records::Records};
 use crate::{
     everyday::{Action, Space, wait_until_synced},
     exit::{code_of, failure},
@@ -42,6 +43,7 @@ pub const IMPORT_EXAMPLES: &str = "\
 Examples:
   instep import manuals                                  each file's type is its extension
   instep import scans --type photo --wait                saved on return
+  instep import copy --objects                           the objects of an export
   instep import --records orders.jsonl --type work_order
 
 Importing a folder again adds its new files, and changes the objects of those that differ.";
@@ -62,6 +64,9 @@ pub struct Import {
     /// Make a new object of each file, even if one with its type and path exists
     #[arg(long, conflicts_with = "records")]
     always_new: bool,
+    /// The folder is an export: bring back those of its objects that the space lacks, and change no other
+    #[arg(long, conflicts_with_all = ["records", "always_new"])]
+    objects: bool,
     /// Name each record's object by this field. Importing a record again then writes only what has changed in it
     #[arg(long, value_name = "FIELD", conflicts_with = "folder")]
     name_field: Option<String>,
@@ -80,7 +85,14 @@ impl Action for Import {
     fn run(self, space: &Space, format: Format) -> Result<()> {
         let refused = self.wait.then(|| space.refused(None)).transpose()?;
         let (report, text) = match (&self.folder, &self.records, &self.ty) {
-            (Some(folder), _, ty) => import_files::import(space, folder, ty.as_ref(), self.always_new)?,
+            (Some(folder), _, ty) => {
+                let mode = match (self.always_new, self.objects) {
+                    (true, _) => Mode::AllNew,
+                    (_, true) => Mode::BringBack,
+                    _ => Mode::Update,
+                };
+                import_files::import(space, folder, ty.as_ref(), mode)?
+            }
             (None, Some(file), Some(ty)) => {
                 let name_field = self.name_field.as_deref();
                 Records { file, ty, name_field, skip: self.skip, waits: self.wait }.import(space)?

@@ -28,6 +28,42 @@ fn an_exported_folder_is_imported_without_the_copies_of_other_objects() {
 }
 
 #[test]
+fn an_export_brings_back_what_is_deleted_or_erased_and_sets_nothing_else_back() {
+    let cluster = Cluster::start();
+    let office = cluster.device("office", "--all");
+    let bytes = noise_bytes("photo", 100_000);
+    let [kept, deleted] =
+        ["kept", "deleted"].map(|it| office.pipe("put - --type note", json!({it: 1}).to_string()).text());
+    let erased = office.pipe("put - --type photo", &bytes).text();
+    let order = office.pipe("put - --type order --name K-1", "{}").text();
+    write_files(&cluster.path("in"), &files([("axle.md", "320 Nm")]));
+    office.run("import in --wait").text();
+    office.run("export copy").text();
+
+    fs::write(cluster.path("in/axle.md"), "340 Nm").unwrap();
+    office.run("import in").text();
+    office.pipe(&format!("put - --object {kept}"), r#"{"kept": 2}"#).text();
+    for id in [&deleted, &order] {
+        office.run(&format!("rm {id}")).text();
+    }
+    cluster.admin(&format!("erase {} {erased} --yes", office.space));
+    office.sync();
+    office.run("import copy --objects").fails(2, "write another name");
+    fs::write(cluster.path(&format!("copy/order/{order}.name")), "K-1b\n").unwrap();
+    let [report, again] = [(); 2].map(|()| office.run("import copy --objects --wait --json").json());
+    assert_eq!(json!([report["imported"], report["unchanged"]]), json!([3, 1]));
+    assert_eq!(report, again);
+
+    let new_id = |old: &String| report["ids"][old].as_str().unwrap();
+    let get = |id: &str| office.run(&format!("get {id} --json")).json();
+    assert_eq!(office.run(&format!("get {}", new_id(&erased))).bytes(), bytes);
+    assert_eq!(get(new_id(&deleted))["value"], json!({"deleted": 1}));
+    assert_eq!(get(new_id(&order))["name"], "K-1b");
+    assert_eq!(get(&kept)["value"], json!({"kept": 2}));
+    assert_eq!(office.run("import in --json").json()["unchanged"], 1);
+}
+
+#[test]
 fn a_file_never_takes_the_place_of_an_objects_json() {
     let cluster = Cluster::offline();
     let office = cluster.device("office", "--all");
@@ -48,6 +84,10 @@ fn named_records_come_back_with_their_text_and_their_names() {
     assert!(plain.notes.contains("1 record with no name"), "{plain:?}");
     assert_eq!(plain.text(), r#"{"town": "Crewe", "crew": null}"#);
     office.run("export --records - --type order --name-field town").fails(2, "something else than its name");
+    assert_eq!(
+        office.run("export --records - --type order --name-field crew").text(),
+        r#"{"crew":"K-1","town":"Crewe"}"#
+    );
 
     let export = "export --records - --type order --name-field no";
     let named = office.run(export).text();

@@ -189,7 +189,7 @@ fn erase_and_expire_in_an_absence(has_table: bool) {
 }
 
 #[test]
-fn records_and_files_of_a_deleted_space_come_back_by_way_of_a_separate_cluster() {
+fn all_kinds_of_object_of_a_deleted_space_come_back_by_way_of_a_separate_cluster() {
     let (shell, copy) = (Shell::new(), Shell::new());
     let _up = shell.start("cluster up c", "ready");
     shell.run(&format!("space create north {ACCESS}"));
@@ -201,6 +201,18 @@ fn records_and_files_of_a_deleted_space_come_back_by_way_of_a_separate_cluster()
     const RECORDS: &str = "--records orders.jsonl --type order --name-field no";
     shell.run(&format!("import {RECORDS} --device ada"));
     shell.run("import files --type photo --device ada");
+    let put = |options: &str, content: &str| {
+        fs::write(shell.path("content"), content).unwrap();
+        shell.run(&format!("put content {options} --device ada")).trim().to_owned()
+    };
+    let scan = put("--type scan --as bytes", &photo);
+    let bare = put("--type scan --as bytes", "");
+    let form = put("--type scan --name F-1", &json!({"scans": {&scan: true}, "first": bare}).to_string());
+    put(&format!("--object {form} --as bytes"), "signature");
+    put(&format!("--object {scan} --as json"), &json!({"caption": "Clip", "form": form}).to_string());
+    let list = put("--type scan --as json", "[1]");
+    let file = put("--type scan --as json", r#"{"$file": true, "path": "a/plan.txt", "seen": true}"#);
+    put(&format!("--object {file} --as bytes"), "plan");
     sync(&shell, "ada");
     shell.run("cluster backup c b");
     let until = humantime::format_rfc3339_millis(std::time::SystemTime::now());
@@ -221,14 +233,31 @@ fn records_and_files_of_a_deleted_space_come_back_by_way_of_a_separate_cluster()
     enrol(&copy, "rescuer", "north");
     copy.run(&format!("export {RECORDS} --device rescuer"));
     copy.run("export files --type photo --device rescuer");
+    copy.run("export scans --type scan --device rescuer");
 
-    in_shell(&copy, &format!("cp -a files orders.jsonl {}", shell.path("").display()));
+    in_shell(&copy, &format!("cp -a files scans orders.jsonl {}", shell.path("").display()));
     shell.run(&format!("space create again {ACCESS}"));
     enrol(&shell, "ben", "again");
     shell.run(&format!("import {RECORDS} --device ben"));
     shell.run("import files --type photo --device ben");
+    let ids = &shell.json("import scans --objects --device ben")["ids"];
     sync(&shell, "ben");
     enrol(&shell, "office", "again");
+    let [scan, bare, form, list, file] = [scan, bare, form, list, file].map(|old| ids[old].as_str().unwrap());
+    assert_eq!(shell.json("export back --type scan --device office")["exported"], 9);
+    for (path, content) in [
+        (scan.into(), photo.clone()),
+        (format!("{scan}.json"), json!({"caption": "Clip", "form": form}).to_string()),
+        (bare.into(), String::new()),
+        (form.into(), "signature".into()),
+        (format!("{form}.json"), json!({"first": bare, "scans": {scan: true}}).to_string()),
+        (format!("{form}.name"), "F-1".into()),
+        (format!("{list}.json"), "[1]".into()),
+        (format!("{file}.json"), r#"{"$file": true, "path": "a/plan.txt", "seen": true}"#.into()),
+        ("../a/plan.txt".into(), "plan".into()),
+    ] {
+        assert!(fs::read_to_string(shell.path("back/scan").join(&path)).unwrap().trim_end() == content, "{path}");
+    }
     shell.run("export back --type photo --device office");
     assert_eq!(fs::read_to_string(shell.path("back/site.txt")).unwrap(), photo);
     let rows = shell.run("export --records - --type order --name-field no --device office");
