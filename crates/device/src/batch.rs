@@ -65,11 +65,10 @@ struct Edits {
 
 impl<'a> Batch<'a> {
     pub(crate) fn new(driver: &'a Driver, space: SpaceId) -> Self {
-        let time_ms = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
         Self {
             driver,
             space,
-            time_ms,
+            time_ms: wall_clock_ms(),
             key: None,
             large: None,
             waiting: Vec::new(),
@@ -173,6 +172,10 @@ impl Closed {
         };
         Ok((commit, in_order(self.written, &self.rest.ends, &changes)))
     }
+}
+
+pub(crate) fn wall_clock_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
 }
 
 /// Each write's last change, once the `changes` of the commit are known.

@@ -8,12 +8,12 @@ use std::{
 };
 
 use instep_model::{ChangeId, Digest, Heads, Selection, SpaceId, TreeId, TypeName};
-use instep_replica::{Filter, Replica, SaveState, Target};
+use instep_replica::{Filter, Renewal, Replica, SaveState, Target};
 
 use crate::{
     ChangeInfo, Changed, ChangedCursor, Content, Entry, Error, Event, EventCursor, Inquiry, Object, Page,
     PayloadReader, Query, RefusedChange, Result, State, Status, SyncId, UnsavedChange, Write, Written,
-    batch::{Batch, Closed},
+    batch::{Batch, Closed, wall_clock_ms},
     driver::{Driver, Effect, Topic},
 };
 
@@ -275,24 +275,38 @@ impl Space {
     /// Offers all refused changes again, with their ids and batches as they were written. Durable on return; works
     /// offline. A batch stays refused if it is no longer whole or a payload of it is lost, and so does what follows it.
     ///
+    /// Under retention, a new object that cannot be saved in the period that it was made in gets another, and so a new id.
+    ///
     /// A long list moves a few megabytes at a time, and what has moved may be saved at once. So a failure after the first
     /// of those is [`Error::Unconfirmed`]. The rest stay listed, for a repeat.
     pub fn retry_refused(&self) -> Result<()> {
-        let mut retry = self.driver.read(|replica| replica.begin_retry(self.id))?;
-        let mut slice = || {
-            self.driver.wait_for_disk()?;
-            self.driver
-                .set(Some(self.id), |replica, now| replica.retry_slice(&mut retry, now))
-                .map(|()| retry.is_done())
-        };
-        let in_part = |error| {
-            Error::Unconfirmed(format!("only some of the refused changes are queued again, so repeat this: {error}"))
-        };
-        let mut is_done = slice()?;
-        while !is_done {
-            is_done = slice().map_err(in_part)?;
+        let mut has_begun = false;
+        self.retry_in_slices(&mut has_begun).map_err(|error| match has_begun {
+            true => Error::Unconfirmed(format!(
+                "only some of the refused changes are queued again, so repeat this: {error}"
+            )),
+            false => error,
+        })
+    }
+
+    fn retry_in_slices(&self, has_begun: &mut bool) -> Result<()> {
+        self.driver.ensure_writable()?;
+        let mut renewal = Renewal::new(self.id, wall_clock_ms());
+        while self.driver.read(|replica| replica.find_misplaced(&mut renewal))? {
+            if renewal.sign(&self.driver.stager)? {
+                self.driver.set(Some(self.id), |replica, now| replica.renew(&mut renewal, now))?;
+                *has_begun = true;
+            }
         }
-        Ok(())
+        let mut retry = self.driver.read(|replica| replica.begin_retry(self.id))?;
+        loop {
+            self.driver.wait_for_disk()?;
+            self.driver.set(Some(self.id), |replica, now| replica.retry_slice(&mut retry, now))?;
+            *has_begun = true;
+            if retry.is_done() {
+                return Ok(());
+            }
+        }
     }
 
     /// Takes a change off the refused list, and frees its payload.

@@ -59,7 +59,7 @@ pub use event::{Commit, Event, Output, SyncToken};
 pub use instep_payload::DamagedPayload;
 pub use instep_store::{FSYNC_JOB, Report};
 pub use instep_wire::{ConnId, Now};
-pub use outbox::{Keyed, LongWrite, Retry, Stored};
+pub use outbox::{Keyed, LongWrite, Renewal, Retry, Stored};
 pub use pace::Pace;
 pub use problem::Problem;
 pub use read::{Changed, ChangedCursor, Passed, Snapshot};

@@ -23,6 +23,7 @@ mod pact;
 mod pledging;
 mod refusal;
 mod release;
+mod renewal;
 mod sides;
 mod voting;
 
@@ -36,5 +37,6 @@ pub use moving::{Change, Move, Outcome, Party, Proof, Stage};
 pub use pact::{Facts, Kept, Pact, Pledged, Word};
 pub use refusal::OpenOffers;
 pub use release::Boot;
+pub use renewal::NewObject;
 pub use sides::{Side, Sides};
 pub use voting::Vote;

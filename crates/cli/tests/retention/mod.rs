@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use super::{
     ACCESS, Shell,
     backups::{addresses, enrol, put, rebuild, rebuild_with, sync},
+    restoring::in_shell,
     three_nodes,
 };
 
@@ -153,4 +154,75 @@ fn a_rule_that_was_lifted_and_set_again_after_the_backup_stands_from_that_time_w
         (has_edits && shell.json(&format!("space list {ACCESS}"))[0]["objects"] == 1).then_some(())
     });
     assert_eq!(shell.json(&format!("space retain north {ACCESS}")), rules);
+}
+
+fn write(shell: &Shell, options: &str, content: &str) -> String {
+    fs::write(shell.path("content"), content).unwrap();
+    shell.run(&format!("put content {options}")).trim().into()
+}
+
+fn notes(shell: &Shell, device: &str) -> Vec<String> {
+    sync(shell, device);
+    let listed = shell.json(&format!("ls --type note --device {device}"));
+    listed["objects"].as_array().unwrap().iter().map(|note| note["id"].as_str().unwrap().into()).collect()
+}
+
+fn refused(shell: &Shell, device: &str) -> Value {
+    // It fails if any write is refused meanwhile.
+    shell.command(&format!("sync --timeout 60 --device {device}")).output().unwrap();
+    shell.json(&format!("status --device {device}"))["refused"].clone()
+}
+
+#[test]
+fn a_retry_saves_the_new_objects_of_a_device_that_had_not_heard_of_the_rule_and_brings_back_no_expired_one() {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c", "ready");
+    shell.run(&format!("space create north {ACCESS}"));
+    enrol(&shell, "office", "north");
+    enrol(&shell, "ada", "north");
+    shell.run("pace paused --device ada");
+    put(&shell, "ada", b"expires");
+    in_shell(&shell, "cp -a ada copy");
+    shell.run("pace live --device ada");
+    sync(&shell, "ada");
+    expire_the_note(&shell);
+    let photo = "photo".repeat(100_000);
+    let old = write(&shell, "--type note --key form-17 --device copy", &photo);
+    write(&shell, &format!("--object {old} --as json --device copy"), r#"{"caption": "Clip"}"#);
+
+    shell.run("pace live --device copy");
+    assert_eq!(refused(&shell, "copy"), 3);
+    shell.run("refused --retry --device copy");
+    assert_eq!(refused(&shell, "copy"), 1);
+    let [new] = &notes(&shell, "office")[..] else { panic!("not just the new note is saved") };
+    assert_eq!(shell.json(&format!("get {new} --device office"))["value"]["caption"], "Clip");
+    assert!(shell.run(&format!("get {new} --device office")) == photo);
+    assert_eq!(write(&shell, "--type note --key form-17 --device copy", &photo), *new);
+}
+
+#[test]
+fn a_restored_folders_repeat_in_another_period_makes_no_second_object_and_a_retry_moves_its_edits() {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c", "ready");
+    shell.run(&format!("space create north {ACCESS}"));
+    shell.run(&format!("space retain north --type note --keep 30d --yes {ACCESS}"));
+    enrol(&shell, "ada", "north");
+    shell.run("pace paused --device ada");
+    in_shell(&shell, "cp -a ada copy");
+    shell.run("pace live --device ada");
+    shell.run(&format!("space retain north --type note --keep 31536007s --yes {ACCESS}"));
+    sync(&shell, "ada");
+    let first = write(&shell, "--type note --key form-17 --wait --device ada", r#"{"litres": 40}"#);
+    write(&shell, &format!("--object {first} --wait --device ada"), r#"{"litres": 41}"#);
+
+    let second = write(&shell, "--type note --key form-17 --device copy", r#"{"litres": 40}"#);
+    assert_ne!(second, first);
+    write(&shell, &format!("--object {second} --device copy"), r#"{"seen": true}"#);
+    shell.run("pace live --device copy");
+    assert_eq!(refused(&shell, "copy"), 2);
+    shell.run("refused --retry --device copy");
+    assert_eq!(refused(&shell, "copy"), 0);
+    assert_eq!(notes(&shell, "copy"), [first.as_str()]);
+    let note = shell.json(&format!("get {first} --device copy"));
+    assert_eq!(json!([note["value"], note["conflicts"]]), json!([{"litres": 41, "seen": true}, []]));
 }

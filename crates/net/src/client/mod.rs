@@ -83,6 +83,7 @@ fn describe(refusal: &Refusal) -> &'static str {
         Refusal::TooManyTypes => "the space has too many types",
         Refusal::Named => "a type cannot have both named objects and retention",
         Refusal::AheadOfClock => "this machine's clock is ahead of the node's; set both right",
+        Refusal::SecondObject => "its key has made this write before",
         Refusal::NotDue => "the type's retention has been changed meanwhile, and keeps those objects",
     }
 }

@@ -10,7 +10,7 @@ use instep_store::Result;
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
 use super::{
-    Intake, Load, deleting, last_id,
+    Intake, Load, deleting, last_id, repeats,
     retention::{self, Origin},
     run::Run,
     verdicts::{Decided, Ruling},
@@ -306,6 +306,9 @@ impl Intake {
                 }
                 (Some(why), _) => return refuse(why),
             }
+        }
+        if !brings_back && self.renewers.contains(&conn) && repeats::start_a_second_object(log, space, &new)? {
+            return refuse(Refusal::SecondObject);
         }
         if is_sealed {
             return Ok(Outcome::Now(Verdict::Contested));

@@ -19,6 +19,7 @@ mod deleting;
 mod gathering;
 mod isolation;
 mod naming;
+mod repeats;
 mod restorers;
 mod retention;
 mod room;
@@ -129,6 +130,8 @@ pub(crate) struct Intake {
     isolation: Isolation,
     vouched: Vouched,
     loads: BTreeMap<ConnId, Load>,
+    /// The senders that have [`instep_wire::Capabilities::RENEWAL`]. Any other could never save its edits of a second object.
+    pub renewers: BTreeSet<ConnId>,
     total: Load,
     offered: BTreeSet<SpaceId>,
     /// The space that was last given its share.
@@ -389,6 +392,7 @@ impl Intake {
     /// Forgets a device. Returns the payloads that were wanted for its sake.
     pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
         self.loads.remove(&conn);
+        self.renewers.remove(&conn);
         self.restorers.remove(conn);
         self.stranded.closed(conn);
         self.uploads.closed(conn);

@@ -26,7 +26,7 @@ use foldhash::HashMap;
 use foresight::{Foresight, Scouts};
 pub(crate) use fullness::{Fullness, is_essential};
 use instep_disk::Job;
-use instep_model::{Body, Change, DeviceId, SpaceId, TypeName};
+use instep_model::{Body, Change, DeviceId, SpaceId, TreeId, TypeName};
 use instep_store::{
     self as store, Foreseen, Installed, Installing, Listed, Logged, Offset, Prior, Result, Store, Ties, WARMED_TREES,
 };
@@ -308,6 +308,18 @@ impl Log {
     pub fn types(&self, space: SpaceId) -> impl Iterator<Item = &TypeName> {
         let new = self.unsaved.get(&space).into_iter().flat_map(|unsaved| &unsaved.new_types);
         self.store.types(space).map(|(ty, _)| ty).chain(new).filter(|ty| !ty.is_members())
+    }
+
+    /// The periods of a type that have logged trees.
+    pub fn periods<'a>(&'a self, space: SpaceId, ty: &'a TypeName) -> impl Iterator<Item = &'a TypeName> {
+        let new = self.unsaved.get(&space).into_iter().flat_map(|unsaved| &unsaved.new_types);
+        self.store.periods(space, ty).chain(new.filter(|period| period.plain_str() == ty.plain_str()))
+    }
+
+    /// Whether a tree has been logged.
+    pub fn has_tree(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<bool> {
+        let is_unsaved = self.unsaved.get(&space).is_some_and(|unsaved| unsaved.newest(&tree).is_some());
+        Ok(is_unsaved || self.store.stub(space, ty, tree)?.is_some())
     }
 
     /// Whether trees of these `types` would leave the space no more than the `most` types.

@@ -205,6 +205,9 @@ impl Saver {
         if capabilities != Capabilities::NONE {
             self.capabilities.insert(conn, capabilities);
         }
+        if capabilities.has(Capabilities::RENEWAL) && self.devices.contains_key(&conn) {
+            self.intake.renewers.insert(conn);
+        }
     }
 
     /// What the other end of a connection has said that it can do.

@@ -4,7 +4,8 @@
 //! the object is known by its [tag](crate::stage::write_key) once it has come back. Until then the write is made again, which
 //! gives the same objects and changes no value.
 
-use instep_model::{Change, ChangeId, Heads, Kind, PayloadHash, Root, TreeId, TypeName};
+use instep_model::{Change, ChangeId, Heads, Kind, PayloadHash, Root, SpaceId, TreeId, TypeName};
+use instep_store::device::Store;
 use instep_wire::Record;
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +15,7 @@ use crate::{
     core::Core,
     meta::{self, Table, undamaged},
     outbox::Local,
-    stage::write_key::{Earlier, Fingerprint, LAST_WRITE_BYTES, NONE_EARLIER, Tag, tag_of},
+    stage::write_key::{Earlier, Fingerprint, LAST_WRITE_BYTES, NONE_EARLIER, Tag, tag_of, time_in},
     upgrade,
 };
 
@@ -71,6 +72,19 @@ pub(super) fn created_under(name: &[u8], value: &[u8]) -> Option<(TypeName, Tree
         _ => (name.split(|byte| *byte == 0).next()?, upgrade::key_record::<Created, Earlier>(value).ok()?.0.object),
     };
     Some((str::from_utf8(ty).ok()?.parse().ok()?, object))
+}
+
+/// The time that a key ends with, given the `name` of its record.
+pub(super) fn time_in_name(name: &[u8]) -> Option<u64> {
+    time_in(str::from_utf8(name).ok()?)
+}
+
+/// Has the key whose record has this `name` stand for the object with this `first` change.
+pub(super) fn move_key(store: &mut Store, space: SpaceId, name: &[u8], first: &Change) -> Result<()> {
+    let record = store.meta(&Table::Keys.key(space, name))?.unwrap_or_default();
+    let Ok((created, earlier)) = upgrade::key_record::<Created, Earlier>(&record) else { return Ok(()) };
+    let created = Created { object: first.tree(), change: first.id(), ..created };
+    Table::Keys.put(store, space, name, &(created, earlier.unwrap_or(NONE_EARLIER)))
 }
 
 /// What became of a write under a key.

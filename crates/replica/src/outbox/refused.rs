@@ -47,9 +47,10 @@ pub(crate) enum Reason {
     SpaceDeleted = 11,
     Named = 12,
     Expired = 13,
+    SecondObject = 14,
 }
 
-const REASONS: [(Reason, &str); 14] = [
+const REASONS: [(Reason, &str); 15] = [
     (Reason::NotPermitted, "its author is not permitted to write in this space, or to make such a change to this type"),
     (Reason::Invalid, "its signature or form is wrong"),
     (Reason::TooManyTypes, "the space has too many types"),
@@ -64,6 +65,7 @@ const REASONS: [(Reason, &str); 14] = [
     (Reason::SpaceDeleted, "its space has been deleted"),
     (Reason::Named, "its type has retention, and so takes no named objects"),
     (Reason::Expired, "its object has expired"),
+    (Reason::SecondObject, "its key has made this write before, under other ids; a retry moves it to those objects"),
 ];
 
 /// What the application is told of a refusal.
@@ -104,6 +106,7 @@ impl From<instep_wire::Refusal> for Reason {
             Refusal::NotPermitted => Self::NotPermitted,
             Refusal::Invalid | Refusal::AheadOfClock | Refusal::NotDue => Self::Invalid,
             Refusal::Named => Self::Named,
+            Refusal::SecondObject => Self::SecondObject,
             Refusal::TooManyTypes => Self::TooManyTypes,
         }
     }
@@ -213,7 +216,7 @@ impl RefusedList {
         Table::BatchCopies.clear(store, space)
     }
 
-    fn add(&mut self, space: SpaceId, record: &Record, ruling: Ruling, place: Place) {
+    pub(super) fn add(&mut self, space: SpaceId, record: &Record, ruling: Ruling, place: Place) {
         let (id, tree, large) = (record.change.id(), record.change.tree(), record.large_payload(space));
         self.forget(&id);
         if ruling.reason == Reason::ParentLost {
@@ -321,7 +324,13 @@ impl RefusedList {
         Ok((ruling, decode_record(record, space)?, place))
     }
 
-    fn store(store: &mut Store, space: SpaceId, record: &Record, ruling: Ruling, place: Place) -> Result<()> {
+    pub(super) fn store(
+        store: &mut Store,
+        space: SpaceId,
+        record: &Record,
+        ruling: Ruling,
+        place: Place,
+    ) -> Result<()> {
         let (seq, last, changes) = (place.seq.to_be_bytes(), place.last.to_be_bytes(), place.changes);
         let flags = upgrade::PLACED | if ruling.is_final { FINAL } else { 0 };
         let mut value = [&[ruling.reason as u8 | flags][..], &seq, &last, &changes.to_be_bytes()].concat();
@@ -436,18 +445,22 @@ impl Local {
         Ok(())
     }
 
+    /// Stores that a listed change is given up.
+    pub(super) fn store_discard(&self, core: &mut Core, id: ChangeId) -> Result<()> {
+        let rejection = &self.refused.changes[&id];
+        store_dropped_payload(&mut core.store, rejection.large.as_deref())?;
+        // Its bytes stay in the outbox's files, and have to go if its object is erased, held or not.
+        if let Ok(Some((ty, _))) = core.store.find(self.id, rejection.tree) {
+            core.store.note_strays(self.id, &ty);
+        }
+        let discard = Discard { seq: rejection.place.seq, is_final: rejection.ruling.is_final };
+        Table::Discarded.put(&mut core.store, self.id, &id.0, &discard)?;
+        Table::Refused.remove(&mut core.store, self.id, &id.0)
+    }
+
     pub fn discard_refused(&mut self, core: &mut Core, id: ChangeId) -> Result<Commit> {
         let rejection = self.refused.changes.get(&id).ok_or(Error::NotFound("refused change"))?;
-        let commit = core.transact_freeing(Purpose::Releasing, |core| {
-            store_dropped_payload(&mut core.store, rejection.large.as_deref())?;
-            // Its bytes stay in the outbox's files, and have to go if its object is erased, held or not.
-            if let Ok(Some((ty, _))) = core.store.find(self.id, rejection.tree) {
-                core.store.note_strays(self.id, &ty);
-            }
-            let discard = Discard { seq: rejection.place.seq, is_final: rejection.ruling.is_final };
-            Table::Discarded.put(&mut core.store, self.id, &id.0, &discard)?;
-            Table::Refused.remove(&mut core.store, self.id, &id.0)
-        })?;
+        let commit = core.transact_freeing(Purpose::Releasing, |core| self.store_discard(core, id))?;
         self.reclaim.note_payload(rejection.large.as_deref());
         self.refused.forget(&id);
         self.has_moved = true;

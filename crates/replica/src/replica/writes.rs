@@ -5,7 +5,8 @@ use instep_wire::Now;
 
 use super::Replica;
 use crate::{
-    Commit, Edit, Error, Keyed, LongWrite, Result, Retry, SaveState, Staged, Stager, Stored, WriteKey, Written, value,
+    Commit, Edit, Error, Keyed, LongWrite, Renewal, Result, Retry, SaveState, Staged, Stager, Stored, WriteKey,
+    Written, value,
 };
 
 impl Replica {
@@ -99,6 +100,17 @@ impl Replica {
     ) -> Result<(Commit, Keyed)> {
         let (space, core) = self.enter(space, now)?;
         space.local_mut().write_keyed(core, key, long, edits, time_ms)
+    }
+
+    /// Looks in a further slice of the refused list for objects that need another period. Says whether there was a slice.
+    pub fn find_misplaced(&self, renewal: &mut Renewal) -> Result<bool> {
+        self.space(renewal.space)?.local().find_misplaced(&self.core, renewal)
+    }
+
+    /// Lists the objects that [`Renewal::sign`] has made in the places of those that were found. A retry then offers them.
+    pub fn renew(&mut self, renewal: &mut Renewal, now: Now) -> Result<Commit> {
+        let (space, core) = self.enter(renewal.space, now)?;
+        space.local_mut().renew(core, renewal)
     }
 
     /// Begins to offer all refused changes again, as they were written.

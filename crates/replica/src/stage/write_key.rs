@@ -21,7 +21,7 @@ const KEY_BYTES: usize = 256;
 const TIME_DIGITS: usize = 13;
 
 /// The time that a key ends with, after an `@`.
-fn time_in(key: &str) -> Option<u64> {
+pub(crate) fn time_in(key: &str) -> Option<u64> {
     let (_, digits) = key.rsplit_once('@')?;
     (digits.len() == TIME_DIGITS && digits.bytes().all(|digit| digit.is_ascii_digit())).then(|| digits.parse().ok())?
 }

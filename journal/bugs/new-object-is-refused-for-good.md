@@ -1,0 +1,19 @@
+# A device that has not heard of a rule has its new objects refused for good
+
+**Found by** a model that read the manual's exceptions.
+
+**Symptom.** A sensor wrote before its first sync, or slept through a new rule. A reading that was a second old was refused as expired, and again at each retry.
+
+**Cause.** It put the object in the period from before the rule, which had been cut off. The period is in the id, and a retry offered the same id.
+
+**Fix.** A retry first signs such an object again in the period of its creation, with its edits, payloads and key. `NewObject` in `crates/rules` says which: one that is too young to have been saved and expired, or that no node can have logged. So an old copy of a folder brings nothing back.
+
+| not chosen | why |
+|---|---|
+| cutoffs that spare the first period | replicas of 0.9.0 would disagree on what is dead |
+| failing writes until the first sync | a write must work offline, and that does nothing for a device that has slept |
+| signing again without being asked | the app holds the old id, and would never hear that it is void |
+
+**Cost.** The object gets a new id, and its large payloads are copied once. It still takes a retry. A device whose clock is over `keep` behind, and that has restarted since the write, can prove neither, so its object stays listed.
+
+**Tests.** `retention::a_retry_saves_the_new_objects…` in `crates/cli`, and the two cases `…is_refused_for_good`.

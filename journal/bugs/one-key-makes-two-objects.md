@@ -1,0 +1,15 @@
+# One key makes two objects under retention
+
+**Found by** a model that read the manual's exceptions, and one testing deletions.
+
+**Symptom.** A folder was restored from a copy, and repeated a keyed write offline, a period later or after `keep` had changed. The space then had the object twice.
+
+**Cause.** The period is in an object's id, and the copy cannot know which one its original chose.
+
+**Fix.** The nonce is the same both times. So a node works out the id that a new keyed object would have in each other period, and refuses it if it has that one. A retry then [signs it again](new-object-is-refused-for-good.md) in the original's period, which makes it a twin and moves the edits on top of it.
+[Earlier designs](../puts-and-conflicts.md) had the device look, and so wait after each start, or drop the repeat without telling the app.
+
+**Cost.** A node makes one look-up for each live period, about five, for each new keyed object of such a type. The repeat and its edits are listed as refused until a retry.
+Devices of 0.9.0 could never save those edits, so they still make a second object. So does a repeat whose original is saved after it, such as one that a device brings back to a restored cluster.
+
+**Tests.** `retention::a_restored_folders_repeat…` in `crates/cli`, and the two cases `…makes_a_second_object…`.
