@@ -16,6 +16,10 @@ Listing every space that had ever moved away needed no reading, but would have m
 
 **Cost.** Such a start reads up to all unpacked segments. A node cannot tell whether the new owners' folders are older than its own, so it keeps the space even if they are not.
 
-**Left.** The space's large payloads were removed at the move, as was whatever the node had freed before its folder was copied. A node that learns only from its peers that its disk is old does not look.
+**And again.** The space's large payloads were still removed at the instant of the move, so such a folder had each photo's record and no photo. They now go last: the census makes each file due that names one,
+however little of it is dead, and reports the spaces for which none is left. Waiting for the scrub would have kept them, and their room, for a day beyond any erasure's reach.
+That costs earlier rewriting of those files, behind erasures, and the payloads' room comes back seconds to hours later. A full disk frees them first, since it may need their room to write a pack at all.
 
-**Test.** `deletions::a_folder_from_just_after_a_move…`, and `deletions::a_folder_that_is_put_back_stops_freeing…`. Its first version passed without the fix, because it looked at what a power cut would leave, which includes files whose removal is not yet durable.
+**Left.** What the node had freed before its folder was copied is not in the copy, and no order of freeing can change that. A node that learns only from its peers that its disk is old does not look.
+
+**Test.** `deletions::a_former_owner_keeps_large_payloads…`, `deletions::a_folder_from_just_after_a_move…`, and `deletions::a_folder_that_is_put_back_stops_freeing…`. Its first version passed without the fix, because it looked at what a power cut would leave, which includes files whose removal is not yet durable.

@@ -1,6 +1,6 @@
 # A former owner keeps its copy of a space, and does not say so
 
-**Found by** seeds 9888, 19926, 34681 and 47425. **Fixed** in the status. The copy stays, as it is meant to.
+**Found by** seeds 9888, 19926, 34681 and 47425. At first only the status was fixed.
 
 **Symptom.** A node that no longer owned a space kept its erased objects for good, and `former_spaces` was 0.
 
@@ -11,4 +11,10 @@ The status counted only the copies that the ledger lists, and these were still i
 
 **Fix.** The status counts those too. Dropping them later would take a proof that the present owners have all of the copy, and a former owner need not even have a link to them.
 
-**Test.** `a_former_owner_that_keeps_its_copy_says_that_no_erasure_reaches_it`.
+**Again.** A model testing suspected bugs showed an erased photo, an expired one and a deleted space staying there, after one clean stop during a move. The node's driver now asks the present owners for their status every 15 s, as the status page does,
+which 0.9.0 answers too. Once all three are current under the same map, the node drops its copy. If the space closes first, the copy may be the last, so it is listed and kept like a backup's.
+Fetching the deletions themselves would also work beside a dead owner, but takes a log that follows a space without owning it.
+
+**Left.** The copy stays while an owner is away or lacks a payload. Quarantined logs and removed nodes keep theirs on purpose, since they may have the only copy of other changes.
+
+**Test.** `a_former_owner_that_was_away_keeps_and_counts_its_copy…`, and the cases `suspected/a_former_owner_keeps_…`.

@@ -9,7 +9,10 @@ mod regrouping;
 mod table;
 mod usage;
 
-use std::{cmp::Reverse, collections::BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +35,9 @@ const ERA_VERSIONS: u64 = 1_000_000;
 
 /// A node's number in the map. It is never given to another node.
 pub type NodeIndex = u16;
+
+/// Nodes that leave, each with the new node of its zone that replaces it.
+pub type Heirs = BTreeMap<NodeIndex, NodeIndex>;
 
 /// Why a cluster map cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -153,9 +159,23 @@ impl ClusterMap {
         nodes: Vec<NodeInfo>,
         absent: &BTreeSet<NodeIndex>,
     ) -> Result<Self, MapError> {
+        self.successor_with_heirs(admin, nodes, absent, &Heirs::new(), [])
+    }
+
+    /// The same, in which each of the `heirs` gets just what its predecessor had. Outside the groups, a node's number decides
+    /// what it owns, so those of the `spaces` are pinned that would go elsewhere.
+    pub fn successor_with_heirs(
+        &self,
+        admin: &SecretKey,
+        nodes: Vec<NodeInfo>,
+        absent: &BTreeSet<NodeIndex>,
+        heirs: &Heirs,
+        spaces: impl IntoIterator<Item = SpaceId>,
+    ) -> Result<Self, MapError> {
         let mut next = Self { nodes, ..self.next_draft()? };
         next.check_nodes()?;
-        next.regroup(self, absent);
+        next.regroup(self, absent, heirs);
+        next.pin_inherited(self, heirs, spaces);
         next.signed(admin)
     }
 
@@ -212,6 +232,13 @@ impl ClusterMap {
     /// Whether a cluster file with this map may be ahead of the `earlier` one. Any other old map may have a key that has leaked.
     pub fn may_wait_behind(&self, earlier: &Self) -> bool {
         [Some(self.previous), self.drafted_under.0].contains(&Some(earlier.hash()))
+    }
+
+    /// Whether a cluster file with this map may be a draft that has lost to the `other`.
+    pub fn may_have_lost_to(&self, other: &Self) -> bool {
+        let is_rival = [Some(self.previous), self.drafted_under.0].contains(&Some(other.previous)) && self != other;
+        let is_alike = self.fork == other.fork && self.era() == other.era();
+        is_rival && is_alike && self.version > 1 && self.version == other.version && other.is_signed_by(&self.admin)
     }
 
     /// Whether the admin has put this map's nodes in the place of the `earlier` one's.

@@ -26,8 +26,8 @@ mod value;
 
 pub use change::{Body, Change, InvalidChange, Kind, Unsigned};
 pub use cluster::{
-    ClusterMap, DiskUse, DraftedUnder, Group, GroupIndex, MapError, NodeIndex, NodeInfo, OWNERS, Section, SpacePin,
-    SpaceRange, SpaceUse, TableError, Usage,
+    ClusterMap, DiskUse, DraftedUnder, Group, GroupIndex, Heirs, MapError, NodeIndex, NodeInfo, OWNERS, Section,
+    SpacePin, SpaceRange, SpaceUse, TableError, Usage,
 };
 pub use deletion::Deletion;
 pub use digest::{SetHash, space_digest};

@@ -65,4 +65,5 @@ pub use sent_facts::{LastLedger, unstored_fact};
 pub use status::{
     AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Transition, Wait, WaitCause,
 };
+pub use transition::former::OwnersWord;
 pub use verify::{has_ledger, is_node_folder, stored_address, verify};

@@ -47,6 +47,11 @@ impl Node {
         self.saver.learn_map(map, now);
     }
 
+    /// See [`Saver::hear_owners`].
+    pub fn hear_owners(&mut self, words: &[crate::OwnersWord]) {
+        self.saver.hear_owners(words);
+    }
+
     /// A frame has arrived. Those of one connection must come in order.
     pub fn received(&mut self, conn: ConnId, incoming: Incoming, now: Now) {
         if self.ports.heard(conn, now) && incoming.is_heartbeat() {

@@ -347,6 +347,8 @@ pub enum AdminRequest {
     Clock,
     /// Answered by [`AdminReply::Safeguards`].
     Safeguards,
+    /// Answered by [`AdminReply::HighestNode`].
+    HighestNode,
 }
 
 /// The answer, in `ToDevice::Admin`.
@@ -369,6 +371,8 @@ pub enum AdminReply {
     /// What has to be signed afresh in the spaces that the node has closed for it. A device holds those edits, but cannot
     /// bring them back.
     Safeguards(BTreeMap<SpaceId, Vec<instep_rules::Safeguard>>),
+    /// The highest number in any map that the node has entered, also one that was withdrawn.
+    HighestNode(NodeIndex),
 }
 
 impl AdminRequest {

@@ -1,6 +1,7 @@
 //! Measures the node's whole folder in the background: log, index and payloads alike.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -11,16 +12,35 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(500);
 /// Each pause is this many times as long as the measuring, so that any number of files takes 1% of a thread.
 const PAUSE_FACTOR: u32 = 100;
 
+/// A disk that has stalled for a while says nothing of how long the next measuring takes.
+const LONGEST_PAUSE: Duration = Duration::from_secs(300);
+
 /// Calls `tell` with the size in bytes and the room on the disk, again and again, until the result is dropped.
-pub(crate) fn watch(disk: Arc<dyn Disk>, tell: impl Fn(u64, Room) + Send + 'static) -> io::Result<Sender<()>> {
-    let (watching, dropped) = mpsc::channel();
+/// The room is cheap to ask for, so it does not wait for the size.
+pub(crate) fn watch(
+    disk: Arc<dyn Disk>,
+    tell: impl Fn(u64, Room) + Clone + Send + 'static,
+) -> io::Result<[Sender<()>; 2]> {
+    let bytes = Arc::new(AtomicU64::new(0));
+    let (measured, walked, tell_size) = (bytes.clone(), disk.clone(), tell.clone());
     let measure = move || {
         let began = Instant::now();
-        tell(bytes_in(&*disk, ""), disk.room());
-        SHORTEST_PAUSE.max(began.elapsed() * PAUSE_FACTOR)
+        measured.store(bytes_in(&*walked, ""), Relaxed);
+        tell_size(measured.load(Relaxed), walked.room());
+        (began.elapsed() * PAUSE_FACTOR).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)
     };
-    let repeat = move || while dropped.recv_timeout(measure()) == Err(RecvTimeoutError::Timeout) {};
-    thread::Builder::new().name("instep-disk-use".into()).spawn(repeat)?;
+    let look = move || {
+        tell(bytes.load(Relaxed), disk.room());
+        SHORTEST_PAUSE
+    };
+    Ok([repeat("instep-disk-use", measure)?, repeat("instep-disk-room", look)?])
+}
+
+/// Takes a `step` on a thread of its own, and again after each pause that it gives, until the result is dropped.
+fn repeat(name: &str, step: impl Fn() -> Duration + Send + 'static) -> io::Result<Sender<()>> {
+    let (watching, dropped) = mpsc::channel();
+    let run = move || while dropped.recv_timeout(step()) == Err(RecvTimeoutError::Timeout) {};
+    thread::Builder::new().name(name.into()).spawn(run)?;
     Ok(watching)
 }
 

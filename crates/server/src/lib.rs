@@ -8,6 +8,7 @@
 mod accept;
 mod dials;
 mod disk_use;
+mod former_spaces;
 mod http;
 mod inbox;
 mod links;
@@ -34,7 +35,7 @@ use std::{io, thread};
 pub use accept::{OpenFiles, listen};
 use instep_disk::Disk;
 use instep_model::{ClusterMap, SecretKey};
-use instep_net::{Dialer, Endpoint, TcpDialer};
+use instep_net::{Client, Dialer, Endpoint, TcpDialer};
 pub use instep_node::Config;
 use instep_node::{Report, Saver};
 pub use instep_survey::condition;
@@ -152,12 +153,15 @@ impl Server {
             let accepted = links.clone();
             for_devices
                 .spawn(accept::in_runtime(listener, move |it| accept::accept_all(it, accepted, threads, callers))?);
+            let mut client = Client::new(key, map);
+            client.dialer = dialer;
+            for_devices.spawn(former_spaces::keep_asking(client.clone(), inboxes.clone()));
             if let Some(listener) = http {
                 let view = http::View {
                     inbox: serving.clone(),
                     traffic: endpoint.traffic().clone(),
                     timings: timings.clone(),
-                    cluster: Arc::new(http::ClusterView::new(key, map, dialer)),
+                    cluster: Arc::new(http::ClusterView::new(client)),
                 };
                 for_devices.spawn(accept::in_runtime(listener, |it| http::serve(it, view))?);
             }

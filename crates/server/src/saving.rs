@@ -38,6 +38,7 @@ pub(crate) enum Input {
     Panicked,
     /// The size of the node's folder, in bytes.
     DiskUsed(u64, instep_disk::Room),
+    OwnersWords(Vec<instep_node::OwnersWord>),
     Stop,
 }
 
@@ -198,6 +199,7 @@ impl Saving {
             }
             Input::JobDone => self.job_done = true,
             Input::Panicked => return Err(Error::Panicked),
+            Input::OwnersWords(words) => saver.hear_owners(&words),
             Input::DiskUsed(bytes, room) => saver.set_disk_use(bytes, room),
             Input::Stop => {
                 self.stop_at.get_or_insert(now + saver.prepare_to_stop());

@@ -373,6 +373,19 @@ impl World {
         self.machines[node.0].serving_cost = Some(cost);
     }
 
+    /// Tells a node what the running owners of its former spaces have, as its driver would.
+    pub fn tell_of_owners(&mut self, node: Host) {
+        let asked = self.node(node).report().saver.owners_to_ask();
+        let mut words =
+            Vec::from_iter(self.nodes.iter().filter_map(|it| self.try_node(*it)).map(|it| (it.status(), it.spaces())));
+        words.retain(|(status, _)| asked.iter().any(|owner| owner.index == status.index));
+        self.machines[node.0].call_process(|process| {
+            if let Process::Node(node) = process {
+                node.hear_owners(&words);
+            }
+        });
+    }
+
     /// Tells a node how busy it is, as its driver would.
     pub fn set_busy_percent(&mut self, node: Host, percent: u8) {
         self.machines[node.0].call_process(|process| {

@@ -32,11 +32,16 @@ const JOB_BYTES: u64 = 64 << 20;
 /// About how much of a node's disk the live records and large payloads of each type take.
 pub type Usage = BTreeMap<SpaceId, BTreeMap<TypeName, u64>>;
 
+/// Spaces that have moved away, each with the offset of its departure.
+pub type Departed = BTreeMap<SpaceId, Offset>;
+
 /// What a census has found.
 #[derive(Debug)]
 pub struct Counted {
-    /// It leaves out old segments that have yet to be packed.
+    /// It may leave out segments that have grown old since the last census, and have yet to be packed.
     pub usage: Usage,
+    /// Those of the departed spaces whose large payloads no file names any more.
+    pub freed: Departed,
     /// Whether [`Store::pack_job`] has dead records to remove that the last census did not know of.
     pub has_new_due_files: bool,
     /// Whether some are in the last segment, which has to be [closed](Store::close_segment) first.
@@ -56,6 +61,7 @@ pub(crate) struct Census {
     /// By where each starts.
     segments: BTreeMap<Offset, Segment>,
     due: Due,
+    has_ended_once: bool,
 }
 
 /// The files that are to be written again.
@@ -80,6 +86,7 @@ impl Due {
 struct Occasion {
     deletions_mark: Option<u64>,
     spared: Arc<BTreeSet<SpaceId>>,
+    departed: Departed,
     /// A copy may bring packs.
     extents_end: Offset,
 }
@@ -89,6 +96,8 @@ struct Pass {
     occasion: Occasion,
     next: Offset,
     usage: Usage,
+    /// Where each pack starts that names a large payload of a departed space, with that space.
+    naming: Vec<(Offset, SpaceId)>,
 }
 
 #[derive(Debug)]
@@ -115,6 +124,36 @@ impl Segment {
         }
         Ok(())
     }
+
+    /// Takes off its end, if that is what `pack` has. Counting the rest anew would read a long file once for each piece.
+    fn shorten(&mut self, pack: &Pack) {
+        let range = &pack.name.range;
+        if self.counted.start < range.start
+            && self.counted.end == range.end
+            && let Ok(packed) = pack.contents()
+        {
+            subtract(&mut self.contents.bytes_by_type, &packed.bytes_by_type);
+            subtract(&mut self.contents.payload_bytes_by_type, &packed.payload_bytes_by_type);
+            self.counted.end = range.start;
+        }
+    }
+}
+
+fn subtract<K: Ord>(whole: &mut BTreeMap<K, u64>, part: &BTreeMap<K, u64>) {
+    for (key, bytes) in whole {
+        *bytes = bytes.saturating_sub(part.get(key).copied().unwrap_or(0));
+    }
+}
+
+/// Whether new packs omit all of a space that lies before `offset`. Only a departure covers its members.
+fn omits_space(log: &DurableLog, space: SpaceId, offset: Offset) -> bool {
+    log.omissions.of_type(space, &TypeName::members(), offset).is_some()
+}
+
+/// Those of the `departed` spaces of which a file names large payloads.
+fn named_in(contents: &Contents, departed: &Departed) -> BTreeSet<SpaceId> {
+    let named = contents.payload_bytes_by_type.iter().filter(|(_, bytes)| **bytes > 0);
+    named.map(|((space, _), _)| *space).filter(|space| departed.contains_key(space)).collect()
 }
 
 fn sum(contents: &Contents) -> u64 {
@@ -140,8 +179,13 @@ fn tally(log: &DurableLog, usage: &mut Usage, contents: &Contents, file_bytes: u
     scaled(100, dead_bytes, all_bytes)
 }
 
-fn tally_pack(log: &DurableLog, usage: &mut Usage, pack: &Pack) -> Result<u64> {
-    Ok(tally(log, usage, &pack.contents()?, pack.file_bytes()?, pack.name.range.end))
+impl Pass {
+    /// Returns the percentage of the pack that is dead.
+    fn count(&mut self, log: &DurableLog, pack: &Pack) -> Result<u64> {
+        let (contents, range) = (pack.contents()?, &pack.name.range);
+        self.naming.extend(named_in(&contents, &self.occasion.departed).into_iter().map(|space| (range.start, space)));
+        Ok(tally(log, &mut self.usage, &contents, pack.file_bytes()?, range.end))
+    }
 }
 
 impl Census {
@@ -154,7 +198,7 @@ impl Census {
 
     /// Has the file at `start` written again, however little of it is dead.
     pub fn note_dead_record(&mut self, start: Offset) {
-        self.due.insert(start, 0);
+        self.due.insert(start, 1);
     }
 
     /// Lets the other files go first, since this one could not be packed.
@@ -166,11 +210,18 @@ impl Census {
     pub fn note_packed(&mut self, log: &DurableLog, pack: &Pack) {
         let range = &pack.name.range;
         self.due.files.retain(|start, _| !range.contains(start));
-        // What is left of a segment is counted again.
+        for segment in self.segments.values_mut() {
+            segment.shorten(pack);
+        }
         self.segments.retain(|_, segment| segment.counted.end <= range.start || range.end <= segment.counted.start);
+        if let Some(packs) = &mut self.packs {
+            packs.naming.retain(|(start, _)| !range.contains(start));
+        }
+        // This one has kept what the last pass took for dead.
+        self.packs.take_if(|it| it.occasion.departed.iter().any(|(space, offset)| !omits_space(log, *space, *offset)));
         // A later generation has the live records of packs that are counted already.
         if let Some(packs) = self.packs.as_mut().filter(|_| pack.name.generation == 0)
-            && tally_pack(log, &mut packs.usage, pack).is_err()
+            && packs.count(log, pack).is_err()
         {
             self.packs = None;
         }
@@ -185,7 +236,7 @@ impl Census {
             let (holder, end) = log.log.segments().holder_at(pass.next);
             if let Holder::Pack(pack) = holder {
                 footers += 1;
-                match tally_pack(log, &mut pass.usage, &pack) {
+                match pass.count(log, &pack) {
                     Ok(percent @ DEAD_PERCENT..) => self.due.insert(pack.name.range.start, percent),
                     // The scrub tells of damage.
                     Ok(_) | Err(Error::Damaged(_)) => {}
@@ -200,11 +251,12 @@ impl Census {
         Ok(self.packs.as_ref().is_some_and(|packs| packs.occasion == occasion))
     }
 
-    /// Reads more of the segments that are not about to be packed anyway. Returns whether all has been read.
+    /// Reads more of the segments. Returns whether all has been read. Only the first census reads those that are about to be
+    /// packed anyway, which after an upgrade are nearly the whole log.
     fn count_segments(&mut self, log: &DurableLog, is_aged: impl Fn(&Range<Offset>) -> bool) -> Result<bool> {
         let mut budget = JOB_BYTES;
         for (holder, range) in log.log.segments().holders() {
-            if !matches!(holder, Holder::Raw(_)) || is_aged(&range) {
+            if !matches!(holder, Holder::Raw(_)) || self.has_ended_once && is_aged(&range) {
                 continue;
             }
             let segment = self.segments.entry(range.start).or_insert_with(|| Segment::at(range.start));
@@ -220,15 +272,31 @@ impl Census {
 
     fn sum_up(&mut self, log: &DurableLog, is_searching: bool) -> Counted {
         let mut usage = self.packs.as_ref().map(|packs| packs.usage.clone()).unwrap_or_default();
+        let (mut freed, mut naming) =
+            self.packs.as_ref().map(|it| (it.occasion.departed.clone(), it.naming.clone())).unwrap_or_default();
         for (start, Segment { counted, contents }) in &self.segments {
+            naming.extend(named_in(contents, &freed).into_iter().map(|space| (*start, space)));
             if let percent @ DEAD_PERCENT.. = tally(log, &mut usage, contents, sum(contents), counted.end) {
                 self.due.insert(*start, percent);
             }
+        }
+        self.has_ended_once = true;
+        for (holder, range) in log.log.segments().holders() {
+            let counted_to = self.segments.get(&range.start).map_or(range.start, |segment| segment.counted.end);
+            if matches!(holder, Holder::Raw(_)) && counted_to < range.end {
+                freed.retain(|_, offset| *offset <= counted_to);
+            }
+        }
+        // The payloads wait for these files. Erasures go first.
+        for (start, space) in naming {
+            freed.remove(&space);
+            self.due.insert(start, 0);
         }
         let is_last_segment_due = self.due.files.contains_key(&log.log.segments().last_start());
         let has_new_due_files = std::mem::take(&mut self.due.has_grown);
         Counted {
             usage,
+            freed,
             has_new_due_files,
             is_last_segment_due,
             has_due_files: !self.due.files.is_empty(),
@@ -267,11 +335,15 @@ impl Store {
 
     /// A job that brings the census up to date, or gives `None` if that takes a further one. Only one such job, or one that
     /// [packs](Store::pack_job) with the same `recent_bytes`, may be out at a time.
-    pub fn census_job(&self, recent_bytes: u64) -> (Job, Ticket<Result<Option<Counted>>>) {
+    ///
+    /// Each file is due that names a large payload of a `departed` space.
+    pub fn census_job(&self, recent_bytes: u64, mut departed: Departed) -> (Job, Ticket<Result<Option<Counted>>>) {
         let (log, folder, census) = (self.log_to_keep(), self.index.folder.clone(), self.side.census.clone());
         self.begin_search_for_erased();
         let erased = self.side.erased.clone();
+        departed.retain(|space, offset| omits_space(&log, *space, *offset));
         let occasion = Occasion {
+            departed,
             deletions_mark: self.type_deletions_mark(),
             spared: self.spared_spaces(),
             extents_end: log.log.segments().extents_end(),

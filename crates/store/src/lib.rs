@@ -47,7 +47,7 @@ mod wiping;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use by_offset::{Bounds, BoundsReader};
-pub use census::{Counted, Usage};
+pub use census::{Counted, Departed, Usage};
 pub use copy::{
     Baseline, Build, Built, Export, Import, Installed, Installing, Mark, Pace, Records, Shown, Taken, Tally,
 };

@@ -21,6 +21,8 @@ pub struct Devices {
     pub devices: Vec<DeviceSummary>,
     /// What the list may lack, in words.
     pub gaps: Vec<String>,
+    /// Whether each space's members are from a current copy. If so, only the times can be out of date.
+    pub has_all_members: bool,
 }
 
 /// One device, over all its spaces.
@@ -30,7 +32,7 @@ pub struct DeviceSummary {
     pub id: DeviceId,
     /// The label that it was last given in any space.
     pub label: Option<String>,
-    /// The latest that any of its spaces has seen of it.
+    /// The latest that any of its spaces has seen of it. It is in step only as far as it is in all that have seen it.
     #[serde(flatten)]
     pub seen: Seen,
     /// The spaces that it is a member of, by name.
@@ -94,11 +96,13 @@ impl DeviceSummary {
 impl Devices {
     /// Asks the nodes that have answered a `survey` with their spaces. It takes about a request for every 16 spaces.
     pub async fn list(client: &Client, survey: &Survey) -> Self {
-        let mut list = Self { devices: Vec::new(), gaps: Vec::from_iter(survey.unheard_co_owners()) };
+        let mut list = Self { gaps: Vec::from_iter(survey.unheard_co_owners()), ..Self::default() };
+        let enrolments = list.enrolments(client, survey).await;
+        list.has_all_members = list.gaps.is_empty();
         let mut last_seen = list.last_seen(client, survey).await;
         let names = BTreeMap::from_iter(survey.spaces().into_iter().map(|space| (space.id, space.name)));
         let mut by_device = BTreeMap::<_, Vec<_>>::new();
-        for enrolment in list.enrolments(client, survey).await {
+        for enrolment in enrolments {
             by_device.entry(enrolment.device).or_default().push(enrolment);
         }
         for (id, enrolments) in by_device {
@@ -111,7 +115,8 @@ impl Devices {
             spaces.sort_by(|a, b| a.name.cmp(&b.name));
             let in_spaces = || spaces.iter().map(|space| &space.seen);
             let latest = in_spaces().max_by_key(|seen| seen.last_seen_ms).cloned().unwrap_or_default();
-            let seen = Seen { last_in_step_ms: in_spaces().filter_map(|seen| seen.last_in_step_ms).max(), ..latest };
+            let joined = in_spaces().filter(|seen| seen.last_seen_ms.is_some());
+            let seen = Seen { last_in_step_ms: joined.map(|seen| seen.last_in_step_ms).min().flatten(), ..latest };
             list.devices.push(DeviceSummary { id, label, seen, spaces });
         }
         list
@@ -139,20 +144,25 @@ impl Devices {
     async fn enrolments(&mut self, client: &Client, survey: &Survey) -> Vec<Enrolment> {
         let mut left = BTreeMap::new();
         for mut space in survey.spaces().into_iter().filter(|space| !space.deleted) {
-            space.owners.sort_by_key(|owner| space.missing_on.contains(owner));
-            left.insert(space.id, space.owners);
+            let mut owners = space.owners;
+            owners.sort_by_key(|owner| !space.has_all_changes(*owner));
+            space.owners = owners;
+            left.insert(space.id, space);
         }
-        let mut enrolments = Vec::new();
+        let (mut enrolments, mut stale) = (Vec::new(), 0);
         for turn in 0..OWNERS {
             let ask_for_its_share = |node: &'_ NodeInfo| {
-                let share = left.iter().filter(|(_, owners)| owners[turn] == node.index).map(|(space, _)| *space);
+                let share = left.iter().filter(|(_, it)| it.owners[turn] == node.index).map(|(space, _)| *space);
                 rosters_of(client, node.clone(), share.collect())
             };
             let asking = Vec::from_iter(survey.answering().map(ask_for_its_share));
             for (space, members) in join_all(asking).await.into_iter().flatten() {
-                left.remove(&space);
+                stale += usize::from(left.remove(&space).is_some_and(|it| !it.has_all_changes(it.owners[turn])));
                 enrolments.extend(members);
             }
+        }
+        if stale > 0 {
+            self.gaps.push(format!("the members of {stale} of the spaces are from an owner that may be out of date"));
         }
         if !left.is_empty() {
             self.gaps.push(format!("no owner has given the members of {} of the spaces", left.len()));

@@ -12,15 +12,13 @@ use crate::survey::{NoNodeAnswers, SpaceSummary, Survey};
 
 /// A node is low on disk space once less than one part in so many is free.
 const LOW_DISK_PART: u64 = 10;
-/// A link that has been down for less is only being made anew.
-const BROKEN_LINK_S: u64 = 5;
 
 /// What `instep cluster status` and the status page both show.
 #[derive(Serialize)]
 pub struct Health {
     /// The cluster is sound, and nothing is closed.
     pub healthy: bool,
-    /// Every node is ready and can store payloads, every space has three current copies, and the map is not changing.
+    /// Every node is ready, reaches its peers and can store payloads, every space has three current copies, and the map is not changing.
     #[serde(skip)]
     pub is_sound: bool,
     /// The version of the map in force.
@@ -81,6 +79,8 @@ pub struct NodeRow {
     pub lacks_room: bool,
     /// Why else it cannot store some.
     pub payload_error: Option<String>,
+    /// The peers that are up, and that it has no link with.
+    pub unreached: Vec<NodeIndex>,
     /// All that is worth saying of it, in words.
     pub state: String,
     /// Whether that names a fault or a risk.
@@ -120,8 +120,7 @@ impl Health {
             let row = NodeRow { index, address: node.address.clone(), zone: node.zone.clone(), ..NodeRow::default() };
             nodes.push(match answer {
                 Ok(answer) => {
-                    let is_cut =
-                        |peer: &&PeerStatus| peer.absent_s >= BROKEN_LINK_S && survey.answer(peer.index).is_some();
+                    let is_cut = |peer: &&PeerStatus| !peer.connected && survey.answer(peer.index).is_some();
                     let unreached = Vec::from_iter(answer.status.peers.iter().filter(is_cut).map(|peer| peer.index));
                     row.answered(&answer.status, &unreached)
                 }
@@ -134,7 +133,9 @@ impl Health {
         let silent = survey.silent_in(map);
         let groups = map.groups.iter().map(|group| BTreeSet::from(group.owners));
         let has_sound_spaces = lacking.is_empty() && spaces_unavailable.is_empty();
-        let is_sound = !survey.is_changing() && has_sound_spaces && nodes.iter().all(NodeRow::is_sound);
+        let is_behind = |status: &Status| status.transition.is_some() || status.map.version < map.version;
+        let has_laggard = nodes.iter().filter_map(|node| survey.answer(node.index)).any(|it| is_behind(&it.status));
+        let is_sound = !has_laggard && !survey.is_changing() && has_sound_spaces && nodes.iter().all(NodeRow::is_sound);
         let closed = !survey.closure().is_empty();
         Ok(Self {
             healthy: is_sound && !closed,
@@ -175,7 +176,11 @@ fn zones_of(nodes: &[NodeRow]) -> Vec<ZoneRow> {
 impl NodeRow {
     /// Whether nothing about it counts against the cluster's health.
     pub fn is_sound(&self) -> bool {
-        self.ready && !self.lacks_room && self.payload_error.is_none() && self.damaged_trees == Some(0)
+        self.ready
+            && self.unreached.is_empty()
+            && !self.lacks_room
+            && self.payload_error.is_none()
+            && self.damaged_trees == Some(0)
     }
 
     /// The `unreached` are its peers that are up, but not for it.
@@ -229,6 +234,7 @@ impl NodeRow {
         }
         Self {
             up: true,
+            unreached: unreached.to_vec(),
             lacks_room: status.lacks_room,
             payload_error: status.payload_error.clone(),
             ready: status.ready && !status.storage_full,

@@ -87,6 +87,12 @@ impl SpaceSummary {
         self.servers >= OWNERS - 1
     }
 
+    /// Whether an owner has said that it is current, but perhaps for large payloads.
+    pub fn has_all_changes(&self, owner: NodeIndex) -> bool {
+        let lacks_only_payloads = |lack| (Lack::Payloads..=Lack::LostPayloads).contains(lack);
+        !self.missing_on.contains(&owner) || self.lacks.get(&owner).is_some_and(lacks_only_payloads)
+    }
+
     /// Its name, or else its id.
     pub fn label(&self) -> String {
         self.name.as_ref().map_or(self.id.to_string(), |name| format!("{name:?}"))
@@ -125,20 +131,31 @@ impl Survey {
         Self { nodes }.complete(client, Depth::Spaces, others).await
     }
 
+    /// Asks just these `nodes`, also for their spaces.
+    pub async fn take_of(client: &Client, nodes: Vec<NodeInfo>) -> Self {
+        let mut survey = Self { nodes: BTreeMap::new() };
+        survey.ask_all(client, Depth::Spaces, nodes).await;
+        survey
+    }
+
+    async fn ask_all(&mut self, client: &Client, depth: Depth, nodes: Vec<NodeInfo>) {
+        let mut answers = JoinSet::new();
+        for node in nodes {
+            let client = client.clone();
+            answers.spawn(async move { (answer(&client, &node, depth).await, node) });
+        }
+        for (answer, node) in answers.join_all().await {
+            if self.answer(node.index).is_none() {
+                self.nodes.insert(node.index, (node, answer));
+            }
+        }
+    }
+
     async fn complete(mut self, client: &Client, depth: Depth, mut unasked: Vec<NodeInfo>) -> Self {
         // A node that is changing its address may be at either.
         let mut tried = BTreeSet::from_iter(unasked.iter().map(|node| (node.id, node.address.clone())));
         while !unasked.is_empty() {
-            let mut asking = JoinSet::new();
-            for node in unasked {
-                let client = client.clone();
-                asking.spawn(async move { (answer(&client, &node, depth).await, node) });
-            }
-            for (answer, node) in asking.join_all().await {
-                if self.answer(node.index).is_none() {
-                    self.nodes.insert(node.index, (node, answer));
-                }
-            }
+            self.ask_all(client, depth, unasked).await;
             let mentioned = self.in_force().into_iter().chain(self.newest()).flat_map(|map| &map.nodes);
             let silent = mentioned.filter(|node| self.answer(node.index).is_none());
             unasked = silent.filter(|node| tried.insert((node.id, node.address.clone()))).cloned().collect();
@@ -187,9 +204,12 @@ impl Survey {
         Some(format!("nodes {a} and {b} are down or recovering, and may have spaces that no other node has shown"))
     }
 
-    /// Whether any node is moving to another map.
+    /// Whether the cluster is moving to another map. A node that is cut off reports a change long after it has ended.
     pub fn is_changing(&self) -> bool {
-        self.answers().any(|answer| answer.status.transition.is_some())
+        let statuses = || self.answers().map(|answer| &answer.status);
+        let is_steady = |status: &&Status| status.confirmed && !status.removed && status.transition.is_none();
+        let ended = statuses().filter(is_steady).map(|status| status.map.version).max();
+        statuses().filter_map(|status| status.transition.as_ref()).any(|change| Some(change.target.version) > ended)
     }
 
     /// The successors of the newest map that wait to be chosen.
@@ -253,7 +273,7 @@ impl Survey {
         summaries.into_values().collect()
     }
 
-    /// What those spaces take, and what the nodes' disks have left.
+    /// What those spaces take, and what the nodes' disks have left once the change that is under way has been copied.
     pub fn usage(&self) -> Usage {
         let size = |space: SpaceSummary| (space.id, SpaceUse { bytes: space.bytes, devices: space.devices });
         let disk = |Answer { status, .. }: &Answer| {
@@ -262,10 +282,15 @@ impl Survey {
             let room = Room { free_bytes, total_bytes: status.disk_total_bytes? };
             Some((status.index, DiskUse { spare_bytes: room.spare_bytes(), total_bytes: room.total_bytes }))
         };
-        Usage {
+        let mut usage = Usage {
             spaces: self.spaces().into_iter().map(size).collect(),
             disks: self.answers().filter_map(disk).collect(),
+        };
+        let gains = self.in_force().zip(self.newest()).map(|(before, after)| usage.needs(before, after));
+        for (node, need) in gains.into_iter().flatten() {
+            usage.disks.entry(node).and_modify(|disk| disk.spare_bytes = disk.spare_bytes.saturating_sub(need));
         }
+        usage
     }
 
     /// The spaces that admit no device.

@@ -98,6 +98,7 @@ fn parse_list(bytes: &[u8]) -> Result<Vec<(DeviceId, String)>> {
             let advice = " (put `#` before titles and notes; `cut` takes one column of a table)";
             let (id, label) = entry.split_once(is_padding).unwrap_or((entry, ""));
             let label = label.trim_matches(is_padding);
+            let label = if is_listed_member(entry) { "" } else { label };
             // Labels are public too, and a second id would be passed over, even a mistyped one.
             let has_key = label.split(|c: char| !c.is_ascii_hexdigit()).any(|digits| digits.len() > LABEL_DIGITS);
             let id = if has_key || label.contains(SECRET_MARK) { entry } else { id };
@@ -112,6 +113,18 @@ fn parse_list(bytes: &[u8]) -> Result<Vec<(DeviceId, String)>> {
     }
     ensure!(!devices.is_empty(), "it names no device");
     Ok(devices)
+}
+
+/// Whether it is a line of `space members`, in which the id is followed by a role and not by a label.
+fn is_listed_member(entry: &str) -> bool {
+    let words = Vec::from_iter(entry.split(' '));
+    matches!(
+        words[..],
+        [_, "reader" | "writer" | "admin"]
+            | [_, "writer", "of", "no", "type"]
+            | [_, "writer", "--types" | "--create-only", _]
+            | [_, "writer", "--types", _, "--create-only", _]
+    ) && !words[0].contains(is_padding)
 }
 
 /// Spreadsheets add quotes and separators for empty cells, and joined files keep their byte order marks.
@@ -149,6 +162,17 @@ fn a_note_ends_with_its_line_however_lines_end() {
     }
     let cause = parse_list(format!("{} # van\rben\r", devices[0]).as_bytes()).unwrap_err().to_string();
     assert!(cause.starts_with("line 2 is not one device id"), "{cause}");
+}
+
+#[test]
+fn a_list_of_members_gives_no_labels() {
+    let id = DeviceId([1; 32]);
+    for rest in ["reader", "admin # Van 3", "writer of no type", "writer --types a,b --create-only c # Van 3"] {
+        assert_eq!(parse_list(format!("{id} {rest}").as_bytes()).unwrap(), [(id, String::new())]);
+    }
+    for rest in [" admin office", ",admin", ",meter reader"] {
+        assert_eq!(parse_list(format!("{id}{rest}").as_bytes()).unwrap(), [(id, rest[1..].into())]);
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ use crate::{
 impl Connection {
     /// Whether `request` may be taken on, and is not the start of a widening that has to wait for others.
     pub fn is_admitted(&mut self, desk: &mut Desk, request: &Request) -> bool {
+        self.note_request(request);
         let Want::Fetch(_, Fetch::Page { first, last }) = request.want else { return true };
         desk.admission.admits(&mut self.ticket, first, last)
     }

@@ -38,6 +38,7 @@ impl Connection {
         let Some(session) = self.sessions.get_mut(&channel) else { return };
         let Some(ring) = session.ring() else { return };
         let seat = self.port.unseat(channel).expect("a session on a ring has a seat");
+        session.note_in_step(seat.in_step_at);
         session.alight(rings.leave(ring, self.id, &seat), rests_until);
     }
 }

@@ -15,7 +15,7 @@ use super::{depth::Depth, sessions::Sessions};
 use crate::{
     config::Config,
     port::{Gauge, Port},
-    requests::{Desk, Rank, Read, Request, Subject, Ticket},
+    requests::{Desk, Rank, Read, Request, Subject, Ticket, Want},
     ring::Rings,
     session::Session,
 };
@@ -78,6 +78,8 @@ pub(crate) struct Connection {
     /// For each class, whether it has a place in the queue of a scheduler. It never has two.
     pub queued: [bool; 3],
     pub(super) paged_at: Option<Now>,
+    /// From when its device counts as having all the content that it has asked for in bulk. `None` until that has been sent.
+    filled_at: Option<Now>,
     pub(super) ticket: Option<Ticket>,
     pub compared_at: Option<Now>,
     /// See [`crate::Source::set_stranger`].
@@ -108,6 +110,7 @@ impl Connection {
             last_channel: 0,
             queued: [false; 3],
             paged_at: None,
+            filled_at: Some(Now::ZERO),
             ticket: None,
             compared_at: None,
             is_stranger: false,
@@ -142,7 +145,14 @@ impl Connection {
 
     /// The same ahead of a redirection. A device may have a later map from its cluster file, which has other owners.
     pub fn show_map(&mut self, map: &ClusterMap) {
-        if self.map_version != map.version && self.sent_version != map.version {
+        if self.map_version != map.version {
+            self.send_map(map);
+        }
+    }
+
+    /// The same for a device that has come to the wrong node. Its cluster file may have a draft of the same version.
+    pub fn send_map(&mut self, map: &ClusterMap) {
+        if self.sent_version != map.version {
             self.sent_version = map.version;
             self.note_map(map.version);
             self.push(&ToDevice::Map(map.clone()));
@@ -174,6 +184,19 @@ impl Connection {
         self.paged_at.is_some_and(|time| now < time + WIDENING) || self.requests.iter().any(Request::is_page)
     }
 
+    fn awaits_changes(&self) -> bool {
+        self.open_requests() > self.requests.iter().filter(|request| request.is_payload()).count()
+    }
+
+    /// Whether its device waits for changes beside its streams, or may be about to ask for more. On a thin link, one answer
+    /// is on its way for many seconds.
+    pub fn review_fetching(&mut self, now: Now) -> bool {
+        if self.filled_at.is_none() && !self.awaits_changes() && self.port.queued_bytes() == 0 {
+            self.filled_at = Some(now + WIDENING);
+        }
+        self.awaits_changes() || self.filled_at.is_none_or(|at| now < at)
+    }
+
     pub fn open_requests(&self) -> usize {
         self.requests.len() + self.answers.len() + self.pulling.len()
     }
@@ -182,7 +205,15 @@ impl Connection {
         self.requests.iter().any(|request| (request.rank, request.is_payload()) == (like.rank, like.is_payload()))
     }
 
+    /// Takes in what its device asks for, whether or not that is taken on.
+    pub(super) fn note_request(&mut self, request: &Request) {
+        if matches!(request.want, Want::Fetch(_, Fetch::Page { .. } | Fetch::Pull { urgent: false, .. })) {
+            self.filled_at = None;
+        }
+    }
+
     pub fn add_request(&mut self, desk: &mut Desk, request: Request) {
+        self.note_request(&request);
         desk.request_bytes += request.bytes();
         let at = self.requests.partition_point(|other| other.rank <= request.rank);
         let overtaken = self.requests.range(..at).position(|other| request.overtakes(other));
@@ -224,7 +255,8 @@ impl Connection {
 
     /// What a session that is about to end shows of the device.
     pub fn last_sighting(&mut self, channel: Channel, now: Now) -> Option<crate::session::Sighting> {
-        self.sessions.get_mut(&channel)?.sighting(&self.release, now)
+        let is_fetching = self.awaits_changes() || self.filled_at.is_none() && self.port.queued_bytes() > 0;
+        self.sessions.get_mut(&channel)?.sighting(&self.port, is_fetching, &self.release, now)
     }
 
     /// Forgets a session and its requests.

@@ -50,9 +50,10 @@ impl Feed {
                     break;
                 }
                 looked_at += connection.sessions.len().max(1);
+                let is_fetching = connection.review_fetching(now);
                 connection.sessions.edit_each(|_, session| {
                     if all || session.is_sighting_due(now) {
-                        sightings.add(session.sighting(&connection.release, now));
+                        sightings.add(session.sighting(&connection.port, is_fetching, &connection.release, now));
                     }
                 });
             }

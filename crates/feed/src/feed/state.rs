@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_disk::{Disk, Job};
-use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
+use instep_model::{ClusterMap, DeviceId, NodeIndex, OWNERS, SpaceId};
 use instep_wire::{Channel, ConnId, End, Now, ToDevice, ToNode};
 
 use super::{sightings::Sightings, waiting::Waiting};
@@ -54,6 +54,8 @@ pub(crate) enum Errand {
 pub struct Feed {
     pub(super) config: Config,
     pub(super) map: ClusterMap,
+    /// The first connection that may not have been told of that.
+    pub(super) untold_from: Option<ConnId>,
     pub(super) spaces: Spaces,
     pub(super) placing: Jobs<Placing>,
     pub(super) runs: Runs,
@@ -103,6 +105,7 @@ impl Feed {
             runs: Runs::new(disk, &config),
             config,
             map,
+            untold_from: None,
             spaces,
             placing,
             rings,
@@ -184,7 +187,11 @@ impl Feed {
                 }
             }
             Notice::Closed(conn) => self.close(conn),
-            Notice::Map(map) => self.map = *map,
+            Notice::Map(map) => {
+                self.map = *map;
+                self.untold_from = Some(ConnId(0));
+                self.spread_map();
+            }
             Notice::Left(mut spaces) => {
                 spaces.retain(|(space, _, may_relay)| !(*may_relay && self.relays.get(*space).is_some()));
                 self.reset(spaces.into_iter().map(|(space, owners, _)| (space, End::Redirect(owners))));
@@ -256,8 +263,11 @@ impl Feed {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
         // Nothing of its ring may follow the end.
         connection.alight(&mut self.rings, channel, Now::ZERO);
-        if matches!(why, End::Redirect(_)) {
-            connection.show_map(&self.map);
+        match &why {
+            // No draft is a rival of the first map.
+            End::Redirect(nodes) if nodes.len() == OWNERS && self.map.version > 1 => connection.send_map(&self.map),
+            End::Redirect(_) => connection.show_map(&self.map),
+            _ => {}
         }
         let is_refused = why.is_denial();
         connection.note_end(channel, &why);

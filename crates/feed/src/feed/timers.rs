@@ -9,6 +9,8 @@ use crate::{port::PULSE, space::FLUSH};
 
 /// How often memory is measured and freed.
 const TIDY: Duration = Duration::from_secs(1);
+/// How many connections are told of a new map at each flush. A large cluster's has tens of kilobytes.
+const MAPS_PER_FLUSH: usize = 128;
 
 impl Feed {
     pub(crate) fn flush_by(&mut self, time: Now) {
@@ -55,9 +57,27 @@ impl Feed {
         spaces.tidy(config.history_bytes, self.now);
     }
 
+    /// A device that only receives asks nothing, and would in the end know only nodes that have gone.
+    pub(super) fn spread_map(&mut self) {
+        let Some(first) = self.untold_from else { return };
+        let mut untold = self.connections.range_mut(first..).filter(|(_, it)| !it.sessions.is_empty());
+        let told = Vec::from_iter(untold.by_ref().take(MAPS_PER_FLUSH).map(|(conn, connection)| {
+            connection.tell_map(&self.map);
+            *conn
+        }));
+        self.untold_from = untold.next().map(|(conn, _)| *conn);
+        for conn in told {
+            self.schedule(conn);
+        }
+        if self.untold_from.is_some() {
+            self.flush_by(self.now);
+        }
+    }
+
     /// Lets out what has gathered, for the sessions that are in no ring and then for the rings. Finds when that is next
     /// needed.
     pub(super) fn flush(&mut self) {
+        self.spread_map();
         let (now, mut next) = (self.now, None::<Now>);
         for conn in std::mem::take(&mut self.awake) {
             let Some(connection) = self.connections.get_mut(&conn) else { continue };

@@ -57,6 +57,8 @@ const UNWRITTEN_BYTES: usize = 8 << 20;
 const BEAT_SLACK: Duration = Duration::from_millis(100);
 /// The feed shows this often that the node is at work. Without that there are no heartbeats, so devices leave a node that hangs.
 pub(crate) const PULSE: Duration = Duration::from_millis(250);
+/// After a silence this long, the first bytes may be as old as its start: it may have been the node that stood still.
+const GAP: Duration = Duration::from_secs(3);
 /// How soon a heartbeat that was held back is tried again.
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -189,6 +191,8 @@ struct State {
     unwritten_bytes: usize,
     opened_at: Now,
     heard_at: Now,
+    /// The last silence of a [`GAP`] or more.
+    gap: Option<std::ops::Range<Now>>,
     sent_at: Now,
     /// The feed has found no room, and waits to be called when there is.
     awaits_room: bool,
@@ -227,8 +231,22 @@ impl Port {
     /// a node's.
     pub fn heard(&self, now: Now) -> bool {
         let mut state = self.lock();
+        if now >= state.heard_at + GAP {
+            state.gap = Some(state.heard_at..now);
+        }
         state.heard_at = now;
         !state.is_closed
+    }
+
+    /// The last time at which the device is known to have been there.
+    pub(crate) fn seen_at(&self) -> Now {
+        let state = self.lock();
+        state.gap.as_ref().filter(|gap| state.heard_at < gap.end + HEARTBEAT).map_or(state.heard_at, |gap| gap.start)
+    }
+
+    /// The seat on this channel has been given all that was saved by then.
+    pub(crate) fn in_step_at(&self, channel: Channel) -> Option<Now> {
+        self.lock().seats.iter().find(|seat| seat.pass.channel == channel)?.in_step_at
     }
 
     /// Takes a device's message, or gives it back for [`crate::Feed::received`].

@@ -51,12 +51,22 @@ pub(crate) struct Seat {
     fences: VecDeque<(u64, u64)>,
     /// Whether it has stopped at a piece that does not suit it.
     pub(super) is_refused: bool,
+    /// It has been given all that was saved by this time.
+    pub in_step_at: Option<Now>,
 }
 
 impl Seat {
     pub(super) fn new(pass: Pass, last: Arc<Slot>, after_frames: u64) -> Self {
         let fences = [(last.end(), after_frames)].into();
-        Self { pass, passed: last.pieces.len(), began: last.end(), slot: last, fences, is_refused: false }
+        Self {
+            pass,
+            passed: last.pieces.len(),
+            began: last.end(),
+            slot: last,
+            fences,
+            is_refused: false,
+            in_step_at: None,
+        }
     }
 
     /// Holds back all that is not published yet, until the port has begun this many `frames`.
@@ -107,6 +117,7 @@ impl Seat {
             }
             Piece::Beat { age, is_level } => {
                 let age = age + now.saturating_sub(self.slot.made_at);
+                self.in_step_at = Some(now.saturating_sub(age));
                 let (age_ms, stamp) = (age.as_millis().try_into().unwrap_or(u32::MAX), instep_wire::Stamp::of(now));
                 load.add_frame(Frame::of(&ToDevice::Beat {
                     channel: *channel,

@@ -248,7 +248,7 @@ impl Session {
         self.told_token = (!round.is_resumed).then_some(round.token);
         self.behind = !is_ready || age > self.beat + self.beat.max(FLUSH * 4);
         if is_ready && self.content_owed_since.is_none() {
-            self.in_step_at = Some(now.saturating_sub(age));
+            self.in_step_at = Some(now.saturating_sub(turn.space.age_of_heads(goal, now)));
         }
         // Otherwise a later barrier has passed, or a save is to be shown, and the next round is due.
         if round.token == self.token && !round.is_resumed && (round.is_awaited || !self.is_awaited) {

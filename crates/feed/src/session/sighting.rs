@@ -6,6 +6,7 @@ use instep_model::{DeviceId, Selection, SpaceId, TypeName};
 use instep_wire::Now;
 
 use super::state::Session;
+use crate::port::Port;
 
 /// A session that goes on is told of again after this long. So that is how much a node's end can take from the time last seen.
 const AGAIN_AFTER: Duration = Duration::from_secs(60);
@@ -19,7 +20,7 @@ pub struct Sighting {
     pub device: DeviceId,
     /// The space.
     pub space: SpaceId,
-    /// When it was connected.
+    /// When it was last heard.
     pub at: Now,
     /// It has been sent all that was saved by this time.
     pub in_step_at: Option<Now>,
@@ -39,8 +40,20 @@ impl Session {
             .is_none_or(|Sighted(at, was_in_step)| now >= at + AGAIN_AFTER || was_in_step != self.in_step_at.is_some())
     }
 
-    /// `None` until it has been let in, so that strangers leave no trace.
-    pub fn sighting(&mut self, release: &Option<Arc<str>>, now: Now) -> Option<Sighting> {
+    /// Takes in how far a seat has brought it.
+    pub fn note_in_step(&mut self, at: Option<Now>) {
+        self.in_step_at = self.in_step_at.max(at);
+    }
+
+    /// `None` until it has been let in, so that strangers leave no trace. One that `is_fetching` lacks changes,
+    /// however current its stream is.
+    pub fn sighting(
+        &mut self,
+        port: &Port,
+        is_fetching: bool,
+        release: &Option<Arc<str>>,
+        now: Now,
+    ) -> Option<Sighting> {
         if !self.is_started() {
             return None;
         }
@@ -50,7 +63,9 @@ impl Session {
             Selection::Only(types) => Some(types.iter().take(TYPES).cloned().collect()),
         };
         // A ring makes the rounds of those that it seats.
-        let in_step_at = if self.ring.is_some() { Some(now) } else { self.in_step_at };
-        Some(Sighting { device: self.device, space: self.space, at: now, in_step_at, types, release: release.clone() })
+        self.note_in_step(self.ring.and_then(|_| port.in_step_at(self.channel)));
+        let at = port.seen_at();
+        let in_step_at = self.in_step_at.filter(|_| !is_fetching).min(Some(at));
+        Some(Sighting { device: self.device, space: self.space, at, in_step_at, types, release: release.clone() })
     }
 }

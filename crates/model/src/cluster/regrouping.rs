@@ -10,8 +10,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::pieces::{ALL, Owners, Piece, as_set, with_seat_given};
-use super::{ClusterMap, NodeIndex, OWNERS, table::count_zones};
+use super::pieces::{ALL, Owners, Piece, Spaces, as_set, with_seat_given};
+use super::{ClusterMap, Heirs, NodeIndex, OWNERS, table::count_zones};
+use crate::SpaceId;
 
 /// A table may have as many sets of owners as nodes, and so many more. Six nodes can then have all of their twenty.
 const SPARE_SETS: usize = 14;
@@ -49,7 +50,7 @@ impl Slice {
 
 impl ClusterMap {
     /// Fits the table, which is still that of the map `before`, to this map's nodes.
-    pub(super) fn regroup(&mut self, before: &Self, absent: &BTreeSet<NodeIndex>) {
+    pub(super) fn regroup(&mut self, before: &Self, absent: &BTreeSet<NodeIndex>, heirs: &Heirs) {
         let only_in = |map: &Self, other: &Self| {
             Vec::from_iter(map.nodes.iter().map(|node| node.index).filter(|node| other.node(*node).is_none()))
         };
@@ -58,6 +59,11 @@ impl ClusterMap {
             return;
         }
         let mut plan = Plan::new(self, absent);
+        for (old, new) in heirs {
+            plan.replace(*old, *new);
+            leaving.retain(|node| node != old);
+            joining.retain(|node| node != new);
+        }
         leaving.retain(|old| {
             let is_alike = |new: &NodeIndex| self.node(*new).map(|it| &it.zone) == before.node(*old).map(|it| &it.zone);
             let Some(at) = joining.iter().position(is_alike) else { return true };
@@ -74,6 +80,21 @@ impl ClusterMap {
             even_out_homes(&mut pieces, self.nodes.len());
         }
         self.write_table(pieces);
+    }
+
+    /// Pins those of the `spaces` that no group has, and that would otherwise not stay with their owners or go to their `heirs`.
+    pub(super) fn pin_inherited(&mut self, before: &Self, heirs: &Heirs, spaces: impl IntoIterator<Item = SpaceId>) {
+        let pin = |space: SpaceId| {
+            let owners = before.owners(&space).map(|old| *heirs.get(&old).unwrap_or(&old));
+            let nodes = owners.iter().map(|owner| self.node(*owner)).collect::<Option<Vec<_>>>()?;
+            let is_astray = self.group_of(&space).is_none() && as_set(self.owners(&space)) != as_set(owners);
+            (is_astray && count_zones(nodes) == self.zones_of_a_space())
+                .then_some(Piece { spaces: Spaces::Pin(space), owners })
+        };
+        let pins = Vec::from_iter(spaces.into_iter().filter(|_| !heirs.is_empty()).filter_map(pin));
+        if !pins.is_empty() {
+            self.write_table(self.pieces().chain(pins).collect());
+        }
     }
 }
 

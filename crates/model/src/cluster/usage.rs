@@ -51,10 +51,15 @@ impl Usage {
         copied
     }
 
-    /// The nodes that lack the disk space for that, each with what it needs. What a node gives away does not count, since it
+    /// The disk space that each needs for that.
+    pub fn needs(&self, before: &ClusterMap, after: &ClusterMap) -> BTreeMap<NodeIndex, u64> {
+        self.copied_bytes(before, after).into_iter().map(|(node, bytes)| (node, with_overhead(bytes))).collect()
+    }
+
+    /// The nodes that lack it, each with what it needs. What a node gives away does not count, since it
     /// frees that only afterwards.
     pub fn overfull(&self, before: &ClusterMap, after: &ClusterMap) -> BTreeMap<NodeIndex, u64> {
-        let needs = self.copied_bytes(before, after).into_iter().map(|(node, bytes)| (node, with_overhead(bytes)));
+        let needs = self.needs(before, after).into_iter();
         needs.filter(|(node, need)| self.disks.get(node).is_some_and(|disk| *need > disk.spare_bytes)).collect()
     }
 }

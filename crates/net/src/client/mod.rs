@@ -169,7 +169,8 @@ impl Client {
     /// Takes in the map that a node goes by. A cluster file has the next one as soon as a change is drafted.
     fn note_in_force(&self, map: &ClusterMap) {
         self.learn(map);
-        if self.map().may_wait_behind(map) {
+        let own = self.map();
+        if own.may_wait_behind(map) || own.may_have_lost_to(map) {
             *self.earlier.lock().unwrap_or_else(PoisonError::into_inner) = Some(map.clone());
         }
     }

@@ -57,6 +57,8 @@ pub(crate) struct Groups {
     /// Until then, news is gathered for the next review.
     review_at: Now,
     stopping: Option<Stopping>,
+    /// The nodes that a change of map has gone on without. A new co-owner cannot tell for how long they have been away.
+    left_behind: BTreeSet<NodeIndex>,
     pledge_after: Duration,
 }
 
@@ -78,6 +80,7 @@ impl Groups {
             has_news: true,
             review_at: now,
             stopping: None,
+            left_behind: BTreeSet::new(),
             pledge_after,
         }
     }

@@ -91,12 +91,29 @@ impl Groups {
             let is_due = self.stopping.is_some() && absence >= RELINK
                 || absence >= self.pledge_after
                 || theirs == Some(instep_rules::Pledged::Whole)
-                || left_out.contains(&third);
+                || left_out.contains(&third)
+                || self.left_behind.contains(&third) && self.exchange.last(third).is_none();
             if is_due {
                 due.push((Pair::new(partner, third), partner));
             }
         }
         due
+    }
+
+    /// Takes in that a change of map goes on without these `nodes`.
+    pub fn note_left_behind(&mut self, nodes: impl Iterator<Item = NodeIndex>) {
+        self.left_behind.extend(nodes);
+    }
+
+    /// Whether a partner is pledged against an owner that this node has not met since it started, and the `durable` ledger
+    /// lacks its note. That partner could not restart yet.
+    pub fn owes_note(&self, ledger: &Ledger, durable: &Ledger, links: &Links) -> bool {
+        self.openings(ledger, links).into_iter().any(|(partner, third, misses_it)| {
+            let pledge = self.exchange.current(partner).and_then(|said| said.word(third).pledge);
+            let is_due =
+                misses_it && pledge == Some(instep_rules::Pledged::Whole) && self.exchange.last(third).is_none();
+            is_due && !ledger.pledges.leaves_out(partner) && !durable.pledges.notes.contains(&(partner, third))
+        })
     }
 
     /// Has the node pledge at once wherever a third owner is missing. The `round` shows which peers are there.

@@ -53,6 +53,8 @@ pub(crate) struct Ledger {
     pub id: DeviceId,
     pub index: NodeIndex,
     pub layout: Layout,
+    /// The highest number in this layout or an earlier one. No new node may get one up to that.
+    pub highest_node: NodeIndex,
     /// These two are not stored. Whoever changes the layout empties them.
     pub places: Placements,
     pub topology: LazyTopology,
@@ -119,6 +121,7 @@ impl Ledger {
             id,
             index,
             confirmed: layout.map.version == 1,
+            highest_node: layout.nodes().map(|node| node.index).fold(index, Ord::max),
             layout,
             places: Placements::default(),
             topology: LazyTopology::default(),

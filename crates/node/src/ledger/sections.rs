@@ -79,6 +79,7 @@ sections! {
         52 => lost_payloads,
         60 => ending,
         62 => claims,
+        71 => highest_node,
     }
     unstored {
         old_keepers,

@@ -3,14 +3,40 @@
 //! The ledger decides that. But a ledger can be lost, and an index that is built again must know what the packs have left
 //! out. So each departure is logged, and listed as a deletion once that is durable. After a crash it is simply logged again.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use instep_model::SpaceId;
 use instep_rules::{Cause, Departure};
-use instep_store::{Listed, Result};
+use instep_store::{Departed, Listed, Result};
 
 use super::{Fullness, Log};
 use crate::ledger::Ledger;
+
+/// How far the node has got with freeing the spaces that have moved away. Their large payloads go after the records that name
+/// them, so that a copy of the folder can give back each change that it has.
+#[derive(Default)]
+pub(crate) struct Freeing {
+    /// Those that it may free.
+    pub due: Arc<Departed>,
+    /// Those whose large payloads no record names any more.
+    pub done: Departed,
+    /// Without the payloads' room, the node might never be able to write its log's files again.
+    is_pressed: bool,
+}
+
+impl Freeing {
+    /// Whether some large payloads wait for the files that name them.
+    pub fn awaits_packs(&self) -> bool {
+        self.needless_payloads().len() < self.due.len()
+    }
+
+    /// The spaces whose large payloads may go.
+    pub fn needless_payloads(&self) -> BTreeSet<SpaceId> {
+        let needless =
+            self.due.iter().filter(|(space, at)| self.is_pressed || self.done.get(space).unwrap_or(&0) == *at);
+        needless.map(|(space, _)| *space).collect()
+    }
+}
 
 impl Ledger {
     /// Whether the node needs to keep nothing that it had of a space before it dropped it. A removed node has no
@@ -54,10 +80,22 @@ impl Log {
         Ok(())
     }
 
+    /// Notes which of the dropped spaces may be freed now.
+    pub fn list_spaces_to_free(&mut self, ledger: &Ledger) {
+        let mut due = ledger.dropped.clone();
+        due.retain(|space, _| {
+            !ledger.place(*space).is_holder(ledger.me()) && ledger.may_free(*space) && self.has_nothing_of(*space)
+        });
+        if *self.freeing.due != due {
+            self.freeing.due = Arc::new(due);
+        }
+    }
+
     /// Breaks off freeing while the new owners may have lost what was passed on to them. A disk that is short of room, without
     /// which the node might never recover, spares only the leftovers. Those have all that a backup has brought.
     pub fn review_freeing(&mut self, ledger: &Ledger, lacks_room: bool) {
-        if ledger.losses.may_hold_last_copies() && !lacks_room && self.fullness == Fullness::Roomy {
+        self.freeing.is_pressed = lacks_room || self.fullness != Fullness::Roomy;
+        if ledger.losses.may_hold_last_copies() && !self.freeing.is_pressed {
             self.store.spare_departed(ledger.dropped.keys().copied());
         } else {
             self.store.spare_departed(ledger.leftovers.keys().copied());

@@ -85,6 +85,7 @@ pub(crate) struct Log {
     pub fullness: Fullness,
     /// They are logged, and wait for their fsync.
     unlisted_departures: Vec<Listed>,
+    pub freeing: departures::Freeing,
     pub arrivals: Arrivals,
     scouts: Scouts,
     second_look: SecondLook,
@@ -124,6 +125,7 @@ impl Log {
             most_unsaved_bytes,
             fullness: Fullness::Roomy,
             unlisted_departures: Vec::new(),
+            freeing: departures::Freeing::default(),
             arrivals: Arrivals::default(),
             scouts: Scouts::default(),
             second_look: SecondLook::default(),

@@ -8,13 +8,16 @@ use crate::{groups::Salvaged, ledger::Ledger, log::Log, ready::Ready};
 /// Call it on the beat, and before the node's loss is forgotten.
 pub(crate) fn review(log: &Log, ledger: &mut Ledger, ready: &mut Ready, salvaged: Salvaged) {
     ledger.forget_dropped_leftovers();
-    if !ledger.losses.is_from_a_backup() && ledger.kept_spaces.values().all(|is_needed| *is_needed) {
+    let may_list = ledger.losses.is_from_a_backup() || !ledger.losses.closure().is_empty() && !ledger.is_removed();
+    if !may_list && ledger.kept_spaces.values().all(|is_needed| *is_needed) {
         return;
     }
     let mut kept = ledger.kept_spaces.clone();
-    if ledger.losses.is_from_a_backup() {
+    if may_list {
         let unowned = log.spaces().into_iter().filter(|space| !ledger.place(*space).is_holder(ledger.index));
-        for space in unowned.chain(ledger.leftovers.keys().copied()) {
+        // A former owner's old copy is as good as a backup, once the present owners have lost data.
+        let may_be_last = |space: &_| ledger.losses.is_from_a_backup() || ledger.is_closed(*space);
+        for space in unowned.chain(ledger.leftovers.keys().copied()).filter(may_be_last) {
             kept.entry(space).or_default();
         }
     }

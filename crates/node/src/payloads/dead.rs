@@ -20,6 +20,8 @@ const PAUSE: Duration = Duration::from_secs(30);
 pub(super) struct Removal {
     /// [`instep_store::Store::deletions_mark`] when the last job began.
     deletions: Option<u64>,
+    /// The spaces that had moved away and been freed by then.
+    left: BTreeSet<SpaceId>,
     /// It says whether it has found anything.
     job: Option<Ticket<io::Result<bool>>>,
     again_at: Option<Now>,
@@ -69,7 +71,7 @@ fn remove_erased(files: &Files, sweep: &Sweep, log: &DurableLog, since: Option<u
 /// Any records may be in a log that has been set apart.
 fn abandoned_copies(log: &Log, ledger: &Ledger, has_old_logs: bool) -> impl Fn(SpaceId) -> bool + use<> {
     let may_have_any = ledger.confirmed && ledger.layout.may_follow_a_withdrawal() && !has_old_logs;
-    let known = may_have_any.then(|| (ledger.clone(), log.spaces()));
+    let known = may_have_any.then(|| (ledger.clone(), &log.spaces() | &log.freeing.due.keys().copied().collect()));
     move |space| {
         known.as_ref().is_some_and(|(ledger, logged)| {
             !ledger.place(space).is_holder(ledger.me()) && ledger.may_free(space) && !logged.contains(&space)
@@ -107,14 +109,12 @@ impl Payloads {
                 removal.again_at.get_or_insert(now + PAUSE);
             }
         }
-        let deletions = log.store.deletions_mark();
-        if deletions == removal.deletions && removal.again_at.is_none_or(|at| now < at) {
+        let (deletions, left) = (log.store.deletions_mark(), log.freeing.needless_payloads());
+        let has_news = !left.is_subset(&removal.left) || deletions != removal.deletions;
+        removal.left.clone_from(&left);
+        if !has_news && removal.again_at.is_none_or(|at| now < at) {
             return;
         }
-        let has_left = |space: &SpaceId| {
-            !ledger.place(*space).is_holder(ledger.me()) && ledger.may_free(*space) && log.has_nothing_of(*space)
-        };
-        let left = BTreeSet::from_iter(ledger.dropped.keys().copied().filter(has_left));
         let is_abandoned = abandoned_copies(log, ledger, removal.has_old_logs);
         // The sweep spares whatever is stored from now on, as when a space comes back.
         let (files, sweep, durable) = (self.files.clone(), self.files.sweep(), log.store.durable_log());
@@ -128,9 +128,10 @@ impl Payloads {
         });
         ready.start(job);
         let is_put_off = ledger.layout.may_follow_a_withdrawal() && ledger.losses.may_hold_last_copies();
-        let after_new = (deletions != removal.deletions || is_put_off).then_some(now + PAUSE);
-        let again_at = removal.again_at.filter(|_| !is_repeat).or(after_new);
-        *removal = Removal { deletions, job: Some(ticket), again_at, ..*removal };
+        let after_new = (has_news || is_put_off).then_some(now + PAUSE);
+        removal.again_at = removal.again_at.filter(|_| !is_repeat).or(after_new);
+        removal.deletions = deletions;
+        removal.job = Some(ticket);
         self.roll.prune();
         // Those that wait their turn are passed over when their records are read.
         self.untried.append(&mut self.stuck);

@@ -153,10 +153,10 @@ impl<'a> Lacking<'a> {
         self.lacks.spaces().map(|space| ledger.place(space))
     }
 
-    /// Whether all records have theirs in the spaces that this node owns under the map that is being entered.
-    pub fn has_all_under_next_map(&self, ledger: &Ledger) -> bool {
-        self.unknown_from.is_none()
-            && self.places(ledger).all(|place| self.lacks.owed(ledger.me(), &place, place.new).is_none())
+    /// Whether all records before `end` have theirs in the spaces that this node owns under the map that is being entered.
+    pub fn has_all_under_next_map(&self, ledger: &Ledger, end: Offset) -> bool {
+        let owed = self.places(ledger).filter_map(|place| self.lacks.owed(ledger.me(), &place, place.new));
+        self.unknown_from.into_iter().chain(owed.map(|(_, first, _)| first)).all(|start| start >= end)
     }
 }
 

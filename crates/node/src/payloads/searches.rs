@@ -53,6 +53,7 @@ impl Payloads {
     /// The answer to an `asker`'s search, or `None` if the disk cannot tell.
     pub fn holding(
         &mut self,
+        log: &Log,
         ledger: &Ledger,
         replication: &Replication,
         asker: NodeIndex,
@@ -64,6 +65,8 @@ impl Payloads {
         let holds_note = has_note_of(ledger, asker, key.space) && replication.groups().is_whole(ledger.me(), &place);
         Some(match (self.files.holds(key)?, self.witness.testifies(key, layout)) {
             (true, _) => Holding::Has,
+            // No owner will save it again. The asker may be unable to index the deletion while it waits for this payload.
+            (false, _) if log.store.is_tree_dead(key.space, &key.ty, key.tree) => Holding::LostForBoth,
             (false, false) => Holding::Lacks,
             (false, true) if holds_note => Holding::LostForBoth,
             (false, true) => Holding::Lost,

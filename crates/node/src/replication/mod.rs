@@ -151,6 +151,11 @@ impl Replication {
         }
     }
 
+    /// See [`Groups::note_left_behind`].
+    pub fn note_left_behind(&mut self, nodes: impl Iterator<Item = NodeIndex>) {
+        self.groups.note_left_behind(nodes);
+    }
+
     /// Has the groups take their steps, if that is due.
     pub fn review(
         &mut self,

@@ -1,8 +1,9 @@
 //! Taking all parts into a later stage of the map.
 
-use instep_disk::Job;
+use std::collections::BTreeSet;
+
 use instep_feed::Notice;
-use instep_model::{ClusterMap, DeviceId, SpaceId};
+use instep_model::{ClusterMap, DeviceId, NodeInfo, SpaceId};
 use instep_wire::Now;
 
 use super::Saver;
@@ -11,7 +12,10 @@ use crate::{
     map::{Lane, Layout},
     protocol::View,
     replication::Clearance,
-    transition::{self, Compared, Entered},
+    transition::{
+        self, Compared, Entered,
+        former::{self, OwnersWord},
+    },
 };
 
 impl Saver {
@@ -51,10 +55,41 @@ impl Saver {
         }
     }
 
+    /// The owners of the spaces whose old copies the node keeps only until it knows that they have them. Drivers ask each for
+    /// its status and spaces now and then, for [`Saver::hear_owners`].
+    pub fn owners_to_ask(&self) -> Vec<NodeInfo> {
+        let spaces = former::awaiting_word(&self.log, &self.ledger);
+        let owners = BTreeSet::from_iter(spaces.into_iter().flat_map(|space| self.ledger.place(space).owners()));
+        owners.into_iter().filter_map(|owner| self.ledger.layout.map.node(owner).cloned()).collect()
+    }
+
+    /// Drops the old copies that the owners' answers show to be needless.
+    pub fn hear_owners(&mut self, words: &[OwnersWord]) {
+        // Until it has read its peers, it cannot tell whether its own folder is from a backup.
+        let has_started = self.replication.groups().is_whole_in_all_spaces(&self.ledger);
+        if !has_started || self.installing.is_some() || self.is_rebuilding() || self.is_stuck() {
+            return;
+        }
+        let spaces = former::needless(&self.log, &self.ledger, words);
+        if spaces.is_empty() {
+            return;
+        }
+        tracing::info!(count = spaces.len(), "dropping the old copies of spaces that all their owners have");
+        self.ledger.dropped.extend(spaces.iter().map(|space| (*space, self.log.end())));
+        self.ledger.forget_dropped_leftovers();
+        self.ready.persist_ledger();
+        self.end_sessions(spaces.iter().copied());
+        for space in spaces {
+            self.drop_space(space);
+        }
+        self.ready.busy = true;
+    }
+
     /// Takes whatever step of a change has become possible.
     pub(super) fn advance_transition(&mut self, beat: bool) {
-        let Self { ledger, ready, replication, payloads, .. } = self;
-        let next = self.map_change.advance(ledger, ready, replication, &payloads.lacking(), beat, self.now);
+        let Self { log, ledger, ready, replication, payloads, .. } = self;
+        let next =
+            self.map_change.advance(ledger, ready, replication, (&payloads.lacking(), log.end()), beat, self.now);
         if let Some(layout) = next {
             self.adopt(layout);
         }
@@ -64,6 +99,7 @@ impl Saver {
     /// Moves to a later layout. No link between two parties to a move outlives this, so they vouch for nothing more under the
     /// earlier one.
     fn adopt(&mut self, layout: Layout) {
+        self.replication.note_left_behind(self.map_change.absentees(&self.ledger));
         let (me, earlier_maps) = (self.ledger.me(), self.ledger.topology().outline.maps);
         let Entered { before, in_step, is_party, undisturbed, lasting, dropped } =
             transition::enter(&mut self.log, &mut self.ledger, &mut self.ready, layout);
@@ -122,7 +158,8 @@ impl Saver {
         self.payloads.enter_stage(&self.ledger, &self.replication, self.now);
     }
 
-    /// Frees a space's index entries and large payloads. Its records go once [its departure](crate::log::Log::note_departures) is listed.
+    /// Frees a space's index entries. Its records go once [its departure](crate::log::Log::note_departures) is listed, and then its
+    /// large payloads.
     fn drop_space(&mut self, space: SpaceId) {
         if self.ready.fatal.is_some() {
             return;
@@ -132,15 +169,6 @@ impl Saver {
         if let Err(error) = store.remove_space(space).and_then(|()| store.commit()) {
             // The next start tries again, before it takes in anything of the space.
             self.ready.fatal = Some(error.into());
-        } else if !self.ledger.leftovers.contains_key(&space) && !self.ledger.stranded.contains_key(&space) {
-            // The sweep spares whatever is stored or relied on from now on, as when the space comes back.
-            let sweep = self.payloads.files.sweep();
-            let remove = move || {
-                if let Err(error) = sweep.remove_space(space) {
-                    tracing::warn!(%space, %error, "cannot remove the payloads of a space that has moved away");
-                }
-            };
-            self.ready.start(Job::new("remove payloads", remove).0);
         }
     }
 }

@@ -121,6 +121,7 @@ impl Report<'_> {
                 && (!is_lossy || owes_only_votes)
                 && (ledger.losses.own.is_some() || durable.losses.own.is_none())
                 && serves_all
+                && !replication.groups().owes_note(ledger, durable, replication.links())
                 && hears_voter
                 && !self.saver.intake.paused
                 && !self.saver.is_rebuilding()
@@ -301,6 +302,7 @@ impl Saver {
             Ok(AdminRequest::Status) => Ok(status(self)),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
             Ok(AdminRequest::Safeguards) => Ok(AdminReply::Safeguards(self.intake.stranded.safeguards.clone())),
+            Ok(AdminRequest::HighestNode) => Ok(AdminReply::HighestNode(self.ledger.highest_node)),
             Ok(_) if self.is_stuck() => Err("this node's disk does not answer; ask another".into()),
             Ok(AdminRequest::LastSeen(after)) => {
                 self.sightings.add(feed.take_sightings(after.is_none(), self.now));

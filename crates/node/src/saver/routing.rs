@@ -298,7 +298,7 @@ impl Saver {
                 ready.send(conn, &Message::Kept { question, keys: self.payloads.kept(keys) });
             }
             Message::WhetherHeld(key) => {
-                let holding = self.payloads.holding(ledger, replication, lane.0, &key);
+                let holding = self.payloads.holding(log, ledger, replication, lane.0, &key);
                 let recalls_loss = self.payloads.recalls_loss(log, ledger, lane.0, &key);
                 ready.send(conn, &Message::Holding(key, holding, recalls_loss));
             }

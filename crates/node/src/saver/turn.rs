@@ -373,6 +373,7 @@ impl Saver {
             self.payloads.fetcher.clear_remains();
             self.payloads.files.release_reserve();
         }
+        log.list_spaces_to_free(ledger);
         self.payloads.on_beat(log, ledger, ready, replication, now);
         self.replies.append(self.payloads.appeal(log, ledger, replication, &self.devices, now));
         // A device should not wait here for what this node cannot finish. A repeat elsewhere does no harm.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use instep_disk::Ticket;
 use instep_model::SpaceId;
-use instep_store::{Counted, Offset, Packed, Result, Usage};
+use instep_store::{Counted, Departed, Offset, Packed, Result, Usage};
 use instep_wire::Now;
 
 use crate::{
@@ -36,15 +36,17 @@ pub(super) struct Packing {
     count_at: Option<Now>,
     /// The log's durable length and the store's [`deletions`], when the last began.
     counted_to: Offset,
-    counted_deletions: (Option<u64>, Arc<BTreeSet<SpaceId>>),
+    counted_deletions: Deletions,
     /// No pack is made in the middle of one, which would count it twice.
     is_counting: bool,
     pub usage: Usage,
 }
 
-/// What decides which records a pack omits.
-fn deletions(log: &Log) -> (Option<u64>, Arc<BTreeSet<SpaceId>>) {
-    (log.store.deletions_mark(), log.store.spared_spaces())
+/// What decides which records a pack omits, and which files are due.
+type Deletions = (Option<u64>, Arc<BTreeSet<SpaceId>>, Arc<Departed>);
+
+fn deletions(log: &Log) -> Deletions {
+    (log.store.deletions_mark(), log.store.spared_spaces(), log.freeing.due.clone())
 }
 
 impl Packing {
@@ -81,7 +83,7 @@ impl Packing {
     pub fn begin(&mut self, log: &Log, ready: &mut Ready, now: Now) {
         let Some(unpacked_bytes) = self.unpacked_bytes else { return };
         if self.count_at.take_if(|at| *at <= now).is_some() {
-            let (job, ticket) = log.store.census_job(unpacked_bytes);
+            let (job, ticket) = log.store.census_job(unpacked_bytes, Departed::clone(&log.freeing.due));
             self.job = Some(Running::Count(ticket));
             self.counted_to = log.synced();
             self.counted_deletions = deletions(log);
@@ -124,8 +126,9 @@ impl Packing {
         self.is_counting = matches!(outcome, Ok(None));
         match outcome {
             Ok(None) => self.count_by(now + PAUSE),
-            Ok(Some(Counted { usage, has_new_due_files, is_last_segment_due, has_due_files, is_searching })) => {
+            Ok(Some(Counted { usage, freed, has_new_due_files, is_last_segment_due, has_due_files, is_searching })) => {
                 self.usage = usage;
+                log.freeing.done = freed;
                 if is_searching {
                     self.count_by(now + PAUSE);
                 } else if !has_due_files {
@@ -153,7 +156,7 @@ impl Packing {
             Ok(Packed::Range(_)) => {
                 self.pack_at = now + PAUSE;
                 self.has_complained = false;
-                self.count_by(now + COUNT_EVERY);
+                self.count_by(now + if log.freeing.awaits_packs() { PAUSE } else { COUNT_EVERY });
             }
             Ok(Packed::Damaged(range)) => {
                 log.suspect(range, Urgency::CanWait);

@@ -45,6 +45,7 @@ pub(crate) fn enter(log: &mut Log, ledger: &mut Ledger, ready: &mut Ready, layou
     assert!(!ledger.confirmed || layout.stage() > ledger.layout.stage(), "a node never goes back to an earlier stage");
     tracing::info!(map = layout.map.version, lane = ?layout.extra_lane(), "entering a new stage of the map");
     let before = ledger.clone();
+    ledger.highest_node = layout.nodes().map(|node| node.index).fold(ledger.highest_node, Ord::max);
     ledger.layout = layout;
     ledger.places = Placements::default();
     ledger.topology = Default::default();

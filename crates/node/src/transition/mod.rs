@@ -4,6 +4,7 @@
 //! the spaces that move. The rules are [`instep_rules::Change`]. A stage spreads from whichever node enters it first.
 
 mod entering;
+pub(crate) mod former;
 mod pacing;
 mod views;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 pub(crate) use entering::{Entered, enter};
 use instep_model::{ClusterMap, Digest, NodeIndex};
 use instep_rules::{Outcome, Stage, Witness};
+use instep_store::Offset;
 use instep_wire::Now;
 pub(crate) use views::Compared;
 use views::Views;
@@ -47,6 +49,8 @@ pub(crate) struct MapChange {
     repeat_at: Now,
     /// The proposals that every link has carried. A new link begins with all.
     sent: Vec<Digest>,
+    /// Where the log ended when the node had read all that this step takes. It then waits for the payloads before that.
+    read_at: Option<Offset>,
 }
 
 /// A node that has lost its disk may have voted before. Its witnesses know, so it first hears from all of them.
@@ -76,12 +80,13 @@ impl MapChange {
     }
 
     /// Takes whatever step has become possible. Returns the layout to enter, if it is time.
+    /// `lacking` has the payloads that the log lacks, and its end.
     pub fn advance(
         &mut self,
         ledger: &mut Ledger,
         ready: &mut Ready,
         replication: &Replication,
-        lacking: &Lacking,
+        lacking: (&Lacking, Offset),
         beat: bool,
         now: Now,
     ) -> Option<Layout> {
@@ -100,20 +105,28 @@ impl MapChange {
     }
 
     /// Notes how this node and the parties to its moves are doing. Returns whether it has just finished the step.
-    fn report(&mut self, ledger: &mut Ledger, replication: &Replication, lacking: &Lacking, now: Now) -> bool {
+    fn report(
+        &mut self,
+        ledger: &mut Ledger,
+        replication: &Replication,
+        (lacking, log_end): (&Lacking, Offset),
+        now: Now,
+    ) -> bool {
         let (me, is_sealed) = (ledger.me(), ledger.layout.is_sealed());
         if !ledger.topology().is_party() {
             ledger.settled = is_sealed;
             return false;
         }
         self.is_untold |= pacing::note_missed(&mut self.presences, ledger, replication.links(), now);
-        let own = if replication.groups().is_fit_to_seal(ledger) { Presence::Fit } else { Presence::Reading };
+        let own = pacing::own_presence(ledger, replication, now);
         if now >= self.declare_at && self.presences.declare(me, own) {
             self.declare_at = now + replication.links().rhythm.heartbeat();
             self.is_untold = true;
         }
         let had_finished = if is_sealed { ledger.settled } else { ledger.agreement.done.contains(&me) };
-        let has_finished = !had_finished && pacing::has_finished_step(ledger, replication, lacking, now);
+        let has_read = !had_finished && pacing::has_read_step(ledger, replication, now);
+        self.read_at = has_read.then(|| self.read_at.unwrap_or(log_end));
+        let has_finished = self.read_at.is_some_and(|end| lacking.has_all_under_next_map(ledger, end));
         if has_finished {
             ledger.settled = is_sealed;
             ledger.agreement.done.insert(me);
@@ -196,6 +209,11 @@ impl MapChange {
         self.repeat_at = now + replication.links().rhythm.heartbeat();
         self.tell_at = self.repeat_at.min(now + GATHER * (peers * peers / 2));
         self.gossip(ledger, ready, replication);
+    }
+
+    /// The peers that this step goes on without.
+    pub fn absentees(&self, ledger: &Ledger) -> impl Iterator<Item = NodeIndex> {
+        ledger.topology().parties.iter().copied().filter(|peer| self.presences.of(*peer) == Some(Presence::Away))
     }
 
     /// When hearsay is next due, if it cannot wait for the beat.

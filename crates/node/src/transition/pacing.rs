@@ -10,15 +10,14 @@ use crate::{
     ledger::Ledger,
     links::{LINKS_UP, Links},
     map::{Lane, Presence, Presences, QUORUM},
-    payloads::Lacking,
     replication::Replication,
 };
 
 /// How long a step waits for a node that cannot be reached. That node later reads its co-owners afresh.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Whether this node has done its part in all its moves at this stage, and has their payloads.
-pub(super) fn has_finished_step(ledger: &Ledger, replication: &Replication, lacking: &Lacking, now: Now) -> bool {
+/// Whether this node has done its part in all its moves at this stage, but for their large payloads.
+pub(super) fn has_read_step(ledger: &Ledger, replication: &Replication, now: Now) -> bool {
     let (me, groups, links) = (ledger.me(), replication.groups(), replication.links());
     let is_copied = |owner: &NodeIndex| groups.has_read_lane((*owner, Lane::Copy));
     let has_done = |of: &Move| {
@@ -29,7 +28,24 @@ pub(super) fn has_finished_step(ledger: &Ledger, replication: &Replication, lack
             || of.old.into_iter().filter(is_copied).count() >= QUORUM
                 && of.old.iter().all(|owner| is_copied(owner) || links.absence(*owner, now) >= LINKS_UP)
     };
-    !links.is_withholding() && ledger.topology().moves.iter().all(has_done) && lacking.has_all_under_next_map(ledger)
+    !links.is_withholding() && ledger.topology().moves.iter().all(has_done)
+}
+
+/// What the node says of itself. One that cannot write, or cannot follow two old owners, may be heard and so never missed.
+/// But it cannot finish, and past the seal nothing can be withdrawn. So in the end it has the change go on without it.
+pub(super) fn own_presence(ledger: &Ledger, replication: &Replication, now: Now) -> Presence {
+    let is_away = |owner: &&NodeIndex| replication.links().absence(**owner, now) >= PATIENCE;
+    let is_stuck = || {
+        replication.disk_failing_since().is_some_and(|since| now >= since + PATIENCE)
+            || ledger.topology().moves.iter().any(|of| of.old.iter().filter(is_away).count() >= QUORUM)
+    };
+    if ledger.layout.is_sealed() && !ledger.settled && is_stuck() {
+        Presence::Away
+    } else if replication.groups().is_fit_to_seal(ledger) {
+        Presence::Fit
+    } else {
+        Presence::Reading
+    }
 }
 
 /// Notes the other parties to its moves that this node misses. Returns whether any of that is news.

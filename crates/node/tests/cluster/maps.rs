@@ -50,16 +50,22 @@ impl Cluster {
         (0..spaces).map(fill_one).collect()
     }
 
-    /// Asserts that the owners, and nobody else, have the spaces and their one large payload each.
+    /// Asserts that the owners, and nobody else, have the spaces and their one large payload each. A former owner's payloads
+    /// go after their records, which takes a few jobs.
     #[track_caller]
     pub fn assert_placed(&mut self, spaces: &[SpaceId], objects: u64) {
         for space in spaces {
             assert_eq!(self.agree(*space), objects);
             for node in self.live() {
-                let files = self.machines[node].disk.files();
-                let has_payload = files.iter().any(|(path, _)| path.contains(&space.to_string()));
+                let has_payload = |it: &Self| {
+                    it.machines[node].disk.files().iter().any(|(path, _)| path.contains(&space.to_string()))
+                };
+                let is_owner = self.owners(*space).contains(&node);
                 let has_trees = self.node(node).store().types(*space).any(|(_, summary)| summary.trees > 0);
-                assert_eq!([has_payload, has_trees], [self.owners(*space).contains(&node); 2], "node {node}");
+                if !is_owner && has_payload(self) {
+                    self.run(seconds(5));
+                }
+                assert_eq!([has_payload(self), has_trees], [is_owner; 2], "node {node}");
             }
         }
     }

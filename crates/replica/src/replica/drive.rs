@@ -113,6 +113,11 @@ impl Replica {
                 self.core.net().close_all("the cluster file's map is not in force yet");
                 self.go_by(map);
             }
+            ToDevice::Map(map) if self.is_map_from_file && self.core.config.map.may_have_lost_to(&map) => {
+                self.go_by(map);
+                // A node that has never joined goes by its own file, which may be the draft.
+                self.is_map_from_file = true;
+            }
             ToDevice::Map(map) => self.learn_map(map),
             ToDevice::Payload(message) => self.payload_message(conn, message, bytes),
             message => self.queue(conn, message, bytes),

@@ -1,13 +1,11 @@
 //! The whole cluster, for the status page. This node asks all others, and only while somebody looks.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::Response;
-use instep_model::{ClusterMap, SecretKey};
-use instep_net::{Client, Dialer, clock_ms};
+use instep_net::{Client, clock_ms};
 use instep_node::Lack;
 use instep_survey::{Answer, Devices, Health, SpaceSummary, Survey};
 use serde_json::{Value, json};
@@ -31,9 +29,7 @@ pub(crate) struct ClusterView {
 }
 
 impl ClusterView {
-    pub(crate) fn new(key: SecretKey, map: ClusterMap, dialer: Arc<dyn Dialer>) -> Self {
-        let mut client = Client::new(key, map);
-        client.dialer = dialer;
+    pub(crate) fn new(client: Client) -> Self {
         Self { client, overview: Kept::default(), devices: Kept::default() }
     }
 }

@@ -11,7 +11,7 @@ const LISTED_SPACES: usize = 3;
 const ID_DIGITS: usize = 8;
 
 /// Lists those that have been silent for over a day, the longest first, and then those that have never been seen.
-pub(super) fn summary(Devices { devices, gaps }: &Devices, now_ms: u64) -> Value {
+pub(super) fn summary(Devices { devices, gaps, .. }: &Devices, now_ms: u64) -> Value {
     let silent_for = |days| devices.iter().filter(move |it| it.is_silent_since(now_ms.saturating_sub(days * DAY_MS)));
     let mut silent = Vec::from_iter(silent_for(1));
     silent.sort_by_key(|device| device.seen.last_seen_ms.unwrap_or(u64::MAX));
@@ -44,8 +44,10 @@ fn the_longest_silent_come_first_and_those_seen_today_not_at_all() {
         seen: instep_survey::Seen { last_seen_ms: days.map(|days| now_ms - days * DAY_MS), ..Default::default() },
         spaces: Vec::new(),
     };
-    let shown =
-        summary(&Devices { devices: [Some(2), None, Some(0), Some(30)].map(device).into(), gaps: Vec::new() }, now_ms);
+    let shown = summary(
+        &Devices { devices: [Some(2), None, Some(0), Some(30)].map(device).into(), ..Devices::default() },
+        now_ms,
+    );
     let days =
         Vec::from_iter(shown["silent"]["first"].as_array().unwrap().iter().map(|row| row["silent_days"].as_u64()));
     assert_eq!(days, [Some(30), Some(2), None]);

@@ -404,6 +404,32 @@ fn a_folder_from_just_after_a_move_keeps_and_lists_the_only_copy_unless_it_had_f
 }
 
 #[test]
+fn a_former_owner_keeps_large_payloads_for_as_long_as_their_records() {
+    for options in [packing(11), Options::large(11)] {
+        let (mut world, first, _) = cluster(options);
+        let spaces = Vec::from_iter(std::iter::once(first).chain((0..7).map(|_| world.create_space())));
+        for space in &spaces {
+            filled(&mut world, *space);
+        }
+        world.settle();
+        let nodes = world.nodes().to_vec();
+        for node in &nodes {
+            world.hold_jobs(*node, Some(instep_store::PACK_JOB));
+        }
+        let new = world.change_map(true, None).unwrap();
+        world.wait_until("the map is in force", secs(60), World::is_map_in_force);
+        world.run_for(secs(60));
+        let space = spaces.into_iter().find(|it| world.owners(*it).contains(&new)).unwrap();
+        let former = nodes.into_iter().find(|node| !world.owners(space).contains(node)).unwrap();
+        let folder = format!("payloads/{space}/");
+        let photos = |world: &World| world.disk(former).files().iter().filter(|it| it.0.starts_with(&folder)).count();
+        assert_eq!(photos(&world), 2, "a copy of its folder could not give them back");
+        world.hold_jobs(former, None);
+        world.wait_until("they follow their records", secs(20), |world| photos(world) == 0);
+    }
+}
+
+#[test]
 fn changes_of_several_types_that_are_saved_just_after_the_deletion_do_not_stop_the_index() {
     for seed in 0..12 {
         let (mut world, space, owners) = cluster(packing(seed));

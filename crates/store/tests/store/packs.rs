@@ -700,7 +700,7 @@ fn the_census_has_the_deadest_pack_written_first_and_leaves_one_that_is_mostly_l
     }
     assert_eq!(pack_all(&store), 3);
     delete_durably(&mut store, |store| log_edit(store, &cutoff(&ty("photo"), 0)));
-    let (live, counted) = (live_batches(&store), run(store.census_job(0)).unwrap().unwrap());
+    let (live, counted) = (live_batches(&store), run(store.census_job(0, Default::default())).unwrap().unwrap());
     assert_eq!(Vec::from_iter(counted.usage[&SPACE].keys().map(|ty| ty.as_str())), ["$members", "order"]);
     let written = std::iter::from_fn(|| match run(store.pack_job(0)).unwrap() {
         Packed::Range(range) => Some(range.start),

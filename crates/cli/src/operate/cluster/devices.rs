@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use indicatif::HumanDuration;
 use instep_model::TypeName;
@@ -33,7 +33,7 @@ pub async fn run(List { folder, not_seen, format }: List) -> Result<()> {
     let now_ms = clock_ms();
     let survey = Survey::take(&client, Depth::Spaces).await;
     survey.require_newest()?;
-    let Devices { mut devices, gaps } = Devices::list(&client, &survey).await;
+    let Devices { mut devices, gaps, has_all_members } = Devices::list(&client, &survey).await;
     for gap in gaps {
         note(format_args!("warning: {gap}"));
     }
@@ -42,7 +42,9 @@ pub async fn run(List { folder, not_seen, format }: List) -> Result<()> {
         devices.retain(|device| device.is_silent_since(since_ms));
     }
     devices.sort_by_key(|device| device.seen.last_seen_ms);
-    format.print(&devices, if format.json { String::new() } else { table(&devices, now_ms)? })
+    format.print(&devices, if format.json { String::new() } else { table(&devices, now_ms)? })?;
+    ensure!(has_all_members, "the list may lack members, or have former ones");
+    Ok(())
 }
 
 fn table(devices: &[DeviceSummary], now_ms: u64) -> Result<String> {

@@ -4,14 +4,17 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use instep_api::Code;
-use instep_model::{ClusterMap, DeviceId, MapError, NodeIndex, NodeInfo, OWNERS, SecretKey};
-use instep_net::{ClusterFolder, generate_key, read_cluster, read_key};
+use instep_model::{ClusterMap, DeviceId, Heirs, MapError, NodeIndex, NodeInfo, OWNERS, SecretKey};
+use instep_net::{Client, ClusterFolder, generate_key, read_cluster, read_key};
 
 use super::request::{Reshape, has_node_at};
-use super::retirement::unused_index;
+use super::retirement::unused_in_cluster;
 use super::{ensure_zone_is_meant, node_at};
 use crate::exit::{bad_input, failure};
-use crate::operate::survey::Survey;
+use crate::operate::survey::{Depth, Survey};
+
+/// Every device is sent the map, and so many pins make it 140 KB long.
+const MOST_PINS: usize = 4096;
 
 pub struct Draft {
     pub map: ClusterMap,
@@ -21,18 +24,20 @@ pub struct Draft {
 
 impl Draft {
     /// The map to follow the survey's newest. This command may have put an earlier one, its `own`, in the cluster file.
-    pub fn new(folder: &ClusterFolder, survey: &Survey, reshape: &Reshape, own: Option<&ClusterMap>) -> Result<Self> {
-        Self::try_new(folder, survey, reshape, own).context("nothing was changed")
-    }
-
-    fn try_new(folder: &ClusterFolder, survey: &Survey, reshape: &Reshape, own: Option<&ClusterMap>) -> Result<Self> {
+    pub async fn new(
+        folder: &ClusterFolder,
+        client: &Client,
+        survey: &Survey,
+        reshape: &Reshape,
+        own: Option<&ClusterMap>,
+    ) -> Result<Self> {
         let (newest, file) = (survey.require_newest()?, read_cluster(&folder.cluster_file())?);
         let mut nodes = staying(newest, reshape)?;
         let has_witness = nodes.iter().any(|node| survey.answer(node.index).is_some());
         let pending = pending_nodes(survey, newest, &file, own == Some(&file));
-        let mut numbers = unused_index(folder, newest)?.max(unused_index(folder, &file)?)..=NodeIndex::MAX;
-        let (places, mut keys) = (new_places(newest, reshape), Vec::new());
-        for place in &places {
+        let mut numbers = unused_in_cluster(folder, client, survey).await?..=NodeIndex::MAX;
+        let (places, mut keys, mut heirs) = (new_places(newest, reshape), Vec::new(), Heirs::new());
+        for (place, predecessor) in &places {
             let node = node_at(place, 0, DeviceId::default())?;
             ensure_zone_is_meant(place, &nodes)?;
             ensure_vacant(&nodes, &node.address)?;
@@ -44,9 +49,10 @@ impl Draft {
                     keys.push((index, key));
                 }
             }
+            heirs.extend(predecessor.zip(nodes.last().map(|new| new.index)));
         }
         // A later one may be the first to name a zone.
-        for place in places.iter().filter(|place| !place.contains('@')) {
+        for (place, _) in places.iter().filter(|(place, _)| !place.contains('@')) {
             ensure_zone_is_meant(place, &nodes)?;
         }
         ensure!(
@@ -62,7 +68,17 @@ impl Draft {
             absent.clear();
         }
         let admin = read_key(&folder.admin_key())?;
-        Ok(Self { map: outrank(newest.successor_beside(&admin, nodes, &absent)?, &file, &admin)?, keys })
+        let mut ungrouped = Vec::new();
+        if !heirs.is_empty() && !newest.is_all_in_groups() {
+            ungrouped.extend(Survey::take(client, Depth::Spaces).await.spaces().iter().map(|space| space.id));
+        }
+        let map = newest.successor_with_heirs(&admin, nodes, &absent, &heirs, ungrouped)?;
+        ensure!(
+            map.pins.len() <= MOST_PINS.max(newest.pins.len()),
+            "the cluster has no groups yet, and too many spaces to keep each where it is; \
+             run `instep cluster rebalance` first, or use `add-node` and `remove-node`"
+        );
+        Ok(Self { map: outrank(map, &file, &admin)?, keys })
     }
 }
 
@@ -97,10 +113,12 @@ fn ensure_vacant(nodes: &[NodeInfo], address: &str) -> Result<()> {
     }
 }
 
-/// Where the new nodes are. Replacements come in the order in which [`ClusterMap::successor`] pairs them with the old nodes.
-fn new_places(newest: &ClusterMap, reshape: &Reshape) -> Vec<String> {
+/// Where the new nodes are, each with the node of its zone that it replaces.
+fn new_places(newest: &ClusterMap, reshape: &Reshape) -> Vec<(String, Option<NodeIndex>)> {
     let replacements = match reshape {
-        Reshape::Add(places) => return places.iter().filter(|place| !has_node_at(newest, place)).cloned().collect(),
+        Reshape::Add(places) => {
+            return places.iter().filter(|place| !has_node_at(newest, place)).map(|it| (it.clone(), None)).collect();
+        }
         Reshape::Remove(_) | Reshape::SetAddress(..) => return Vec::new(),
         Reshape::Replace(replacements) => replacements,
     };
@@ -109,10 +127,10 @@ fn new_places(newest: &ClusterMap, reshape: &Reshape) -> Vec<String> {
         let Some(replacement) = replacements.iter().find(|it| it.index == old.index) else { continue };
         let place = replacement.place.as_ref().unwrap_or(&old.address);
         let (address, zone) = place.split_once('@').unwrap_or((place, &old.zone));
-        places.push((zone != old.zone, format!("{address}@{zone}")));
+        places.push((format!("{address}@{zone}"), (zone == old.zone).then_some(old.index)));
     }
-    places.sort_by_key(|(changes_zone, _)| *changes_zone);
-    places.into_iter().map(|(_, place)| place).collect()
+    places.sort_by_key(|(_, predecessor)| predecessor.is_none());
+    places
 }
 
 /// The new nodes of the cluster file that may be used again. Its map may be a draft, have lost to a rival or been forgotten, and

@@ -10,7 +10,7 @@ use instep_net::{Client, Stopwatch, read_cluster, read_key, write_cluster};
 
 use super::drafting::outrank;
 use super::proposing::{get_chosen, pause_after, steady_map, take_turn};
-use super::safeguards::ensure_fit;
+use super::safeguards::{ensure_fit, once_sized};
 use super::watching::{see_through, watch};
 use super::{Folder, admin_client};
 use crate::operate::survey::{Depth, Survey};
@@ -38,7 +38,7 @@ pub async fn run(Rebalance { folder, dry_run }: Rebalance) -> Result<()> {
         note("A change of the map is under way, and goes first.");
         watch(&client, survey.proposals().first().unwrap_or(&newest), &[], false).await?;
     }
-    let survey = Survey::take(&client, Depth::Spaces).await;
+    let survey = once_sized(&client).await.context("nothing was changed")?;
     let mut map = whole_map(&survey).context("nothing was changed")?.clone();
     // The spaces are weighed once. A move sends their devices elsewhere for a moment, and later maps would chase that.
     let mut usage = survey.usage();

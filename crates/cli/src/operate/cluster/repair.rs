@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, Usage};
 use instep_net::{Client, ClusterFolder, read_key};
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::proposing::steady_map;
 use super::request::Reshape;
-use super::safeguards::{ensure_fit, ensure_no_loss};
+use super::safeguards::{ensure_fit, ensure_no_loss, ensure_spare, once_sized};
 use super::{Folder, Waiting, admin_client, leavers, notes, reshape};
 use crate::operate::journal::{audit::Audit, deletions};
 use crate::operate::survey::{Depth, Survey};
@@ -57,11 +57,18 @@ async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Wai
     let survey = Survey::take(&client, Depth::Nodes).await;
     leavers::review(folder, &survey);
     let silent = survey.silent_in(survey.require_newest()?);
-    let Ok(map) = steady_map(&survey) else { return print("nothing was repaired: the map is being changed") };
+    ensure!(
+        !survey.is_guess(),
+        "nothing was repaired: only empty nodes answer, and they cannot tell which others are dead"
+    );
     let (dead, recent): (Vec<_>, Vec<_>) = silent.iter().partition(|node| absence(&survey, **node) >= after);
     if !recent.is_empty() {
         note(format_args!("Nodes {recent:?} have been missed for less than {}.", humantime::format_duration(after)));
     }
+    let Ok(map) = steady_map(&survey) else {
+        ensure_change_repairs(&survey, &dead, after)?;
+        return print("nothing was repaired: the map is being changed");
+    };
     if dead.is_empty() {
         return print("nothing to repair");
     }
@@ -78,7 +85,7 @@ async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Wai
         map,
         admin: &read_key(&folder.admin_key())?,
         silent: &silent,
-        usage: &Survey::take(&client, Depth::Spaces).await.usage(),
+        usage: &once_sized(&client).await?.usage(),
         full_size: notes::read::<Sizes>(&sizes_file)?.full_size(map.nodes.len()),
     };
     let (leavers, left) = limits.choose(&dead, |node| ensure_no_loss(&survey, node));
@@ -90,6 +97,36 @@ async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Wai
     let line = |(why, nodes)| format!("\n  nodes {nodes:?}: {why}");
     let left = String::from_iter(left.into_iter().map(line));
     ensure!(left.is_empty(), "some dead nodes are left; start them, or use `instep cluster replace-node`{left}");
+    Ok(())
+}
+
+/// Fails unless the change that is proposed or under way takes out all the `dead`, and nothing keeps it from doing so.
+fn ensure_change_repairs(survey: &Survey, dead: &[NodeIndex], after: Duration) -> Result<()> {
+    let proposals = survey.proposals();
+    let stays = |node: &&NodeIndex| proposals.is_empty() || proposals.iter().any(|map| map.node(**node).is_some());
+    let left = Vec::from_iter(dead.iter().filter(stays));
+    ensure!(
+        left.is_empty(),
+        "nothing was repaired: nodes {left:?} are dead, and the change of the map that is under way may be waiting for them; \
+         start them, or withdraw it with `instep cluster abort`"
+    );
+    let mut leaving = survey.in_force().map(|map| survey.silent_in(map)).unwrap_or_default();
+    // Past the fence, a leaver is in no map.
+    leaving.extend(survey.answers().flat_map(|answer| &answer.status.waits).map(|wait| wait.peer));
+    leaving.retain(|node| survey.answer(*node).is_none() && absence(survey, *node) >= after);
+    let changes = survey.answers().filter_map(|answer| answer.status.transition.as_ref());
+    let is_ailing = |node: &&NodeIndex| {
+        let status = survey.answer(**node).map(|answer| &answer.status);
+        status.is_some_and(|it| {
+            it.storage_full || it.lacks_room || it.peers.iter().all(|peer| peer.absent_s > after.as_secs())
+        })
+    };
+    let ailing = BTreeSet::from_iter(changes.flat_map(|it| it.waiting_for.iter().chain(&it.unfit)).filter(is_ailing));
+    for node in leaving {
+        let state = format!("the removal of node {node}, which is dead, is held up");
+        ensure!(ailing.is_empty(), "{state}: nodes {ailing:?} are cut off, or lack disk space");
+        ensure_spare(survey, node).context(state)?;
+    }
     Ok(())
 }
 

@@ -21,8 +21,8 @@ use super::drafting::Draft;
 use super::leavers;
 use super::proposing::{VoteWatch, pause_after, propose, take_turn};
 use super::request::Reshape;
-use super::retirement::{Retirement, unused_index};
-use super::safeguards::{ensure_fit, ensure_spare, survey_if_spare};
+use super::retirement::{Retirement, unused_in_cluster};
+use super::safeguards::{ensure_fit, ensure_saving_goes_on, ensure_spare, once_sized, survey_if_spare};
 use super::watching::watch;
 use crate::exit::failure;
 use crate::operate::node::last_cluster_file;
@@ -93,7 +93,7 @@ impl Command<'_> {
         let newest = first.require_newest()?;
         let mut gone = Vec::new();
         for (index, how) in self.reshape.retires().into_iter().filter(|(index, _)| newest.node(*index).is_none()) {
-            gone.extend(self.explain_absence(&first, newest, index, how)?.then_some((index, how)));
+            gone.extend(self.explain_absence(&first, newest, index, how).await?.then_some((index, how)));
         }
         if self.reshape.is_done_in(newest) {
             self.go_on_with(&first, newest, &gone).await?;
@@ -158,17 +158,27 @@ impl Command<'_> {
                 return Ok(None);
             }
             None => {
-                let draft = Draft::new(self.folder, survey, &self.reshape, self.announced.as_ref().map(|it| &it.0))?;
+                let draft = Draft::new(
+                    self.folder,
+                    self.client,
+                    survey,
+                    &self.reshape,
+                    self.announced.as_ref().map(|it| &it.0),
+                );
+                let draft = draft.await.context("nothing was changed")?;
                 let unheard = Vec::from_iter(&survey.silent_in(&draft.map) - &survey.silent_in(newest));
                 if unheard.is_empty() || !self.is_announced(&draft.map) {
-                    let usage = Survey::take(self.client, Depth::Spaces).await.usage();
                     let state = match self.awaiting {
                         Some(_) => {
                             "nothing was proposed, and `instep cluster abort` takes the new nodes out of the cluster file"
                         }
                         None => "nothing was changed",
                     };
-                    ensure_fit(&usage, newest, &draft.map).context(state)?;
+                    let sized = once_sized(self.client).await.context(state)?;
+                    ensure_fit(&sized.usage(), newest, &draft.map).context(state)?;
+                    if !self.accept_loss {
+                        ensure_saving_goes_on(survey, &draft.map).context(state)?;
+                    }
                 }
                 // A new node's key is on disk before any node hears of it.
                 for (index, key) in &draft.keys {
@@ -245,15 +255,20 @@ impl Command<'_> {
     }
 
     /// Deals with a node that is to leave, and is not in the `newest` map. Returns whether it has left in the way that was asked.
-    fn explain_absence(&self, survey: &Survey, newest: &ClusterMap, index: NodeIndex, how: Retirement) -> Result<bool> {
+    async fn explain_absence(
+        &self,
+        survey: &Survey,
+        newest: &ClusterMap,
+        index: NodeIndex,
+        how: Retirement,
+    ) -> Result<bool> {
         ensure!(
-            index < unused_index(self.folder, newest)?.max(unused_index(self.folder, &self.client.map())?),
+            index < unused_in_cluster(self.folder, self.client, survey).await?,
             failure(Code::NotFound, format!("there is no node {index}; `instep cluster status` lists them"))
         );
         // With an address, the map shows whether a node has taken its place.
         let is_in_place = matches!(&self.reshape, Reshape::Replace(all) if all.iter().any(|it| it.index == index && it.place.is_none()));
-        if is_in_place && Retirement::of(self.folder, index) == Some(Retirement::Removed) {
-            let state = format!("node {index} has been removed, and none has taken its place; `add-node` adds one");
+        if is_in_place && let Some(state) = self.doubt_of_replacement(survey, newest, index) {
             // Backups from during the removal bring back a cluster that waits for it.
             let is_awaited =
                 survey.in_force().is_some_and(|map| map.node(index).is_some()) || ensure_spare(survey, index).is_err();
@@ -267,6 +282,34 @@ impl Command<'_> {
             how.note(self.folder, index)?;
         }
         Ok(true)
+    }
+
+    /// Why a node that is not in the `newest` map does not count as replaced. Another copy of the folder may have taken it out.
+    fn doubt_of_replacement(&self, survey: &Survey, newest: &ClusterMap, index: NodeIndex) -> Option<String> {
+        let last = read_cluster(&last_cluster_file(&self.folder.node_key(index))).ok();
+        let mut earlier = survey.in_force().cloned().into_iter().chain([self.client.map()]).chain(last);
+        let earlier = earlier.find(|map| map.node(index).is_some());
+        let is_new = |node: &&NodeInfo| earlier.as_ref().is_none_or(|map| map.node(node.index).is_none());
+        let mut newcomers = newest.nodes.iter().filter(is_new);
+        let may_be_heir = |new: &NodeInfo| {
+            let mut old = earlier.iter().flat_map(|map| map.node(index));
+            let has_shrunk = earlier.iter().any(|map| newest.nodes.len() < map.nodes.len());
+            old.any(|old| old.address == new.address || old.zone == new.zone && !has_shrunk)
+        };
+        let is_replaced = match Retirement::of(self.folder, index) {
+            Some(Retirement::Removed) => false,
+            // The mark is made with the proposal, which may have lost to a removal.
+            Some(_) => newcomers.next().is_some(),
+            None if earlier.is_some() => newcomers.any(may_be_heir),
+            None => {
+                return Some(format!(
+                    "node {index} is out of the map, and nothing here shows that another has taken its place; \
+                     `instep cluster status` lists the nodes, and `add-node` adds one"
+                ));
+            }
+        };
+        (!is_replaced)
+            .then(|| format!("node {index} has been removed, and none has taken its place; `add-node` adds one"))
     }
 
     /// Takes up a change that the cluster had chosen before this command began.

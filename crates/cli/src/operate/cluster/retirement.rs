@@ -8,7 +8,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use instep_disk::durable;
 use instep_model::{ClusterMap, NodeIndex};
-use instep_net::ClusterFolder;
+use instep_net::{Client, ClusterFolder, read_cluster};
+use instep_node::{AdminReply, AdminRequest};
+
+use crate::operate::survey::{Survey, ask_each};
 
 /// How a node has left. A file in the cluster's folder says so, which outlasts a restore of the nodes. It also keeps the
 /// number from being given out again, even after the key file has been deleted.
@@ -70,6 +73,19 @@ impl Retirement {
 pub fn unused_index(folder: &ClusterFolder, map: &ClusterMap) -> Result<NodeIndex> {
     let highest = map.nodes.iter().map(|node| node.index).chain(numbers_in(folder)?).max();
     highest.and_then(|index| index.checked_add(1)).context("no node number is left")
+}
+
+/// One more than any number that the cluster has used, from whichever copy of its folder.
+pub async fn unused_in_cluster(folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<NodeIndex> {
+    let file = read_cluster(&folder.cluster_file())?;
+    let mut unused = unused_index(folder, survey.require_newest()?)?.max(unused_index(folder, &file)?);
+    // A node of 0.9.0 refuses.
+    for (_, reply) in ask_each(client, survey.answering(), &AdminRequest::HighestNode).await {
+        if let Ok(AdminReply::HighestNode(highest)) = reply {
+            unused = unused.max(highest.checked_add(1).context("no node number is left")?);
+        }
+    }
+    Ok(unused)
 }
 
 /// The nodes that have a file in the folder.

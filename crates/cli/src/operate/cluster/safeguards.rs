@@ -1,10 +1,11 @@
 //! What has to hold before a map is proposed: no saved change is lost by it, and it fits the disks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
-use instep_model::{ClusterMap, NodeIndex, Usage};
+use instep_model::{ClusterMap, NodeIndex, NodeInfo, Usage};
 use instep_net::{Client, Stopwatch};
 use instep_node::{Status, Wait, WaitCause};
 
@@ -13,6 +14,46 @@ use crate::operate::survey::{Depth, Survey};
 
 /// How long a node that has just started may wait for a peer, before that is held against retiring the peer.
 pub const STARTING: Duration = Duration::from_secs(3);
+
+/// How long the nodes get to count their spaces, which they do after a start and every few seconds.
+const SIZING: Duration = Duration::from_secs(30);
+
+/// A survey whose sizes tell whether a map fits. A space that no node has counted yet would pass for an empty one.
+pub async fn once_sized(client: &Client) -> Result<Survey> {
+    let uncounted_in = |survey: &Survey| {
+        let spaces = survey.spaces().into_iter().filter(|space| space.objects > 0 && space.bytes == 0);
+        BTreeSet::from_iter(spaces.map(|space| space.id))
+    };
+    let mut survey = Survey::take(client, Depth::Spaces).await;
+    let (mut uncounted, waiting) = (uncounted_in(&survey), Stopwatch::start());
+    while !uncounted.is_empty() {
+        let count = uncounted.len();
+        ensure!(waiting.elapsed() < SIZING, "the nodes have yet to measure {count} of the spaces; run this again");
+        pause_after(&survey).await;
+        survey = Survey::take(client, Depth::Spaces).await;
+        uncounted = &uncounted & &uncounted_in(&survey);
+    }
+    Ok(survey)
+}
+
+/// Fails if some space would be left with one running owner. A node has to stop before another can start at its address.
+pub fn ensure_saving_goes_on(survey: &Survey, draft: &ClusterMap) -> Result<()> {
+    let is_displaced = |old: &&NodeInfo| draft.nodes.iter().any(|new| new.address == old.address && new.id != old.id);
+    let displaced = BTreeSet::from_iter(survey.answering().filter(is_displaced).map(|node| node.index));
+    for map in survey.in_force().into_iter().chain(survey.newest()) {
+        let down = &survey.silent_in(map) | &displaced;
+        for &node in displaced.iter().filter(|node| map.node(**node).is_some()) {
+            let others =
+                Vec::from_iter(down.iter().filter(|other| **other != node && map.may_share_a_space(node, **other)));
+            ensure!(
+                others.is_empty(),
+                "node {node} has to stop before a new node can start at its address, and the spaces that it shares with nodes \
+                 {others:?} would then save nothing; replace one node at a time, any dead one first, or give other addresses"
+            );
+        }
+    }
+    Ok(())
+}
 
 pub fn ensure_fit(usage: &Usage, before: &ClusterMap, after: &ClusterMap) -> Result<()> {
     let line = |(node, need)| {

@@ -11,10 +11,10 @@ use instep_net::{Client, read_cluster, write_cluster};
 use super::drafting::outrank;
 use super::proposing::{get_chosen, steady_map, take_turn};
 use super::reshape::interruptibly;
-use super::safeguards::ensure_fit;
+use super::safeguards::{ensure_fit, once_sized};
 use super::watching::see_through;
 use crate::exit::bad_input;
-use crate::operate::survey::{Depth, Survey, read_admin_key};
+use crate::operate::survey::{Survey, read_admin_key};
 use crate::output::{note, print};
 
 type Owners = [NodeIndex; OWNERS];
@@ -37,7 +37,7 @@ pub async fn run(
     let admin = read_admin_key(admin_key, &client.map()).context("only the cluster's admin moves spaces")?;
     interruptibly(async {
         let turn = take_turn(admin_key).await?;
-        let survey = Survey::take(client, Depth::Spaces).await;
+        let survey = once_sized(client).await.context("nothing was changed")?;
         let mut map = survey.require_newest()?.clone();
         // A repeat of an interrupted command must not move it once more.
         let is_moving = survey.in_force().is_some_and(|old| old.owners(&space) != map.owners(&space));

@@ -425,6 +425,7 @@ fn the_late_backup_of_a_node_in_the_map_brings_back_the_spaces_that_have_moved()
         let closure = cluster.status(0).closure;
         assert!(how == "never closed" || idle.iter().all(|space| !closure.closes(space)), "{how}");
         // No opening and no change of map takes them away.
+        let kept = cluster.status(1).kept_spaces;
         cluster.open();
         cluster.grow_to(7);
         cluster.restore_kept_spaces();
@@ -435,7 +436,10 @@ fn the_late_backup_of_a_node_in_the_map_brings_back_the_spaces_that_have_moved()
             assert_eq!(cluster.agree(*space), 2, "{how}");
         }
         for space in written {
-            cluster.assert_closed(*space);
+            // What it has passed on since its return, it has freed too.
+            if kept.contains(space) || !has_moved(&cluster, space) {
+                cluster.assert_closed(*space);
+            }
         }
     }
 }

@@ -1,0 +1,47 @@
+//! Giving up the copy of a space that has moved away while this node, or one of its new owners, was absent.
+//!
+//! No deletion reaches such a copy, and a former owner need not have a link to the present ones. So its driver asks them
+//! what they have. Once all three are current, the copy is as needless as at the end of a change with all present.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::{NodeIndex, SpaceId};
+
+use crate::{
+    ledger::Ledger,
+    log::Log,
+    status::{SpaceStatus, Status},
+};
+
+/// What a node has said of itself and its spaces.
+pub type OwnersWord = (Status, Vec<SpaceStatus>);
+
+/// The former spaces that only wait for their owners' word.
+pub(crate) fn awaiting_word(log: &Log, ledger: &Ledger) -> BTreeSet<SpaceId> {
+    let is_at_rest = ledger.confirmed && ledger.layout.extra_lane().is_none() && ledger.owed.is_empty();
+    if !is_at_rest || ledger.is_removed() || ledger.losses.may_hold_last_copies() {
+        return BTreeSet::new();
+    }
+    let is_former =
+        |space: &SpaceId| !ledger.place(*space).is_holder(ledger.me()) && !ledger.kept_spaces.contains_key(space);
+    log.spaces().into_iter().chain(ledger.leftovers.keys().copied()).filter(is_former).collect()
+}
+
+/// Those of which each owner has a current copy, payloads included.
+pub(crate) fn needless(log: &Log, ledger: &Ledger, words: &[OwnersWord]) -> BTreeSet<SpaceId> {
+    let is_sound = |status: &Status| {
+        let is_steady = status.confirmed && status.transition.is_none() && status.map == ledger.layout.map;
+        is_steady && !status.recovering && !status.has_loss && status.closure.is_empty()
+    };
+    let mut holders = BTreeMap::<_, BTreeSet<NodeIndex>>::new();
+    for (status, spaces) in words.iter().filter(|(status, _)| is_sound(status)) {
+        for space in spaces.iter().filter(|space| space.serving && space.lack.is_none() && !space.closed) {
+            holders.entry(space.space).or_default().insert(status.index);
+        }
+    }
+    let mut spaces = awaiting_word(log, ledger);
+    spaces.retain(|space| {
+        holders.get(space).is_some_and(|it| ledger.place(*space).owners().iter().all(|owner| it.contains(owner)))
+    });
+    spaces
+}
