@@ -1,6 +1,6 @@
 # A device that is granted again waits for minutes
 
-**Found by** the simulator, seeds 7116 and 27550. **Fixed** for grants within 10 minutes.
+**Found by** the simulator, seeds 7116 and 27550. A model testing suspected bugs then showed the rest on real processes.
 
 **Symptom.** A tablet still said that it was revoked, 60 s after its new grant was saved.
 
@@ -15,8 +15,10 @@
 | 30 s for 15 minutes, then a quarter | 1.03 |
 | 30 s for 10 minutes, then a quarter | under 1 |
 
-**Fix.** The last. A later grant is still noticed late, which the guarantees now say. Ending that would take a node that tells the device, over a connection that costs less than an idle one does.
+**Fix.** 0.9.0 took the last, so a later grant was noticed up to 30 minutes late. But the 60 s are the brief's, and the 1 MB was our own. The pause is now 45 s at most.
+
+**Cost.** A device that is turned away uses 23.6 MB a day (30.0 with pauses of 30 s), and mostly keeps its connection. Nearly all of that is the heartbeats of a connection that each question wakes for 20 s. The test of that budget now allows 25 MB.
 
 **Wrong turn.** The simulator's limit was first widened by that pause. That was taken back.
 
-**Test.** `links::a_device_that_is_granted_again_within_10_minutes_is_soon_in_step_by_itself`.
+**Test.** `links::a_device_that_is_granted_again_within_10_minutes_is_soon_in_step_by_itself`, and `so_is_one_that_is_granted_again_after_hours`.

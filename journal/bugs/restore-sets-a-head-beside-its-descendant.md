@@ -34,12 +34,12 @@
 | 8. E's batch was saved, and turned up in another object first. That put all of it in the outbox for a verdict, while E's object still had the older heads | The second half. Holding the batch on the list instead would have guarded one more path, and its descendants would have needed the same |
 | 9. E merged two branches, and the restore lost one. The heads then only shrank, and the device asked only when it saw a head that was new to it. One seed in 14,000 showed it. The first guess, a race with an ancestor's return, was wrong: the fault lay one frame before the failure | Wherever heads may go back, a head that disappears is a reason to ask |
 | 10. A listed change turned up saved beyond the heads that were being applied, and released its listed child. No seed showed it. It was suspected from the code, and a scenario then failed at the first try | Listed changes follow the rule of way 2, so the separate path for them is gone |
+| 11. After a rollback that began no era, the feed set a pinned object back, and the app edited it before the next pull. It was suspected in 0.9.0, and a scenario showed it at the first try | Asking about every changed pin would cost each return a round trip, and send it from its relay to an owner. But only a head within the held content can be an edit's ancestor, and the device sees that by itself. It asks only then, which costs a search of each such history |
 
 In way 8, E is neither listed nor among the heads until its object's heads come. The cluster has its batch by then.
 
 Listing at removal showed a fault in a check. A `sync` ended after its edit was listed, and the parent put the edit back in the outbox before that end was durable. The app was told in the right order, but the check looked at the later state. After a restore it now goes by the event, as it did for an app's retry.
 
-**Not proved.** The first half is still a matter of asking at the right times. One more order is suspected from reading the code: after a rollback that begins no era, an app may edit a pinned object whose heads have gone back, before the comparison.
-`cluster open` always begins an era, so that takes all disks rolled back unattended, which the guarantees exclude. Closing it would cost a round trip in every return with a changed pin.
+**Not proved.** The first half is still a matter of asking at the right times.
 
 **Tests.** `orphans::…` in the simulator, with planted bugs for both halves. Every seed checks that no head follows another.

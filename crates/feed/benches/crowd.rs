@@ -122,6 +122,7 @@ fn main() {
     let map = ClusterMap::new(&admin, (0..3).map(info).collect()).unwrap();
     let site = &mut Site {
         node: Node {
+            may_answer: true,
             store: Store::open(SimDisk::new(0).shared(), instep_store::Config::node(0)).unwrap(),
             recorder: Recorder::default(),
         },

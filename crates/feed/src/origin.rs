@@ -40,9 +40,9 @@ impl Origin<'_> {
     }
 
     /// Notes as of when the origin is known to have all that was saved in `space`.
-    pub fn vouch(&self, space: &mut Space) {
+    pub fn vouch(&self, space: &mut Space, now: Now) {
         let relayed = self.relays.get(space.id).map(|mirror| mirror.current_at());
-        space.current_at = relayed.or_else(|| self.node.current_at(space.id));
+        space.vouch(relayed.or_else(|| self.node.current_at(space.id)).unwrap_or(now));
     }
 
     pub fn is_member(&mut self, space: SpaceId, device: &DeviceId) -> Result<bool, End> {

@@ -38,13 +38,15 @@ struct Tablet {
     asked: BTreeMap<RequestId, Fetch>,
     last_request: RequestId,
     paused_until: Now,
+    /// How many trees it has last been told that the type has.
+    trees: u64,
 }
 
 impl Tablet {
     fn new() -> Self {
         let pages = (0..PAGES).map(|page| Fetch::page(Prefix(page << (64 - PAGES.ilog2())), 256 * PAGES));
         let wanted = pages.map(|(first, last)| Fetch::Page { first, last }).collect();
-        Self { wanted, asked: BTreeMap::new(), last_request: 0, paused_until: Now::MAX }
+        Self { wanted, asked: BTreeMap::new(), last_request: 0, paused_until: Now::MAX, trees: 0 }
     }
 
     fn next_request(&mut self, now: Now) -> Option<ToNode> {
@@ -66,6 +68,7 @@ impl Tablet {
                 self.wanted.push_front(self.asked.remove(&request).unwrap());
                 self.paused_until = now + Duration::from_millis(after_ms.into());
             }
+            ToDevice::Feed { ty, state: Some(state), .. } if ty == parts() => self.trees = state.trees,
             ToDevice::Ended { why, .. } => panic!("a stream has ended: {why:?}"),
             _ => {}
         }
@@ -99,7 +102,7 @@ impl Site {
         };
         let map = ClusterMap::new(&key(9), (0..3).map(info).collect()).unwrap();
         let store = Store::open(SimDisk::new(0).shared(), instep_store::Config::node(0)).unwrap();
-        let mut node = Node { store, recorder: Recorder::default() };
+        let mut node = Node { store, recorder: Recorder::default(), may_answer: true };
         for _ in 0..TREES {
             node.add_tree();
         }
@@ -197,4 +200,21 @@ fn a_node_that_is_offered_thrice_the_pulls_that_it_can_read_keeps_ending_widenin
     let mut site = Site::new("read what a device lacks", Duration::from_secs(3) / PAGES as u32);
     let ended = site.play(Duration::from_secs(400));
     assert!(ended >= 100, "{ended} have ended, with time for 133");
+}
+
+#[test]
+fn the_last_change_reaches_a_tablet_although_the_node_may_not_answer_at_its_flush() {
+    let mut site = Site::new("", STEP);
+    site.add_tablet();
+    for step in 0..250 {
+        if step == 120 {
+            site.node.add_tree();
+            site.feed.hear(site.node.recorder.take().unwrap(), site.now);
+        }
+        site.node.may_answer = !(120..124).contains(&step);
+        site.ports.heard(ConnId(0), site.now);
+        site.serve();
+        site.now += STEP;
+    }
+    assert_eq!(site.tablets[0].trees, TREES as u64 + 1);
 }

@@ -431,6 +431,7 @@ impl Mirror {
                     let readers = std::mem::take(&mut self.long_readers).into_iter();
                     self.events.extend(readers.map(|(conn, channel)| Event::Disordered(conn, channel)));
                 }
+                space.vouch(self.current_at());
                 self.events.push(Event::Advanced);
             }
             Down::Answer(answer) => self.take_answer(answer),

@@ -77,7 +77,7 @@ impl Session {
                 }
             }
             if let Some(space) = spaces.get(self.space) {
-                origin.vouch(space);
+                origin.vouch(space, now);
             }
             self.barriers.pop_front();
             self.token = token;

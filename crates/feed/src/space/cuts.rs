@@ -24,13 +24,33 @@ pub(crate) struct Mark {
     pub taken_at: Now,
 }
 
-/// Oldest first, each with the time of its last use.
+#[derive(Debug)]
+struct Times {
+    used_at: Now,
+    /// The cut has all that was saved before this time, on any owner.
+    current_at: Now,
+}
+
+/// Oldest first.
 #[derive(Debug, Default)]
-pub(crate) struct Cuts(VecDeque<(Arc<Mark>, Now)>);
+pub(crate) struct Cuts(VecDeque<(Arc<Mark>, Times)>);
 
 impl Cuts {
     pub fn push(&mut self, offset: Offset, cut: Cut, now: Now) {
-        self.0.push_back((Arc::new(Mark { offset, cut, taken_at: now }), now));
+        let times = Times { used_at: now, current_at: self.current_at(offset) };
+        self.0.push_back((Arc::new(Mark { offset, cut, taken_at: now }), times));
+    }
+
+    /// Takes in that the newest has all that was saved before `time`.
+    pub fn vouch_for_newest(&mut self, time: Now) {
+        if let Some((_, times)) = self.0.back_mut() {
+            times.current_at = times.current_at.max(time);
+        }
+    }
+
+    /// All that was saved before the time that it gives lies at or before `offset`.
+    pub fn current_at(&self, offset: Offset) -> Now {
+        self.count_to(offset).checked_sub(1).map_or(Now::ZERO, |last| self.0[last].1.current_at)
     }
 
     pub fn oldest(&self) -> Option<&Arc<Mark>> {
@@ -66,17 +86,17 @@ impl Cuts {
         Ok(later.take_while(|later| later.taken_at < end).last().unwrap_or(mark).clone())
     }
 
-    /// For how long `mark` has been out of date.
+    /// For how long this node has had a later cut than `mark`.
     pub fn age(&self, mark: &Mark, now: Now) -> Duration {
         self.0.get(self.count_to(mark.offset)).map_or(Duration::ZERO, |(next, _)| now.saturating_sub(next.taken_at))
     }
 
     /// Drops the old ones that no round has ended at lately.
     pub fn sweep(&mut self, now: Now) {
-        if let Some((_, used_at)) = self.0.iter_mut().find(|(mark, _)| Arc::strong_count(mark) > 1) {
-            *used_at = now;
+        if let Some((_, times)) = self.0.iter_mut().find(|(mark, _)| Arc::strong_count(mark) > 1) {
+            times.used_at = now;
         }
-        while self.0.len() > MOST_CUTS || self.0.len() > 1 && now >= self.0[0].1 + LINGER {
+        while self.0.len() > MOST_CUTS || self.0.len() > 1 && now >= self.0[0].1.used_at + LINGER {
             self.0.pop_front();
         }
     }

@@ -44,8 +44,6 @@ pub(crate) struct Space {
     pub changed_at: Now,
     /// Until when it may be served without asking the node again.
     pub ready_until: Now,
-    /// See [`crate::seam::Source::current_at`].
-    pub current_at: Option<Now>,
     pub(super) followed_at: Now,
     /// How many types it had when it was last followed. This node has given nobody a cursor for the later ones.
     pub(super) followed_types: usize,
@@ -68,17 +66,23 @@ impl Space {
             unstated,
             changed_at: now,
             ready_until,
-            current_at: None,
             followed_at: now,
             followed_types: 0,
             reordered_at,
         }
     }
 
-    /// How long ago the heads at `mark` are known to have been all that was saved. A node that is cut off from the other
-    /// owners takes no new cuts, so the age of its last barrier counts too.
+    /// How long ago the heads at `mark` are known to have been all that was saved. Only a barrier shows that: a node
+    /// that is cut off, paused or late takes its next cut long after the next change was saved.
     pub fn age_of_heads(&self, mark: &Mark, now: Now) -> Duration {
-        self.cuts.age(mark, now).max(now.saturating_sub(self.current_at.unwrap_or(now)))
+        now.saturating_sub(self.cuts.current_at(mark.offset))
+    }
+
+    /// Takes in that the histories have all that was saved before `time`. So has the newest cut, unless a change follows it.
+    pub fn vouch(&mut self, time: Now) {
+        if self.unstated.is_empty() {
+            self.cuts.vouch_for_newest(time);
+        }
     }
 
     /// On an owner, sees to it that the newest cut has all the changes shown so far.
@@ -99,6 +103,7 @@ impl Space {
             self.log.id = LogId { node: own.node, boot: own.boot };
         }
         self.cuts.push(offset, cut, now);
+        self.vouch(source.current_at(self.id).unwrap_or(now));
         Ok(())
     }
 

@@ -24,7 +24,7 @@ const UNFOLLOWED_SHARE: usize = 6;
 #[derive(Debug, Default)]
 pub(crate) struct Spaces {
     spaces: BTreeMap<SpaceId, Space>,
-    /// The followed spaces that have changed since the last flush.
+    /// The followed spaces that have changed since a flush last took a cut in them.
     changed: BTreeSet<SpaceId>,
     /// As of the last [`Spaces::tidy`].
     pub memory_bytes: usize,
@@ -101,10 +101,8 @@ impl Spaces {
 
     /// Takes a cut in each space that devices follow, if it has changed.
     pub fn take_cuts(&mut self, source: &dyn Source, now: Now) {
-        for id in std::mem::take(&mut self.changed) {
-            // Where the node may not answer, the sessions are about to end.
-            _ = self.get(id).map(|space| space.take_cut(source, now));
-        }
+        // A node that may not answer now may again before any session has noticed.
+        self.changed.retain(|id| self.spaces.get_mut(id).is_some_and(|space| space.take_cut(source, now).is_err()));
     }
 
     /// The spaces that nobody has followed for a while.

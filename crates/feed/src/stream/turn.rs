@@ -36,7 +36,7 @@ impl Turn<'_, '_> {
     pub fn is_ready(&mut self) -> Result<bool, Failure> {
         if self.now >= self.space.ready_until {
             let origin = self.visit.origin()?;
-            origin.vouch(self.space);
+            origin.vouch(self.space, self.now);
             match origin.standing(self.space.id, None) {
                 Standing::Ended(why) => return Err(why.into()),
                 Standing::Waiting => return Ok(false),

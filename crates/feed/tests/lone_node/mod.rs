@@ -11,6 +11,7 @@ pub const SPACE: SpaceId = SpaceId([1; 32]);
 pub struct Node {
     pub store: Store,
     pub recorder: Recorder,
+    pub may_answer: bool,
 }
 
 impl Node {
@@ -37,7 +38,7 @@ impl Node {
 
 impl Source for Node {
     fn store(&self, _: SpaceId) -> Result<&Store, End> {
-        Ok(&self.store)
+        self.may_answer.then_some(&self.store).ok_or(End::Unavailable)
     }
 
     fn last_changes(&self, space: SpaceId) -> Vec<(TypeName, Offset)> {

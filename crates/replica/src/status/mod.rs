@@ -61,7 +61,9 @@ impl Parts<'_> {
             && !core.store.needs_scrub()
             && self.local.outbox().changes.is_empty()
             && types.all(|(ty, summary)| is_followed(ty, summary.trees) && trees.pending(core, ty) == 0);
-        following.beat().filter(|_| is_whole).map(|beat| beat.at + 3 * core.beat() + BEAT_GRACE)
+        // A beat may have waited in a socket while the device slept. Only the usual time on the link does not count.
+        let beat_at = following.beat().filter(|_| is_whole)?.at.min(following.current_at() + core.links.lag());
+        Some(beat_at + 3 * core.beat() + BEAT_GRACE)
     }
 }
 

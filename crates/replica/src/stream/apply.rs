@@ -3,14 +3,14 @@
 //! A frame's cursor is written with its last item, so the cursor never describes data that is not there. A frame that is
 //! cut off halfway comes again, and applying an item twice changes nothing.
 
-use instep_model::{Change, TypeName};
+use instep_model::{Change, Heads, TypeName};
 use instep_store::{Foreseen, HeadsRun};
 use instep_wire::{ToDevice, Told, TreeRef};
 
 use super::{
     Following, Phase, Position, Stream, brief,
     cover::Cover,
-    doubts::{Next, Setback},
+    doubts::{Next, Setback, goes_back},
     following::Fault,
     inbox::{Arrival, SIGNATURE_COST},
     phase::Subscription,
@@ -147,7 +147,7 @@ fn apply(
     let has_doubts = match setback {
         Setback::None => may_have_own_changes(local, &ty) && !ty.is_members(),
         Setback::Unannounced | Setback::OfHeads => {
-            may_have_own_changes(local, &ty) || !local.refused().changes.is_empty()
+            may_have_own_changes(local, &ty) || !local.refused().changes.is_empty() || local.trees().keeps_any(&ty)
         }
         Setback::OfContent => true,
     };
@@ -218,6 +218,13 @@ impl Batch<'_> {
         let may_have_changes = outbox.types.contains_key(self.ty) || !refused.changes.is_empty();
         if may_have_changes && run.trees().iter().any(has_changes) {
             return Ok(false);
+        }
+        let trees = self.local.trees();
+        for &(tree, head) in run.trees().iter().filter(|(tree, _)| trees.pins().has(*tree)) {
+            let stub = trees.look_up(core, self.ty, TreeRef::Id(tree))?;
+            if stub.is_some_and(|stub| goes_back(core, self.local, self.ty, &stub, &Heads::one(head))) {
+                return Ok(false);
+            }
         }
         self.move_heads(core, Move::Run(run))
     }

@@ -15,10 +15,10 @@ const APPEAL_PATIENCE: Duration = Duration::from_secs(2);
 const APPEAL_FRAME_BYTES: usize = 256 << 10;
 /// A device is often started before its grant, and a wrong revocation is soon undone.
 const GRANT_IS_LIKELY_FOR: Duration = Duration::from_secs(600);
-/// Meanwhile it pauses this long at most, so that it is in step within a minute of the grant.
+/// Meanwhile it pauses this long at most.
 const EARLY_PAUSE: Duration = Duration::from_secs(30);
-/// A revoked device may stay switched on for months. `sync` and `wake` ask again at once.
-const LONGEST_PAUSE: Duration = Duration::from_secs(1800);
+/// However late its grant comes, it is to be in step within a minute. `sync` and `wake` ask again at once.
+const LONGEST_PAUSE: Duration = Duration::from_secs(45);
 
 /// The last denial, unless a node has admitted the device since.
 #[derive(Debug, Default)]

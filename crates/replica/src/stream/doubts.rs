@@ -38,7 +38,8 @@ const FEW_QUEUED: usize = 16;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Setback {
     None,
-    /// Anything, but there is no sign of a restore. So only trees with changes of this device are asked about.
+    /// Anything, but there is no sign of a restore. So only trees with changes of this device are asked about, and
+    /// those whose new heads lie within their held content.
     Unannounced,
     /// Its heads, and so what refused changes follow.
     OfHeads,
@@ -150,7 +151,8 @@ impl Places {
         let queued = outbox.of_tree(stub.id).map(|(_, queued)| queued.id);
         let mut queued = queued.take_while(|_| is_in_doubt).filter(|id| !heads.has(id)).peekable();
         let is_edited = queued.peek().is_some() && local.trees().wants(ty, stub.id);
-        let may_set_back = setback == Setback::OfContent || setback == Setback::Unannounced && is_edited;
+        let may_set_back = setback == Setback::OfContent
+            || setback == Setback::Unannounced && (is_edited || goes_back(core, local, ty, stub, heads));
         let held = Vec::from_iter(stub.held.heads.difference(heads).filter(|_| may_set_back));
         let has_detached = queued.peek().is_some() && outbox.has_detached(stub.id);
         if has_detached || setback != Setback::None && local.refused().has_tree(stub.id) {
@@ -267,16 +269,19 @@ fn doubtful_move(
     let Step::Ready { tree, told: told @ (Told::Heads(_) | Told::Difference(_)), .. } = step else {
         return Ok(None);
     };
+    let mut first = TreeId::default();
+    first.0[..8].copy_from_slice(&tree.prefix().0.to_be_bytes());
     let has_changes = || {
-        let mut first = TreeId::default();
-        first.0[..8].copy_from_slice(&tree.prefix().0.to_be_bytes());
         let queued = local.outbox().types.get(ty).and_then(|queued| queued.trees.range(first..).next().copied());
         let listed = local.refused().next_tree(Bound::Included(first)).filter(|_| setback != Setback::None);
         let refused = local.refused().next_in_doubt(first).into_iter().chain(listed);
         queued.into_iter().chain(refused).any(|next| next.prefix() == tree.prefix())
     };
-    let stub =
-        if setback == Setback::OfContent || has_changes() { local.trees().look_up(core, ty, *tree)? } else { None };
+    let is_pinned =
+        || local.trees().pins().of_type(ty).range(first..).next().is_some_and(|it| it.prefix() == tree.prefix());
+    let may_go_back = setback == Setback::Unannounced && (local.trees().selects(ty) || is_pinned());
+    let is_in_doubt = setback == Setback::OfContent || has_changes();
+    let stub = if is_in_doubt || may_go_back { local.trees().look_up(core, ty, *tree)? } else { None };
     // The first heads of a tree that is only in the outbox or on the refused list can follow its changes too.
     let stub = stub.or_else(|| match *tree {
         TreeRef::Id(id) if local.outbox().trees.contains_key(&id) || local.refused().has_tree(id) => {
@@ -291,6 +296,15 @@ fn doubtful_move(
             _ => return None,
         };
         // A purge covers all.
-        (heads != stub.known && !heads.has_purge_of(stub.id)).then_some((stub, heads))
+        let is_move = heads != stub.known && !heads.has_purge_of(stub.id);
+        (is_move && (is_in_doubt || goes_back(core, local, ty, &stub, &heads))).then_some((stub, heads))
     }))
+}
+
+/// Whether the held content goes on beyond one of a tree's new `heads`. An edit would then be shown beside that ancestor.
+pub(super) fn goes_back(core: &Core, local: &Local, ty: &TypeName, stub: &Stub, heads: &Heads) -> bool {
+    let new = Vec::from_iter(heads.difference(&stub.known).filter(|head| !stub.held.heads.has(head)));
+    // Content that cannot be read is dropped.
+    stub.held.last.is_some()
+        && core.store.missing(local.id(), ty, stub.id, &stub.held, &new).is_ok_and(|missing| missing.len() < new.len())
 }

@@ -5,6 +5,7 @@
 //! | `phase` | the session: dialling, opening or following. This file takes it from one to the next |
 //! | `position`, `claims` | where the device has got to, and how a subscription says so |
 //! | `denial` | what follows if the cluster says that the device is no member |
+//! | `recheck` | whether the owners are still out of reach when the app asks |
 //! | `inbox` | queues frames; `steps`, `signatures`, `resolve` and `brief` read and check them |
 //! | `apply` | gives their items to the trees; `cover` and `doubts` work out what heads cover |
 //! | `following` | a stream that has begun: each type's state, and the `requests` that are open |
@@ -27,6 +28,7 @@ mod inbox;
 mod lacking;
 mod phase;
 mod position;
+mod recheck;
 mod requests;
 mod resolve;
 mod signatures;
@@ -45,6 +47,7 @@ use self::{
     lacking::Lacking,
     phase::{Line, Opening, Phase},
     position::Position,
+    recheck::Recheck,
 };
 pub(crate) use self::{
     following::{Beat, Following},
@@ -88,6 +91,7 @@ pub(crate) struct Stream {
     space: SpaceId,
     phase: Phase,
     route: Route,
+    recheck: Recheck,
     position: Position,
     admission: Admission,
     guesses: Guesses,
@@ -106,6 +110,7 @@ impl Stream {
             space,
             phase: Phase::Idle,
             route: Route::new(core, space),
+            recheck: Recheck::default(),
             position: Position::new(space),
             admission: Admission::default(),
             guesses: Guesses::default(),

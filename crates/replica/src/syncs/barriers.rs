@@ -37,13 +37,15 @@ struct Outlook {
     tokens: u64,
     /// How many look-ups have passed.
     look_ups: u64,
-    is_out_of_reach: bool,
+    /// The calls up to this time can get no answer.
+    hopeless_to: Option<Now>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Barriers {
-    /// The highest token that a caller has been given.
+    /// The highest token that a caller has been given, and when that last was.
     wanted: u64,
+    wanted_at: Now,
     /// The highest that all types have passed, in any session.
     passed: u64,
     told: Outlook,
@@ -52,6 +54,7 @@ pub(super) struct Barriers {
 impl Barriers {
     pub fn ask(&mut self, token: u64, call: Call, now: Now) -> Barrier {
         self.wanted = token;
+        self.wanted_at = now;
         Barrier { token, call, asked_at: now }
     }
 
@@ -60,14 +63,19 @@ impl Barriers {
         self.wanted >= token
     }
 
+    /// The time of the last call, unless it has passed.
+    pub fn last_call(&self) -> Option<Now> {
+        (self.passed < self.wanted).then_some(self.wanted_at)
+    }
+
     /// Whether anything has happened since the last call that a waiting caller should look at.
-    pub fn have_moved(&mut self, core: &Core, stream: &Stream, look_ups: u64, is_out_of_reach: bool) -> bool {
+    pub fn have_moved(&mut self, core: &Core, stream: &Stream, look_ups: u64, hopeless_to: Option<Now>) -> bool {
         if self.passed >= self.wanted {
             return false;
         }
         let following = stream.following().filter(|_| !core.store.needs_scrub());
         let tokens = following.iter().flat_map(|it| it.types().keys().map(|ty| it.passed_by(core, ty))).sum();
-        let outlook = Outlook { tokens, look_ups, is_out_of_reach };
+        let outlook = Outlook { tokens, look_ups, hopeless_to };
         let passed = following.map_or(0, |following| following.passed_by_all(core));
         let has_moved = passed > self.passed || outlook != self.told;
         self.passed = self.passed.max(passed);
@@ -80,14 +88,14 @@ impl Barriers {
         core: &Core,
         stream: &Stream,
         (barrier, ty): (Barrier, Option<&TypeName>),
-        is_out_of_reach: bool,
+        hopeless_to: Option<Now>,
     ) -> Passage {
         let following = stream.following().filter(|_| !core.store.needs_scrub());
         let passed = following.zip(ty).map_or(0, |(following, ty)| following.passed_by(core, ty));
         let link = stream.conn().and_then(|conn| core.links.open.get(&conn));
         if self.passed.max(passed) >= barrier.token {
             Passage::Passed
-        } else if is_out_of_reach {
+        } else if hopeless_to >= Some(barrier.asked_at) {
             Passage::OutOfReach
         } else if link.is_some_and(|link| link.up && link.heard > barrier.asked_at) {
             Passage::Awaited

@@ -143,22 +143,23 @@ impl Syncs {
         if self.look_ups.has_passed(object, barrier.call) && !core.store.needs_scrub() {
             return Passage::Passed;
         }
-        self.barriers.passage(core, stream, (barrier, ty), self.is_out_of_reach(core, stream))
+        self.barriers.passage(core, stream, (barrier, ty), self.hopeless_to(core, stream))
     }
 
     /// Tells those who wait for one when it is worth looking again. Call it with nothing uncommitted.
     pub fn report_barriers(&mut self, core: &mut Core, local: &Local, stream: &Stream) {
-        if self.barriers.have_moved(core, stream, self.look_ups.passes, self.is_out_of_reach(core, stream)) {
+        if self.barriers.have_moved(core, stream, self.look_ups.passes, self.hopeless_to(core, stream)) {
             core.tell(Event::Barrier { space: local.id() });
         }
     }
 
-    fn is_out_of_reach(&self, core: &Core, stream: &Stream) -> bool {
-        stream.is_shut_out()
+    /// The time up to which the calls that wait for one can get no answer for now.
+    fn hopeless_to(&self, core: &Core, stream: &Stream) -> Option<Now> {
+        let takes_nothing = stream.is_shut_out()
             || core.pace == Pace::Paused
-            || stream.route().has_every_owner_failed() && !stream.is_subscribed()
             || core.room.level() == Level::Nothing
-            || self.aftermath.is_held() && self.aftermath.is_final
+            || self.aftermath.is_held() && self.aftermath.is_final;
+        if takes_nothing { Some(Now::MAX) } else { stream.out_of_reach_since() }
     }
 }
 
@@ -331,6 +332,9 @@ impl Syncs {
     fn ask_for_barrier(&mut self, core: &mut Core, local: &Local, stream: &mut Stream) {
         let is_called = self.waiters.values().any(|waiter| waiter.barrier.is_none());
         if !stream.is_subscribed() {
+            if let Some(called_at) = self.barriers.last_call() {
+                stream.recheck(core, called_at);
+            }
             if is_called && stream.conn().is_none() && stream.is_denied() && core.pace != Pace::Paused {
                 stream.ask_again();
                 core.clock.wake(stream.route().outage.until);

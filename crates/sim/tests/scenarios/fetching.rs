@@ -68,6 +68,46 @@ fn a_fetch_learns_that_no_node_is_in_reach_and_passes_once_one_is() {
     world.wait_until("the barrier is passed", secs(15), |world| world.has_fetched(tablet));
 }
 
+#[test]
+fn a_fetch_does_not_go_by_the_dials_that_failed_before_it() {
+    for (outage, place) in (15..24).zip((0..3).cycle()) {
+        let (mut world, space, owners) = cluster(Options::small(3));
+        let (office, tablet) = (world.join(space, &["photo"]), world.join(space, &["order"]));
+        world.sync(tablet);
+        world.isolate(tablet);
+        let photo = fill(&mut world, office, "photo", 1, None)[0];
+        world.run_for(secs(outage));
+        let gives_up = |world: &World, barrier| {
+            world.replica(tablet).passage(space, barrier, photo).unwrap() == Passage::OutOfReach
+        };
+        let offline = world.start_fetch(tablet, photo).unwrap();
+        world.wait_until("the tablet gives up", ms(3500), |world| gives_up(world, offline));
+
+        world.reconnect(tablet);
+        world.reach_only(tablet, owners[place]);
+        let online = world.start_fetch(tablet, photo).unwrap();
+        world.wait_until("the barrier is passed", secs(3), |world| {
+            assert!(!gives_up(world, online));
+            world.has_fetched(tablet)
+        });
+    }
+}
+
+#[test]
+fn a_fetch_gives_up_on_an_owner_that_answers_and_cannot_serve() {
+    let (mut world, space, [_, others @ ..]) = cluster(Options::small(3));
+    let tablet = world.join(space, &["order"]);
+    let order = fill(&mut world, tablet, "order", 1, None)[0];
+    for owner in others {
+        world.crash(owner, Crash::Kill);
+    }
+    world.run_for(secs(30));
+    let barrier = world.start_fetch(tablet, order).unwrap();
+    world.wait_until("the tablet gives up", secs(5), |world| {
+        world.replica(tablet).passage(space, barrier, order).unwrap() == Passage::OutOfReach
+    });
+}
+
 /// A tablet that selects orders, and has missed 12 s of its link.
 struct Behind {
     world: World,

@@ -247,14 +247,14 @@ fn an_idle_device_finds_out_that_its_node_is_silent_and_its_first_write_does_not
 }
 
 #[test]
-fn a_revoked_device_uses_under_1_mb_a_day_and_finds_out_when_it_is_let_in_again() {
+fn a_revoked_device_uses_under_25_mb_a_day_and_finds_out_when_it_is_let_in_again() {
     let (mut world, space, _) = cluster(Options::large(4));
     let tablet = world.join(space, &["order"]);
     world.sync(tablet);
     world.grant(&[tablet], None);
     let first_hours = megabytes_a_day(&mut world, tablet, secs(7200)) / 12.0;
     let used = first_hours + megabytes_a_day(&mut world, tablet, secs(7200)) * 11.0 / 12.0;
-    assert!(used < 1.0, "{used} MB, {first_hours} of them in the first two hours");
+    assert!(used < 25.0, "{used} MB, {first_hours} of them in the first two hours");
     let grant = world.grant(&[tablet], Some(Role::Writer));
     world.wait_saved(grant);
     world.call(tablet, |replica, now| replica.wake(now));
@@ -263,14 +263,23 @@ fn a_revoked_device_uses_under_1_mb_a_day_and_finds_out_when_it_is_let_in_again(
 
 #[test]
 fn a_device_that_is_granted_again_within_10_minutes_is_soon_in_step_by_itself() {
+    grant_again_after(secs(420), secs(31));
+}
+
+#[test]
+fn so_is_one_that_is_granted_again_after_hours() {
+    grant_again_after(secs(7200), secs(46));
+}
+
+fn grant_again_after(time: Duration, limit: Duration) {
     let (mut world, space, _) = cluster(Options::large(4));
     let tablets = [(); 4].map(|()| world.join(space, &["order"]));
     world.settle();
     world.grant(&tablets, None);
-    world.run_for(secs(420));
+    world.run_for(time);
     for tablet in tablets {
         world.grant(&[tablet], Some(Role::Writer));
-        world.wait_until("it is in step", secs(31), |world| world.status(tablet).in_step);
+        world.wait_until("it is in step", limit, |world| world.status(tablet).in_step);
     }
 }
 

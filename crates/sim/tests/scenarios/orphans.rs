@@ -357,3 +357,33 @@ fn a_late_verdict_on_a_listed_edit_does_not_set_the_next_beside_older_heads() {
 fn nor_does_a_retry_after_that_verdict() {
     save_a_listed_edit(true);
 }
+
+#[test]
+fn an_edit_just_after_an_unannounced_rollback_has_set_its_object_back_is_not_shown_beside_its_ancestor() {
+    let (mut world, space, _) = cluster(Options::small(0));
+    let (office, crew) = (world.join(space, &["order"]), world.join(space, &[]));
+    let order = world.create(office, "order");
+    world.settle();
+    world.select_with_on_demand(crew, &[], &["order"]);
+    world.call(crew, |replica, now| replica.pin(space, order.object, true, now)).unwrap();
+    world.settle();
+    let backup = world.back_up_cluster();
+    let ancestor = world.edit(office, order.object);
+    world.settle();
+    world.isolate(office);
+    world.edit(crew, order.object);
+    world.sync(crew);
+    world.crash(crew, Crash::Kill);
+    world.drop_connections(office, None);
+    world.restore_cluster(&backup);
+    world.heal();
+    world.run_for(secs(15));
+    world.sync(office);
+
+    world.set_link(crew, link(10.0, 400));
+    world.start(crew);
+    world.run_until(secs(10), |world| world.heads(crew, order.object).has(&ancestor));
+    let edit = world.edit(crew, order.object);
+    assert_eq!(world.heads(crew, order.object), Heads::one(edit));
+    world.settle();
+}

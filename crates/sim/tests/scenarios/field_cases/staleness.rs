@@ -97,3 +97,45 @@ fn the_time_that_a_beat_has_spent_on_the_link_counts_too() {
         assert!(age(&world, reader) <= 2 * delay + secs(2), "at a delay of {delay:?}: {status:?}");
     }
 }
+
+#[test]
+fn a_round_that_is_finished_after_a_partition_is_as_old_as_its_goal() {
+    let (mut world, space, [site, second, third]) = cluster(Options::large(5));
+    let (writer, reader) = (world.join(space, &["order"]), world.join(space, &["order"]));
+    world.reach_only(reader, site);
+    world.reach_only(writer, second);
+    world.set_link(reader, crate::link(0.4, 50));
+    world.sync(reader);
+    world.crash(reader, Crash::Kill);
+    fill(&mut world, writer, "order", 600, Some(1000));
+    world.start(reader);
+    world.wait_until("it is catching up", secs(20), |world| world.status(reader).counts.present > 0);
+    world.separate(site, &[second, third]);
+    fill(&mut world, writer, "order", 400, Some(1000));
+    let saved_at = world.now();
+    world.run_for(secs(30));
+
+    world.reconnect(site);
+    world.wait_until("it has all orders", secs(60), |world| {
+        let status = world.status(reader);
+        let is_truthful = !status.in_step && status.time_behind.is_none_or(|age| age >= world.now() - saved_at);
+        assert!(is_truthful || status.counts.present == 1000, "{status:?}");
+        status.counts.present == 1000
+    });
+}
+
+#[test]
+fn beats_that_have_waited_for_a_sleeping_device_do_not_put_it_in_step() {
+    let (mut world, space, _) = cluster(Options::small(6));
+    let reader = world.join(space, &["order"]);
+    world.run_for(secs(60));
+    assert!(world.status(reader).in_step);
+    let mut first = None;
+    world.intercept(reader, move |message| {
+        if let instep_wire::ToDevice::Beat { stamp, .. } = message {
+            *stamp = *first.get_or_insert(*stamp);
+        }
+    });
+    world.run_for(secs(10));
+    assert!(!world.status(reader).in_step);
+}
