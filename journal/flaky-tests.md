@@ -38,3 +38,17 @@ So the load probably decides how far behind each is when its link goes. The test
 
 Its seed is fixed, but coverage steers it. After unrelated changes it found a panic in a look-up, on a group's index with no entry. That takes damage with a right checksum.
 The look-up now leaves such a group to a cursor, and the input is in `fuzz/regressions`.
+
+## A peak of memory that counted glibc's spare blocks
+
+`a_gigabyte_resumes_in_bounded_memory…` failed one run of CI, with 102 MB against its limit of 100. It has three nodes and two devices in one process.
+
+| | runs | peak, MiB |
+|---|---|---|
+| as it was | 8 | 77 to 87 |
+| with one arena in glibc | 6 | 55 to 57 |
+| the same, on two busy cores | 5 | 61 to 63 |
+| the same, with slow fsyncs and stalled writes | 4 | 54 to 60 |
+
+24 MiB of each is the program's code. So about 30 are in use, and what varied was freed memory, which glibc keeps apart for each thread. Real nodes do not use that allocator.
+The test now runs with one arena, and its limit has come down by about what that saves, to 80 MB.

@@ -7,8 +7,9 @@
 mod site;
 
 use std::{
-    fs,
+    env, fs,
     io::{self, Read},
+    process::Command,
     sync::Arc,
     time::Duration,
 };
@@ -23,6 +24,8 @@ use tokio::sync::Semaphore;
 const HUGE_BYTES: u64 = 1_000_000_000;
 /// What five seconds bring at 100 Mbit/s.
 const BYTES_PER_CONNECTION: u64 = 62_500_000;
+const MEMORY_BYTES: u64 = 80_000_000;
+const ARENAS: &str = "MALLOC_ARENA_MAX";
 const PATIENCE: Duration = Duration::from_secs(600);
 
 /// Drops each connection after [`BYTES_PER_CONNECTION`], and takes a permit for each new one.
@@ -57,6 +60,11 @@ fn peak_memory_bytes() -> u64 {
 #[test]
 #[ignore = "needs 5 GB of disk"]
 fn a_gigabyte_resumes_in_bounded_memory_and_holds_up_none_of_a_thousand_small_objects() {
+    // glibc keeps freed memory apart for each thread, and how many threads five programs start is a matter of chance.
+    if env::var_os(ARENAS).is_none_or(|arenas| arenas != "1") {
+        let again = Command::new(env::current_exe().unwrap()).arg("--ignored").env(ARENAS, "1").status();
+        return assert!(again.unwrap().success());
+    }
     let site = Site::start();
     let (_office, writer) = site.open("office", only(["file"]));
     create_many(&writer, "file", 500);
@@ -79,5 +87,5 @@ fn a_gigabyte_resumes_in_bounded_memory_and_holds_up_none_of_a_thousand_small_ob
     // Reading checks each chunk against the hash in the signed change.
     assert_eq!(io::copy(&mut reader.bytes(huge.id).unwrap().unwrap(), &mut io::sink()).unwrap(), HUGE_BYTES);
     let peak = peak_memory_bytes();
-    assert!(peak < HUGE_BYTES / 10, "three nodes and two devices took {peak} bytes of memory");
+    assert!(peak < MEMORY_BYTES, "three nodes and two devices took {peak} bytes of memory");
 }
