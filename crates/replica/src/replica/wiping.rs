@@ -48,7 +48,7 @@ impl Replica {
     }
 
     pub(super) fn wipe(&mut self) {
-        let Self { core, wiping, .. } = self;
+        let Self { core, wiping, spaces, .. } = self;
         // The end of a job brings the next turn, and the scrub goes first since it may drop what is in the way.
         let awaits_room = core.room.level() < Level::Content && core.store.is_flushing();
         if !core.store.is_wiping() || core.is_backlogged() || awaits_room {
@@ -73,6 +73,10 @@ impl Replica {
                     core.outputs.push_back(Output::Job(job));
                     Ok(Wiped::Some)
                 }
+                // Tables may have rows of the strays, whose erasure goes unheeded from now on.
+                wiped @ (Wiped::Copying(space) | Wiped::Dropped(space, _)) if spaces.contains_key(&space) => {
+                    spaces[&space].local().trees().note_erasure(core).map(|()| wiped)
+                }
                 // What is copied is in the commits too, which must not take the room for the rest.
                 moved @ Wiped::Moved(..) if core.room.is_crowded_by(core.store.unflushed_bytes()) => {
                     core.store.flush_next();
@@ -83,13 +87,13 @@ impl Replica {
         });
         match wiped {
             Ok(Wiped::Nothing) => return,
-            Ok(Wiped::Some | Wiped::Zeroing(_) | Wiped::Round { was_full: true }) => {}
+            Ok(Wiped::Some | Wiped::Zeroing(_) | Wiped::Copying(_) | Wiped::Round { was_full: true }) => {}
             Ok(Wiped::Moved(space, trees)) => {
-                self.spaces.entry(space).and_modify(|space| space.note_stored_anew(core, &trees));
+                spaces.entry(space).and_modify(|space| space.note_stored_anew(core, &trees));
             }
             Ok(Wiped::Dropped(space, ty)) => {
                 tracing::warn!(%ty, "the disk has no room to wipe erased content, so all of this type is fetched again");
-                self.spaces.entry(space).and_modify(|it| it.take_damage(core, &[Damage::Content { space, ty }]));
+                spaces.entry(space).and_modify(|it| it.take_damage(core, &[Damage::Content { space, ty }]));
                 self.agenda.stir(space);
             }
             Ok(Wiped::Round { was_full: false }) => wiping.next_at = core.clock.now + PAUSE,

@@ -14,18 +14,18 @@ impl Store {
         self.index.catalog.get(task.number).map(|state| (state.space, state.ty.clone()))
     }
 
-    pub(super) fn begin_copying(&mut self, task: Task) -> Result<()> {
+    pub(super) fn begin_copying(&mut self, task: Task) -> Result<Wiped> {
         task.remove(&mut self.index);
-        let Some((space, ty)) = self.type_of(task) else { return Ok(()) };
+        let Some((space, ty)) = self.type_of(task) else { return Ok(Wiped::Some) };
         self.cut_off_uncommitted(task.number)?;
         if self.content_bytes(space, &ty) == 0 {
-            return self.drop_type(task, space, &ty);
+            return self.drop_type(task, space, &ty).map(|()| Wiped::Copying(space));
         }
         let offset = self.begin_content_file(space, &ty)?;
         self.index.retire_dictionary(task.number)?;
         self.index.set_strays(task.number, false);
         self.plan(Task { kind: Kind::Copying, offset, ..task }, &TreeId::default().0);
-        Ok(())
+        Ok(Wiped::Copying(space))
     }
 
     pub(super) fn go_on_copying(&mut self, task: Task, first: TreeId, most_copy_bytes: u64) -> Result<Wiped> {

@@ -57,6 +57,8 @@ pub enum Wiped {
     Some,
     /// This job writes the zeros. Run it even if the commit fails.
     Zeroing(Job),
+    /// It has begun to copy a type of this space, which no longer counts as [having strays](Store::has_strays).
+    Copying(SpaceId),
     /// It has stored these trees' histories anew.
     Moved(SpaceId, Vec<TreeId>),
     /// It has dropped all of this type's content, since the disk has no room for a copy.
@@ -165,7 +167,7 @@ impl Store {
         if is_round_due && leeway.may_begin_round {
             *round = Some(Round::begin(&mut self.index, tasks)?);
         } else if let Some((task, _)) = copy {
-            self.begin_copying(task)?;
+            return self.begin_copying(task);
         } else if let Some((task, value)) = merge {
             return Ok(self.await_merge(task, &value));
         } else {

@@ -17,8 +17,11 @@ fn one_round_serves_all_types_that_are_stored_again() {
         store.commit_durably().unwrap();
     }
     let (mut copies, mut rounds) = (0, 0);
+    let with_strays = |store: &Store| store.types(SPACE).filter(|(ty, _)| store.has_strays(SPACE, ty)).count();
     for _ in 0..1000 {
+        let before = with_strays(&store);
         let wiped = store.wipe(Leeway { copy_bytes: u64::MAX, may_begin_round: true }).unwrap();
+        assert_eq!(with_strays(&store) < before, matches!(wiped, Wiped::Copying(SPACE)), "the tables hear of that");
         copies += usize::from(matches!(wiped, Wiped::Moved(..)));
         rounds += usize::from(matches!(wiped, Wiped::Round { .. }));
         if let Wiped::Zeroing(job) = wiped {
