@@ -6,6 +6,7 @@ and only a cell that has changed since the last import overwrites what a crew ha
 
 import argparse
 import csv
+import re
 import sys
 from itertools import islice
 from pathlib import Path
@@ -15,6 +16,8 @@ from back_office import WAIT, join
 import instep
 
 BATCH_ROWS = 1000
+# A spreadsheet can save 1001 as 1001.0 or 1.001E+03, which would name another order.
+RESPELT = re.compile(r"[0-9]+\.0+|[0-9.]+[eE][+-][0-9]+")
 
 
 def read_rows(path: Path) -> dict[str, instep.Content]:
@@ -25,12 +28,20 @@ def read_rows(path: Path) -> dict[str, instep.Content]:
         start = 1
         try:
             columns = [column.strip().lower() for column in next(lines, [])]
+            headings = list(filter(None, columns))
+            if "number" not in headings or len(set(headings)) < len(headings):
+                raise ValueError(f"line 1 of {path} needs different headings with commas between, one being `number`")
             start = lines.line_num + 1
-            for cells in filter(any, lines):
+            for cells in filter(lambda cells: "".join(cells).strip(), lines):
                 row = dict(zip(columns, cells, strict=False))
-                number = row.pop("number", "")
+                number = row.pop("number", "").strip()
                 if len(cells) != len(columns) or not number:
                     raise ValueError(f"line {lines.line_num} of {path} needs a number, and a cell for each column")
+                if any(cell and not column for column, cell in zip(columns, cells, strict=True)):
+                    raise ValueError(f"line {lines.line_num} of {path} has a cell under no heading")
+                if RESPELT.fullmatch(number):
+                    raise ValueError(f"line {lines.line_num} of {path} has the number {number}: save those as text")
+                row.pop("", None)
                 rows[number] = instep.patch(row)
                 start = lines.line_num + 1
         except csv.Error as error:

@@ -99,11 +99,14 @@ impl Server {
             .build()?;
         let stopping = CancellationToken::new();
         let offline = (device.clone(), Arc::new(AtomicBool::new(is_offline)));
+        let (open_files, _) = rlimit::Resource::NOFILE.get()?;
+        let most = open_files.saturating_sub(OTHER_FILES).max(open_files / 4).try_into().unwrap_or(usize::MAX);
         let api = Api {
             device,
             stopping: stopping.clone(),
             waiters: Arc::new(Semaphore::new(limits::WAITERS)),
-            event_streams: Arc::new(Semaphore::new(limits::EVENT_STREAMS)),
+            // A stream never gives way to another connection.
+            event_streams: Arc::new(Semaphore::new(limits::EVENT_STREAMS.min(most / 2))),
         };
         let writes = Writes::default();
         let pass = Arc::from(tokens[0].as_str());
@@ -118,8 +121,6 @@ impl Server {
             .with_state(api);
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-        let (open_files, _) = rlimit::Resource::NOFILE.get()?;
-        let most = open_files.saturating_sub(OTHER_FILES).max(open_files / 4).try_into().unwrap_or(usize::MAX);
         let serving = runtime.spawn(instep_net::serve_http(listener, router, most, stopping.clone().cancelled_owned()));
         Ok(Self { writes, stopping, running: Some((runtime, serving)) })
     }

@@ -44,10 +44,12 @@ pub async fn stream_events(space: Joined, Query(resume): Query<Resume>, headers:
     let header = headers.get("last-event-id").map(|header| String::from_utf8_lossy(header.as_bytes()).into_owned());
     let after = header.or(resume.after).filter(|id| !id.is_empty()).map(|id| id.parse::<EventCursor>()).transpose()?;
     let cursor = space.call(move |space| Ok(after.unwrap_or_else(|| space.event_cursor()))).await?;
-    let slot =
-        Arc::new(space.api.event_streams.clone().try_acquire_owned().map_err(|_| {
-            Code::Unavailable.because(format!("{} event streams are open already", limits::EVENT_STREAMS))
-        })?);
+    let slot = Arc::new(space.api.event_streams.clone().try_acquire_owned().map_err(|_| {
+        Code::Unavailable.because(format!(
+            "{} event streams are open already, or as many as the limit on open files allows",
+            limits::EVENT_STREAMS
+        ))
+    })?);
     let stopping = space.api.stopping.clone().cancelled_owned();
     let later = stream::unfold(cursor, move |cursor| {
         let (space, slot) = (space.clone(), slot.clone());

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use axum::{Router, body::Body, response::Response};
 use http_body_util::BodyExt;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -70,11 +71,15 @@ async fn serve(stream: TcpStream, routes: Router, activity: Activity, unwelcome:
 
 /// The connection stays `busy` until hyper has taken the whole body, which for a stream may be never.
 async fn answer_while<E>(busy: Busy, answer: impl Future<Output = Result<Response, E>>) -> Result<Response, E> {
+    let mut answer = answer.await?;
+    if busy.is_place_wanted() {
+        answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+    }
     let keep_busy = move |error| {
         let _busy = &busy;
         error
     };
-    Ok(answer.await?.map(|body| Body::new(body.map_err(keep_busy))))
+    Ok(answer.map(|body| Body::new(body.map_err(keep_busy))))
 }
 
 #[cfg(test)]
@@ -143,6 +148,23 @@ mod tests {
         }
         step.wait().await;
         assert!(rest_of(&mut waiting).await.ends_with("late"));
+    }
+
+    #[tokio::test]
+    async fn a_busy_connection_gives_way_with_an_answer_that_says_so() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut clients = Vec::new();
+        for version in ["1.1", "1.0"] {
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            client.write_all(format!("GET / HTTP/{version}\r\nHost: a\r\n\r\n").as_bytes()).await.unwrap();
+            clients.push(client);
+        }
+        tokio::spawn(serve_http(listener, Router::new().route("/", get(async || "soon")), 1, std::future::pending()));
+        let mut answers = [String::new(), String::new()];
+        for (client, answer) in clients.iter_mut().zip(&mut answers) {
+            client.read_to_string(answer).await.unwrap();
+        }
+        assert!(answers[0].contains("connection: close") && answers[1].ends_with("soon"), "{answers:?}");
     }
 
     #[tokio::test(start_paused = true)]

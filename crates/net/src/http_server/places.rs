@@ -1,8 +1,10 @@
 //! A bound on an HTTP server's connections, so that they cannot take the files that the store needs.
 //!
-//! With a plain count, idle callers could shut all others out. So the one that has been idle for longest gives way.
+//! With a plain count, idle callers could shut all others out. So the one that has been idle for longest gives way. If none
+//! is idle, the next answers end their connections, and say so.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -10,8 +12,12 @@ use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, Id, JoinError, JoinSet};
 use tokio::time::{Instant, timeout};
 
-/// A new caller has this long to send its request, however many others wait.
+/// A new caller has this long to send its request, however many others wait,
 const GRACE: Duration = Duration::from_millis(100);
+/// or this long for each place. So silent callers are cleared away at the same rate on a server of any size.
+const GRACE_PER_PLACE: Duration = Duration::from_millis(4);
+/// A connection is not idle so soon after an answer. Its next request could be on its way, and would be lost.
+const NEXT_REQUEST: Duration = Duration::from_secs(1);
 /// A client has this long to take the rest of its last answer, if no other can give way.
 const LAST_ANSWER: Duration = Duration::from_secs(30);
 
@@ -25,7 +31,10 @@ enum Phase {
 
 /// What a connection is doing.
 #[derive(Clone)]
-pub(super) struct Activity(Arc<Mutex<Phase>>);
+pub(super) struct Activity {
+    phase: Arc<Mutex<Phase>>,
+    is_place_wanted: Arc<AtomicBool>,
+}
 
 /// A request is in progress until this is dropped.
 pub(super) struct Busy(Activity);
@@ -37,11 +46,18 @@ impl Activity {
     }
 
     fn set(&self, phase: Phase) {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = phase;
+        *self.phase.lock().unwrap_or_else(PoisonError::into_inner) = phase;
     }
 
     fn phase(&self) -> Phase {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        *self.phase.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Busy {
+    /// Whether another caller waits, so that this answer should be the connection's last.
+    pub fn is_place_wanted(&self) -> bool {
+        self.0.is_place_wanted.load(Relaxed)
     }
 }
 
@@ -60,10 +76,10 @@ struct Place {
 
 impl Place {
     /// `None` if it cannot give way now. Those that would lose a part of an answer come last.
-    fn rank(&self) -> Option<(bool, Instant)> {
+    fn rank(&self, grace: Duration) -> Option<(bool, Instant)> {
         match self.activity.phase() {
-            Phase::New(since) if since.elapsed() >= GRACE => Some((false, since)),
-            Phase::Answered(since) if self.welcome.is_some() => Some((false, since)),
+            Phase::New(since) if since.elapsed() >= grace => Some((false, since)),
+            Phase::Answered(since) if self.welcome.is_some() && since.elapsed() >= NEXT_REQUEST => Some((false, since)),
             Phase::Answered(since) if since.elapsed() >= LAST_ANSWER => Some((true, since)),
             _ => None,
         }
@@ -82,11 +98,12 @@ pub(super) struct Places {
     most: usize,
     tasks: JoinSet<()>,
     open: HashMap<Id, Place>,
+    is_place_wanted: Arc<AtomicBool>,
 }
 
 impl Places {
     pub fn new(most: usize) -> Self {
-        Self { most, tasks: JoinSet::new(), open: HashMap::new() }
+        Self { most, tasks: JoinSet::new(), open: HashMap::new(), is_place_wanted: Arc::default() }
     }
 
     /// Has `serve` run as soon as there is a place. It must close gracefully once its receiver is ready.
@@ -98,15 +115,20 @@ impl Places {
             self.forget(ended);
         }
         while self.open.len() >= self.most {
-            let ranked = self.open.values_mut().filter_map(|place| Some((place.rank()?, place)));
-            if let Some((_, place)) = ranked.min_by_key(|(rank, _)| *rank) {
+            let grace = GRACE.max(GRACE_PER_PLACE * self.open.len() as u32);
+            let ranked = self.open.values_mut().filter_map(|place| Some((place.rank(grace)?, place)));
+            let idle = ranked.min_by_key(|(rank, _)| *rank);
+            self.is_place_wanted.store(idle.is_none(), Relaxed);
+            if let Some((_, place)) = idle {
                 place.give_way();
             }
             if let Ok(Some(ended)) = timeout(GRACE, self.tasks.join_next_with_id()).await {
                 self.forget(ended);
             }
         }
-        let activity = Activity(Arc::new(Mutex::new(Phase::New(Instant::now()))));
+        self.is_place_wanted.store(false, Relaxed);
+        let phase = Arc::new(Mutex::new(Phase::New(Instant::now())));
+        let activity = Activity { phase, is_place_wanted: self.is_place_wanted.clone() };
         let (welcome, unwelcome) = oneshot::channel();
         let task = self.tasks.spawn(serve(activity.clone(), unwelcome));
         self.open.insert(task.id(), Place { task, activity, welcome: Some(welcome) });
