@@ -103,6 +103,7 @@ impl Groups {
     /// Takes in that a change of map goes on without these `nodes`.
     pub fn note_left_behind(&mut self, nodes: impl Iterator<Item = NodeIndex>) {
         self.left_behind.extend(nodes);
+        self.left_behind.retain(|node| self.exchange.last(*node).is_none());
     }
 
     /// Whether a partner is pledged against an owner that this node has not met since it started, and the `durable` ledger

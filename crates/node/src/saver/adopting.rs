@@ -87,6 +87,9 @@ impl Saver {
 
     /// Takes whatever step of a change has become possible.
     pub(super) fn advance_transition(&mut self, beat: bool) {
+        if beat {
+            self.note_absentees();
+        }
         let Self { log, ledger, ready, replication, payloads, .. } = self;
         let next =
             self.map_change.advance(ledger, ready, replication, (&payloads.lacking(), log.end()), beat, self.now);
@@ -96,10 +99,15 @@ impl Saver {
         self.map_change.pass_on_hearsay(&mut self.ledger, &mut self.ready, &self.replication, self.now);
     }
 
+    fn note_absentees(&mut self) {
+        let absentees = self.map_change.earlier_absentees(&self.ledger, self.replication.links(), self.now);
+        self.replication.note_left_behind(absentees.into_iter());
+    }
+
     /// Moves to a later layout. No link between two parties to a move outlives this, so they vouch for nothing more under the
     /// earlier one.
     fn adopt(&mut self, layout: Layout) {
-        self.replication.note_left_behind(self.map_change.absentees(&self.ledger));
+        self.note_absentees();
         let (me, earlier_maps) = (self.ledger.me(), self.ledger.topology().outline.maps);
         let Entered { before, in_step, is_party, undisturbed, lasting, dropped } =
             transition::enter(&mut self.log, &mut self.ledger, &mut self.ready, layout);

@@ -20,7 +20,7 @@ use views::Views;
 
 use crate::{
     ledger::Ledger,
-    links::Follower,
+    links::{Follower, LINKS_UP, Links},
     map::{Gossip, Layout, Phase, Presence, Presences},
     payloads::Lacking,
     protocol::{Message, View},
@@ -211,9 +211,10 @@ impl MapChange {
         self.gossip(ledger, ready, replication);
     }
 
-    /// The peers that this step goes on without.
-    pub fn absentees(&self, ledger: &Ledger) -> impl Iterator<Item = NodeIndex> {
-        ledger.topology().parties.iter().copied().filter(|peer| self.presences.of(*peer) == Some(Presence::Away))
+    /// The peers that this step goes on without, and that others had missed well before this node did.
+    pub fn earlier_absentees(&self, ledger: &Ledger, links: &Links, now: Now) -> Vec<NodeIndex> {
+        let away = ledger.topology().parties.iter().filter(|peer| self.presences.of(**peer) == Some(Presence::Away));
+        away.copied().filter(|peer| links.absence(*peer, now) + LINKS_UP < pacing::PATIENCE).collect()
     }
 
     /// When hearsay is next due, if it cannot wait for the beat.

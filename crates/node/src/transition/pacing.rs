@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// How long a step waits for a node that cannot be reached. That node later reads its co-owners afresh.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub(super) const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Whether this node has done its part in all its moves at this stage, but for their large payloads.
 pub(super) fn has_read_step(ledger: &Ledger, replication: &Replication, now: Now) -> bool {
