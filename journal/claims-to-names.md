@@ -18,6 +18,18 @@
 - **Parking contested batches on the node** needed a queue, limits and a time-out, whose `Unavailable` would have left the refusal in doubt. The verdict `Contested` uses the device's pause for a missing parent instead.
 - **Claims by create-only devices alone** would let a stranded put be merged into an object that the office has saved since. So all writers of such a type claim.
 
+## Records that outlive their claims
+
+An earlier disk, or a node that has slept through two moves, can bring back a put whose claim was given up.
+
+| option | verdict |
+|---|---|
+| never give up a claim, or keep a departed owner's | the name is blocked for ever if the tablet is lost too, and so is a space under a claim to its deletion |
+| quarantine any old disk that has such an unsaved record | it makes a loss of disks that need none, just when folders are put back after a disaster |
+| read the co-owners before shipping | a node that ships nothing gets no acknowledgements, so a long read never ends |
+| **the stream names those records, and the follower objects** | chosen. It adds no round trip, and a log is given up only on evidence |
+
 ## Left
 
-An old copy of a folder can bring back a put whose claim was given up. Never giving up a claim would close that, and block the name for ever if the tablet is lost too.
+- The evidence is one follower's. One that runs 0.9.0, or does not have the saved put yet, still takes the lapsed one.
+- In two-owner mode a claim outlasts its maker's crash until the third owner is back or replaced. The put may have been shipped to that one alone, and a disk cannot prove otherwise, since any start may be on an old copy.

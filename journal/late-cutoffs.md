@@ -42,16 +42,30 @@ Making it wait took refused cutoffs out of all seeds, so that was undone. It sho
 
 Their cases are in `checks/bugs/cases/seals.py`.
 
+## The second design
+
+Three losses were left, and each was a decision that one owner or one command could not make soundly.
+
+| question | chosen | rejected |
+|---|---|---|
+| a rule beside a cutoff on an absent owner | both are [claimed](../docs/internals/claims.md#cutoffs-rules-and-grants), and each waits for the other's claim | hearing all three before the save, which stops every lift beside a dead owner and still leaves a window. Claims as rivals by rank: one owner's own edits would wait for each other |
+| an edit on an absent owner | no cutoff unless all three answer, if an edit could hold it back | not confirming that edit later, since the feed shows it anyway. A claim for each period that an owner writes in, which would let most expiries go on but is on the path of every write |
+| a cutoff from a device | taken only as a repeat | taken if its periods are as they were at the opening, which no restarted node knows, and another owner may be changing |
+| grants behind a refused cutoff | `cluster open` signs them afresh, from the signed edits. One that was later lowered is signed as a cap, so that the work under it stays valid | losing them, which refuses that work, and would now be common |
+| more shown edits than a node keeps | the device is never told to give them up, and the space closes once to tell the operator | closing it at each call, from which there is no way out |
+
+An offer's later edits make no claims while an earlier one waits. Otherwise a sender that goes from owner to owner would hold itself up for ever.
+
 ## Costs
 
-- A lift or a longer `keep` exits with 1 while an owner is away, although it is saved.
-- A cutoff takes one more edit, and one more read at each owner. An interrupted run leaves writes to the due periods waiting until the next.
-- Grants behind a refused cutoff are lost. A space can close a second time after a restore.
+- Nothing expires while an owner is away, but under `--even-if-edited`.
+- A rule cannot be changed while an absent owner may hold its type's cutoff. Beside any absent owner a lift or a longer `keep` exits with 1, since that may run 0.9.0.
+- A cutoff takes one more edit, and two more reads at each owner. An interrupted run leaves writes to the due periods waiting until the next.
+- If the journal has lost a cutoff, its objects are back until the next `cluster expire`, and the space can close a second time.
 - `space retain` reads the whole membership.
 
 ## What is left
 
-- The objects that were due when an absent owner logged their cutoff still go when it returns.
-- A lost cutoff that is taken back passes over edits since the restore. Refusing all such cutoffs would cost the grants behind them.
-- An edit that only an absent owner has logged is not seen by the second look.
+- Labels, and new or shorter rules, behind a refused cutoff are lost.
 - Devices of 0.9.0 still use the oldest period after a lift, and show a given-up cutoff's periods only after a restart.
+- A writer can hold back its type's expiry for as long as it likes, and no rule can end that. It only has to do what an honest device does that edits an old object, or has not heard of the rule. Deleting those objects all the same would lose the honest one's work.

@@ -7,10 +7,10 @@ A tablet that brought back a cutoff after a restore did the same. Under a longer
 
 **Cause.** With no rule, new objects went in the oldest period, which any later cutoff covers. `space retain` took two owners' word. A cutoff that a device brought back skipped all checks.
 
-**Fix.** [The design](../late-cutoffs.md) has the options and costs. Objects after a lift are out of reach, the command hears all three owners or fails, and a lost cutoff is checked.
+**Fix.** [The design](../late-cutoffs.md) has the options and costs. Objects after a lift are out of reach, no rule changes while an absent owner may hold a cutoff, and a lost cutoff comes back only as a repeat.
 
 **Wrong guesses.** The first plan took a lost cutoff if the standing rule allowed it. But the tablet brings that rule back first. The plan also saved only revocations from behind a refused cutoff. A lift lies there too, and the timer would have deleted what it spared.
 A tablet that had given up its cutoff went on hiding those periods, since its members in memory only ever grew. The cases on real processes did not see that, and the simulator did.
 
-**Test.** `model::cutoffs` in the rules; `retention::a_device_brings_back_no_cutoff…` and `…a_revocation_and_a_lift…` in the node; `a_tablet_gives_up_a_lost_cutoff…` in the simulator; `late_cutoffs` in the CLI;
+**Test.** `model::cutoffs` in the rules; `retention::a_device_brings_back_a_cutoff_only…`, `…neither_a_cutoff_nor…` and `…a_revocation_and_a_lift…` in the node; `a_tablet_gives_up_a_lost_cutoff…` in the simulator; `late_cutoffs` in the CLI;
 and the cases `returning_owner_deletes…` and `returning_tablet_deletes…`.

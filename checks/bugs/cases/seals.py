@@ -232,6 +232,42 @@ def returning_cutoff_deletes_an_object_just_after_its_edit_was_saved(rig: Rig) -
     return not office.has(reading), f"after the tablet's return the edited object is there: {office.has(reading)}"
 
 
+@case(60)
+def work_under_grants_behind_a_lost_cutoff_does_not_come_back(rig: Rig) -> Seen:
+    """After the last copy of the cluster's folder come an expiry, and two crews that save orders. One is then revoked.
+    The operator opens the restored cluster whenever it is closed. In the control nothing has expired."""
+    rig.start()
+    office, copy = rig.device("office"), rig.folder / "copy"
+    _due_reading(rig, office, 4)
+    rig.instep("cluster", "backup", rig.cluster, rig.folder / "backup")
+    shutil.copytree(rig.cluster, copy)
+    need(rig.is_control or "expired 1" in _expire(rig).out, "the reading expires")
+    crew, former = rig.device("crew"), rig.device("former")
+    orders = [device.save("order", {"n": number})["id"] for device in (crew, former) for number in range(5)]
+    rig.instep("space", "revoke", "yard", former.id, *rig.admin)
+    former.stop()
+    for device in (office, crew):
+        device.sync()
+        device.stop()
+    shutil.rmtree(rig.cluster)
+    copy.rename(rig.cluster)
+    _rebuild_and_restore(rig)
+    for device in (office, crew):
+        device.start()
+
+    def open_and_sync() -> bool:
+        rig.attempt("cluster", "status", rig.cluster)
+        say(rig.attempt("cluster", "open", rig.cluster))
+        return office.syncs(3) and crew.syncs(3)
+
+    waited(open_and_sync, 60)
+    newcomer = rig.device("newcomer")
+    waited(lambda: all(map(newcomer.has, orders)), 20)
+    left, members = sum(map(newcomer.has, orders)), rig.instep("space", "members", "yard", *rig.admin)
+    are_members = [device.id in members for device in (crew, former)]
+    return left < 10 or are_members != [True, False], f"{left} of 10 orders are back; members: {are_members}"
+
+
 @case(20)
 def repeated_lift_bars_names_although_nothing_was_ever_due(rig: Rig) -> Seen:
     """A mistaken rule is lifted at once. The lift is repeated once its `keep` has passed, but not in the control."""

@@ -156,6 +156,11 @@ impl Members {
         }
     }
 
+    /// The cluster's admin key.
+    pub fn cluster_admin(&self) -> DeviceId {
+        self.admin
+    }
+
     /// The id of the membership tree. No other tree may have the reserved type.
     pub fn tree(&self) -> TreeId {
         Root::members(self.space, self.admin).id()
@@ -340,11 +345,15 @@ impl Members {
         self.is_deleted
     }
 
-    /// The change with this encoded `body`, if it deletes the space and the cluster's admin has signed it.
+    /// The change to the membership tree with this encoded `body`, if its author has signed it.
+    pub fn signed_edit(&self, body: &[u8]) -> Option<Change> {
+        Change::new(self.tree(), Body::decode(&mut Reader::new(body)).ok()?).ok().filter(|change| change.is_signed())
+    }
+
+    /// That change, if it deletes the space and the cluster's admin has signed it.
     pub fn checked_deletion(&self, body: &[u8]) -> Option<Change> {
-        let change = Change::new(self.tree(), Body::decode(&mut Reader::new(body)).ok()?).ok()?;
-        let deletion = Deletion::of(self.space, &TypeName::members(), change.tree(), &change);
-        (deletion == Some(Deletion::Space) && change.is_signed()).then_some(change)
+        let deletion = |change: &Change| Deletion::of(self.space, &TypeName::members(), change.tree(), change);
+        self.signed_edit(body).filter(|change| deletion(change) == Some(Deletion::Space))
     }
 
     /// The retention of a type, or of the type that `ty` is a period of.
@@ -403,6 +412,30 @@ impl Members {
     pub fn grant(&self, device: &DeviceId) -> Option<Grant> {
         let unlimited = Grant::Role(self.role(device)?);
         Some(self.limits_of(device).fold(unlimited, |grant, rights| grant.within(&Grant::Types(rights.clone()))))
+    }
+
+    /// The grants that one `edit` makes, whatever others do.
+    pub fn grants_in(&self, edit: &Change) -> Vec<(DeviceId, Grant)> {
+        let mut alone = Self::new(self.space, self.admin);
+        alone.apply(edit);
+        alone.named_devices().filter_map(|device| Some((device, alone.grant(&device)?))).collect()
+    }
+
+    /// Whether `device` now has all that the `grant` gives.
+    pub fn holds(&self, device: &DeviceId, grant: &Grant) -> bool {
+        self.grant(device).is_some_and(|present| grant.within(&present).within(grant) == grant.within(grant))
+    }
+
+    /// Whether it has had each of those rights at some time.
+    pub fn has_held(&self, device: &DeviceId, grant: &Grant) -> bool {
+        let has_been =
+            |role| *device == self.admin || self.members.get(device).is_some_and(|it| it.highest_ever >= Some(role));
+        match grant {
+            Grant::Role(role) => has_been(*role),
+            Grant::Types(TypeRights { types, create_only }) => {
+                has_been(Role::Reader) && types.union(create_only).all(|ty| self.ever_allowed(device, ty))
+            }
+        }
     }
 
     /// What people call `device`, after the time at which it got that label.

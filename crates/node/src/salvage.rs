@@ -24,6 +24,7 @@ use crate::{
     log::{Log, Plan, record_of},
     losses::returning,
     map::Lane,
+    protocol::Doubt,
     ready::Ready,
     replication::Replication,
     share::{STARTING_TURN_CHANGES, TURN_CHANGES},
@@ -99,6 +100,8 @@ struct Changes {
     records: Vec<Record>,
     /// Whether the batch goes on, in records that are damaged.
     cut: Ties,
+    /// Those that may have needed a claim, unless they are known to be saved.
+    doubts: Vec<Doubt>,
 }
 
 impl Salvage {
@@ -106,7 +109,10 @@ impl Salvage {
         let logs: Vec<_> = log.store.logs_set_apart()?.into_iter().map(Arc::new).collect();
         let spans = logs.iter().map(|log| Span { log: log.clone(), range: 0..log.end }).collect();
         for log in &logs {
-            tracing::error!(log.dir, "a log was damaged beyond its parity and is set apart; recovering from the peers");
+            tracing::error!(
+                log.dir,
+                "a log was damaged beyond its parity, or outdated, and is set apart; recovering from the peers"
+            );
             ready.counters.damaged_log_bytes += log.end;
         }
         let salvaged = if logs.is_empty() { Salvaged::All } else { Salvaged::NotYet };
@@ -301,6 +307,15 @@ impl Unit {
                 }
             }
         }
+        // Their claims may have been forgotten, so they come back only if they may have been saved on a disk that is lost.
+        let may_be_last_copy = replication.groups().has_heard_of_loss() || ledger.is_closed(changes.space);
+        let is_whole = replication.groups().is_whole(me, &place);
+        for doubt in &changes.doubts {
+            let may_predate_a_restore = is_whole && !doubt.deletes && ledger.losses.has_ever_closed();
+            if doubt.is_open(log)? && (doubt.has_rival(log)? || !may_be_last_copy && !may_predate_a_restore) {
+                return Ok(!is_whole);
+            }
+        }
         if log_all(log, ready, changes.space, &changes.records, changes.cut != Ties::default())? {
             stranded.entry(changes.space).or_default();
             return Ok(false);
@@ -378,7 +393,7 @@ fn read(spans: &mut VecDeque<Span>) -> Vec<Unit> {
                 }
                 Some(Entry::Damaged) | None => None,
             };
-            let Some((Logged { space, ties, .. }, record)) = change else {
+            let Some((logged @ Logged { space, ties, .. }, record)) = change else {
                 units.push(Unit { span, changes: None });
                 continue;
             };
@@ -386,13 +401,16 @@ fn read(spans: &mut VecDeque<Span>) -> Vec<Unit> {
                 continue;
             }
             is_in_batch = ties.to_next;
+            let doubts = Vec::from_iter(Doubt::of(&logged, Some(&record.change)).filter(|_| !span.was_saved()));
             match units.last_mut().filter(|_| follows && ties.to_previous) {
                 Some(Unit { span, changes: Some(batch) }) if batch.space == space => {
                     span.range.end = end;
                     batch.cut.to_next = is_in_batch;
                     batch.records.push(record);
+                    batch.doubts.extend(doubts);
                 }
-                _ => units.push(Unit { span, changes: Some(Changes { space, records: vec![record], cut: ties }) }),
+                _ => units
+                    .push(Unit { span, changes: Some(Changes { space, records: vec![record], cut: ties, doubts }) }),
             }
         }
         drop(records);

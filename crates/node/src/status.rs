@@ -330,6 +330,9 @@ pub enum AdminRequest {
         close: Vec<SpaceId>,
         /// Large payloads that the sender lacks. Their changes are saved without them.
         lacking: Vec<instep_wire::PayloadKey>,
+        /// First puts that may never have been saved. They are refused if their create-only names are taken.
+        #[serde(with = "instep_wire::added")]
+        unconfirmed: Vec<instep_model::ChangeId>,
     },
     /// Proposes the [withdrawal](ClusterMap::withdrawal) of the change that is under way. A majority of the old map's nodes
     /// chooses between that and the seal. One node is enough, and repeats do no harm. Answered by [`AdminReply::Status`].
@@ -349,6 +352,13 @@ pub enum AdminRequest {
     Safeguards,
     /// Answered by [`AdminReply::HighestNode`].
     HighestNode,
+    /// Answered by [`AdminReply::GrantsInDoubt`]. Any admin of the space may ask it.
+    GrantsInDoubt {
+        /// The space.
+        space: SpaceId,
+        /// The admins whose grants are meant.
+        authors: Vec<DeviceId>,
+    },
 }
 
 /// The answer, in `ToDevice::Admin`.
@@ -373,6 +383,8 @@ pub enum AdminReply {
     Safeguards(BTreeMap<SpaceId, Vec<instep_rules::Safeguard>>),
     /// The highest number in any map that the node has entered, also one that was withdrawn.
     HighestNode(NodeIndex),
+    /// The devices for which an owner may have logged a grant that is not saved, as of the node's last quorum check.
+    GrantsInDoubt(std::collections::BTreeSet<DeviceId>),
 }
 
 impl AdminRequest {

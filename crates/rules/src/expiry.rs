@@ -82,6 +82,12 @@ impl PeriodWatch {
 }
 
 impl Expiry {
+    /// Whether a write that has not been seen could hold back any of what expires. Only all three owners together can rule that out.
+    pub fn rests_on_quiet(&self, retention: &Retention) -> bool {
+        let heeds_edits = retention.rule().is_none_or(|rule| !rule.even_if_edited);
+        self.expiring.iter().any(|end_ms| heeds_edits || retention.is_undated(*end_ms))
+    }
+
     /// The edit that deletes what expires. If nothing does, there is still one in each period, which tells the time.
     pub fn edit(&self, ty: &TypeName, retention: &Retention, now_ms: u64) -> Option<Extension> {
         let (rule, cutoff_ms) = (retention.rule()?, self.expiring.last().copied());

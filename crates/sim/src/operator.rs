@@ -259,7 +259,10 @@ impl World {
         let statuses = self.map().nodes.iter().map(|node| self.try_node(self.nodes[usize::from(node.index)]));
         let is_settled =
             statuses.map(|node| node.map(|node| node.status())).all(|it| it.is_some_and(|it| !it.has_loss));
-        if !is_settled || self.open_closures() {
+        // Until the lost cutoffs are saved again, a tablet that brings one back can close its space a second time.
+        let is_repeating =
+            matches!(&self.machines[OPERATOR.0].process, Some(Process::Operator(it)) if !it.unsaved.is_empty());
+        if !is_settled || self.open_closures() || is_repeating && !self.record.cutoffs.is_empty() {
             self.schedule(self.now + ms(100), Event::Call(Self::open_cluster));
         }
     }

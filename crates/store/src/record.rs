@@ -98,6 +98,12 @@ impl Logged {
         self.is_extension && self.id == self.tree.erased_head()
     }
 
+    /// Whether it is the first change that its log has of a named object.
+    pub fn takes_a_name(&self) -> bool {
+        let is_named = self.root.as_ref().is_some_and(|root| root.author == Root::NO_AUTHOR);
+        is_named && self.previous.is_none() && !self.is_extension
+    }
+
     /// Whether it is a further change of the tree of `earlier`, and brings no root. An extension stands alone.
     pub fn continues(&self, earlier: &Self) -> bool {
         let is_same_tree = self.tree == earlier.tree && (self.space, &self.ty) == (earlier.space, &earlier.ty);

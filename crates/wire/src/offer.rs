@@ -48,6 +48,19 @@ impl ShortName {
     }
 }
 
+impl From<[u8; 16]> for ShortName {
+    fn from(bytes: [u8; 16]) -> Self {
+        let (halves, _) = bytes.as_chunks();
+        Self(halves[0], halves[1])
+    }
+}
+
+impl From<ShortName> for [u8; 16] {
+    fn from(ShortName(tree, change): ShortName) -> Self {
+        std::array::from_fn(|at| [tree, change].as_flattened()[at])
+    }
+}
+
 /// The records of an offer.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Offered {

@@ -39,6 +39,8 @@ pub struct Restored {
     pub lacking_payloads: BTreeSet<PayloadKey>,
     /// How many changes have been left out for [`Plan::unfetched`].
     pub left_out: u64,
+    /// The objects of batches that a node had not known to be saved, and that were left out since a name of theirs is taken.
+    pub outrun: BTreeSet<(SpaceId, TreeId)>,
     /// The damage in the sources, in words.
     pub damage: BTreeSet<String>,
 }
@@ -118,16 +120,34 @@ impl Plan {
         restored.incomplete.extend(send_all(&mut upload, |take| purges().try_for_each(|it| take_block(it, take)))?);
         let dead = self.dead(&restored.incomplete)?;
         let mut unfinished = Unfinished::new(&self.unfetched);
+        // Unconfirmed puts go last, with all that follows from them, so that any saved rival has its name first.
+        let unconfirmed: Vec<_> = self.sources.iter().map(Source::unconfirmed_puts).collect::<Result<_>>()?;
+        let mut put_off = Vec::new();
         restored.incomplete.extend(send_all(&mut upload, |take| {
-            let take = &mut |space, batch: &[Record]| {
-                if unfinished.leaves_out(space, batch) { Ok(()) } else { take(space, batch) }
-            };
-            for source in &self.sources {
+            put_off.clear();
+            for (source, mut late) in self.sources.iter().zip(unconfirmed.iter().cloned()) {
+                let take = &mut |space, batch: &[Record]| {
+                    let is_late = |Record { change, .. }: &Record| {
+                        late.contains(&change.id()) || change.parents.iter().any(|parent| late.contains(parent))
+                    };
+                    if unfinished.leaves_out(space, batch) {
+                        return Ok(());
+                    } else if !batch.iter().any(is_late) {
+                        return take(space, batch);
+                    }
+                    late.extend(batch.iter().map(|record| record.change.id()));
+                    put_off.push((space, batch.to_vec()));
+                    Ok(())
+                };
                 let is_wanted = |space, tier| tier == Tier::Objects && self.spaces.contains_key(&space);
                 restored.damage.extend(source.read(is_wanted, |block| take_block(&dead.take_out_of(block)?, take))?);
             }
             Ok(())
         })?);
+        upload.unconfirmed = unconfirmed.into_iter().flatten().collect();
+        let left = send_all(&mut upload, |take| put_off.iter().try_for_each(|(space, batch)| take(*space, batch)))?;
+        restored.incomplete.extend(&left - &upload.outrun);
+        restored.outrun = upload.outrun;
         restored.left_out = unfinished.left_out.len() as u64;
         restored.changes = upload.saved_changes;
         restored.lacking_payloads = upload.lacking;

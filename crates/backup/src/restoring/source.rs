@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use instep_disk::Disk;
-use instep_model::{DeviceId, SpaceId};
+use instep_model::{ChangeId, DeviceId, SpaceId};
 use instep_node::{
     NodeFolder,
     backup_protocol::{Block, Tier},
@@ -59,6 +59,14 @@ impl Source {
         match &self.kind {
             Kind::Backup { archive, .. } => &archive.catalog.lacking - &archive.lost_payloads.keys,
             Kind::Node(_) => BTreeSet::new(),
+        }
+    }
+
+    /// [`NodeFolder::unconfirmed_puts`]. A backup has only saved changes.
+    pub(super) fn unconfirmed_puts(&self) -> Result<BTreeSet<ChangeId>> {
+        match &self.kind {
+            Kind::Backup { .. } => Ok(BTreeSet::new()),
+            Kind::Node(folder) => Ok(folder.unconfirmed_puts()?),
         }
     }
 

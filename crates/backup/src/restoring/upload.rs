@@ -12,7 +12,7 @@ use instep_model::{ChangeId, NodeIndex, OWNERS, SpaceId, TreeId};
 use instep_node::AdminRequest;
 use instep_payload::Files;
 use instep_wire::{
-    Now, PayloadKey, PayloadMessage, PayloadPart, Record, ToDevice, ToNode, Verdict, limits::OFFERED_PAYLOADS,
+    Now, PayloadKey, PayloadMessage, PayloadPart, Record, Refusal, ToDevice, ToNode, Verdict, limits::OFFERED_PAYLOADS,
 };
 
 use super::lane::{Batch, Lane, OFFER_BYTES};
@@ -55,6 +55,10 @@ pub(super) struct Upload<'a> {
     left: Left,
     pub saved_changes: u64,
     pub lacking: BTreeSet<PayloadKey>,
+    /// The first puts that are to be saved only if their names are free.
+    pub unconfirmed: BTreeSet<ChangeId>,
+    /// The objects of the batches that have been passed over for that.
+    pub outrun: BTreeSet<(SpaceId, TreeId)>,
 }
 
 impl<'a> Upload<'a> {
@@ -83,6 +87,8 @@ impl<'a> Upload<'a> {
             left: Left::new(),
             saved_changes: 0,
             lacking: BTreeSet::new(),
+            unconfirmed: BTreeSet::new(),
+            outrun: BTreeSet::new(),
         }
     }
 
@@ -142,7 +148,7 @@ impl<'a> Upload<'a> {
         if load.bytes == 0 {
             load.heard = self.network.now();
         }
-        let mut lacking = Vec::new();
+        let (mut lacking, mut unconfirmed) = (Vec::new(), Vec::new());
         let offers = lane.offer(space, |batch| {
             let has_room =
                 load.bytes < WINDOW_BYTES && load.payloads + batch.payloads_at_once() <= OFFERED_PAYLOADS / 2;
@@ -150,12 +156,14 @@ impl<'a> Upload<'a> {
                 load.bytes += batch.bytes;
                 load.payloads += batch.payloads_at_once();
                 lacking.extend(batch.payloads.iter().filter(|key| self.lacking.contains(key)).cloned());
+                unconfirmed
+                    .extend(batch.records.iter().map(|it| it.change.id()).filter(|id| self.unconfirmed.contains(id)));
             }
             has_room
         });
         let close = self.unannounced.remove(&lane.node).unwrap_or_default();
-        if !close.is_empty() || !lacking.is_empty() {
-            ask(self.network, lane.node, &AdminRequest::Restore { close, lacking });
+        if !close.is_empty() || !lacking.is_empty() || !unconfirmed.is_empty() {
+            ask(self.network, lane.node, &AdminRequest::Restore { close, lacking, unconfirmed });
         }
         for offer in offers {
             self.network.send(lane.node, offer);
@@ -206,6 +214,11 @@ impl<'a> Upload<'a> {
             let Some(batch) = lane.take(last) else { continue };
             load.bytes -= batch.bytes;
             load.payloads -= batch.payloads_at_once();
+            if verdict == Verdict::Refused(Refusal::Named) {
+                self.outrun.extend(batch.records.iter().map(|record| (space, record.change.tree())));
+                self.held_bytes -= batch.bytes;
+                continue;
+            }
             let is_taken = match verdict {
                 Verdict::Saved => true,
                 // The live changes of a longer batch go again, one by one.

@@ -5,6 +5,7 @@ mod connections;
 mod demo;
 mod device_list;
 mod erase;
+mod former_admins;
 mod journal;
 mod node;
 mod process;

@@ -8,7 +8,7 @@ use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
 use instep_backup::Intent;
 use instep_model::{RetentionRule, SpaceId, TypeName, limits::RETAINED_TYPES};
-use instep_net::{Client, Periods, clock_ms};
+use instep_net::{Client, ClientError, Periods, clock_ms};
 use serde_json::json;
 
 use super::cluster::expire::note_before_rule;
@@ -104,7 +104,14 @@ pub async fn run(Retain { space: given, ty, keep, even_if_edited, yes, access, f
         let retention = members.retention(&ty);
         let rule = keep_ms.map(|keep_ms| retention.next_rule(keep_ms, even_if_edited, clock.now_ms()));
         let edits = retention.edits_to(&ty, rule, clock.now_ms());
-        let changes = client.extend_by_all(space, &edits).await.map_err(in_space(&given))?;
+        let changes = match client.extend_by_all(space, &edits).await {
+            Err(error @ ClientError::NoNode(_)) if retention.was_ever_due(clock.now_ms()) => Err(error).context(
+                "the new rule is not confirmed, so objects that are due under the old one may still expire. No rule changes \
+                 while an absent owner may hold the cutoff of an interrupted `cluster expire`. To keep those objects, replace \
+                 that owner without starting it, and run this again",
+            )?,
+            changes => changes.map_err(in_space(&given))?,
+        };
         let journal = access.journal(&client);
         if let JournalFolder::At(folder) = &journal
             && retention.rule().is_none()
@@ -117,7 +124,7 @@ pub async fn run(Retain { space: given, ty, keep, even_if_edited, yes, access, f
         if retention.was_ever_due(clock.now_ms()) && !is_shortened(retention.rule(), rule) {
             client.hear_all_owners(space).await.context(
                 "the new rule is saved, but objects that were due under an earlier one may still expire: an absent owner \
-                 may hold the cutoff of an interrupted `cluster expire`. Run this again once it is back or replaced",
+                 that runs 0.9.0 may hold the cutoff of an interrupted `cluster expire`. Run this again once it is back or replaced",
             )?;
         }
         periods = client.periods(space).await.map_err(in_space(&given))?;

@@ -18,6 +18,7 @@ use serde_json::json;
 
 use super::cluster::space_move;
 use super::device_list::{self, DeviceList, Devices, name_some};
+use super::former_admins;
 use super::journal::JournalFolder;
 use super::journal::deletions::Deleting;
 use super::survey::{Depth, SpaceSummary, Survey, read_admin_key};
@@ -26,9 +27,6 @@ use crate::exit::{bad_input, failure};
 use crate::output::{Format, count, note, plain};
 
 const NAME_BYTES_MAX: usize = 200;
-pub(super) const ADMIN_IN_DOUBT: &str = "it is saved and in force, but an absent owner may still have an earlier grant or erasure \
-     by that admin; once it is back or replaced, run this again, and then check `instep space members`";
-
 #[derive(Subcommand)]
 pub enum Command {
     /// Create a space, and print its id once it is saved; a repeat prints the same id
@@ -317,28 +315,21 @@ async fn set_grant(access: &Access, whom: Whom, grant: Option<&Grant>, reinstate
     if grant.is_some() && !labels.is_empty() {
         client.set_labels(space, &labels).await.context("the grant is saved, but not the labels; run this again")?;
     }
+    let admins = former_admins::among(&before, &devices);
     let may_end_an_admin = match grant.map(Grant::role) {
-        None => was_any_admin(&before, &devices),
+        None => !admins.is_empty(),
         Some(Role::Admin) => false,
         // A list of former admins alone is the repeat of a demotion.
-        Some(_) => {
-            devices.iter().any(|device| before.role(device) == Some(Role::Admin))
-                || devices.iter().all(|device| was_any_admin(&before, &[*device]))
-        }
+        Some(_) => devices.iter().any(|device| before.role(device) == Some(Role::Admin)) || admins == devices,
     };
     if may_end_an_admin {
-        client.hear_all_owners(space).await.context(ADMIN_IN_DOUBT)?;
+        former_admins::settle(client, &folder, space, &admins).await?;
     }
     let unchanged = devices.iter().filter(|device| before.grant(device).as_ref() == grant).count();
     let (done, already) =
         if grant.is_some() { ("granted", "already had that role") } else { ("revoked", "were not members") };
     note(format_args!("{done}: {}; {already}: {unchanged}", devices.len() - unchanged));
     Ok(())
-}
-
-/// Such a device may have made an edit that only one owner has logged, and that takes effect whenever that owner is heard.
-pub(super) fn was_any_admin(members: &Members, devices: &[DeviceId]) -> bool {
-    devices.iter().any(|device| members.ever_allowed(device, &TypeName::members()))
 }
 
 /// A space that was restored may lack a revocation that the journal has.

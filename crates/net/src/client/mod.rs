@@ -35,6 +35,9 @@ pub enum ClientError {
     /// One node cannot do it now.
     #[error("it is not ready: it is catching up, cannot reach a second owner of the space, or has a full disk")]
     Unavailable,
+    /// One node has a change wait for what another may have logged.
+    #[error("it waits to learn what another owner has logged; if one is away, start or replace it")]
+    Contested,
     /// One node has closed the space.
     #[error("the space is closed to all but the cluster's admin key, until `instep cluster open`")]
     Closed,

@@ -98,11 +98,10 @@ impl<P: Fn(&PayloadKey) -> Option<Bytes>> Offering<'_, P> {
                             Verdict::Refused(why) => return Err(ClientError::Refused(id, why)),
                             Verdict::Gone => return Err(ClientError::Gone(id)),
                             Verdict::ParentMissing => drop(setback.get_or_insert(ClientError::ParentMissing(id))),
-                            Verdict::Unavailable
-                            | Verdict::Crowded
-                            | Verdict::NoRoom
-                            | Verdict::Contested
-                            | Verdict::Outdated(_) => setback = Some(ClientError::Unavailable),
+                            Verdict::Contested => setback = Some(ClientError::Contested),
+                            Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom | Verdict::Outdated(_) => {
+                                setback = Some(ClientError::Unavailable)
+                            }
                         }
                     }
                 }

@@ -2,14 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use futures_util::future::join_all;
 use instep_model::{ChangeId, Extension, Kind, Members, SpaceId, TypeName};
 use instep_wire::{ToDevice, TypeState};
 
 use super::{
     Client, ClientError, Session,
     members::{STEP, ended, subscribe},
-    owners::owners_of,
 };
 
 /// A space's retention, and all its types and periods.
@@ -41,19 +39,12 @@ impl Client {
         Ok(Periods::new(self.members_among(space, &[]).await?, states))
     }
 
-    /// The same from each owner that answers and is not avoided, and at least from one. Each has also every change that its
-    /// owner had logged before those.
+    /// The same from all three owners, or else [`ClientError::OwnerAway`]. Each has also every change that its owner had
+    /// logged before those.
     pub async fn periods_by_owner(&self, space: SpaceId) -> Result<Vec<Periods>, ClientError> {
         let members = self.members_among(space, &[]).await?;
-        let mut owners = owners_of(&self.map(), space);
-        owners.extend(self.earlier_map().into_iter().flat_map(|map| owners_of(&map, space)));
-        owners.retain(|node| !self.avoided.contains(&node.index));
-        let answers = join_all(owners.iter().map(|node| read_states(self.session(node), space, &members))).await;
-        let mut all = Vec::from_iter(answers.into_iter().flatten().map(|states| Periods::new(members.clone(), states)));
-        if all.is_empty() {
-            all.push(self.periods(space).await?);
-        }
-        Ok(all)
+        let answers = self.ask_all_owners(space, |session| read_states(session, space, &members)).await?;
+        Ok(answers.into_iter().map(|states| Periods::new(members.clone(), states)).collect())
     }
 
     /// Adds an edit to a space's membership tree, and returns once that is saved.

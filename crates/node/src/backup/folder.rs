@@ -3,10 +3,10 @@
 //! It gives every change that can be read: those of spaces that have moved away, of logs that were set apart, and those not known to
 //! be saved. A snapshot's last second may have the only copy of a saved change, and whatever is logged gets saved anyway.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use instep_disk::{Disk, ForgivingDisk};
-use instep_model::{DeviceId, SpaceId};
+use instep_model::{ChangeId, DeviceId, SpaceId};
 use instep_payload::Files;
 use instep_store::{Entry, Limits, Record, Store};
 
@@ -50,11 +50,27 @@ impl NodeFolder {
             || store.has_lost_a_deletion()
             || !is_index_of_this_log(&store);
         // A log that is set apart is read as it lies: with 0.5.0's repairs, and with no regard for its index or its length.
-        store.set_apart(&Limits::default())?;
+        let saved = ledger.as_ref().map_or(store.log_end(), |ledger| ledger.saved.min(store.log_end()));
+        store.set_apart(&Limits { saved, ..Limits::default() })?;
         drop(store);
         let store = open()?;
         let files = Files::open(disk).map_err(instep_store::Error::from)?;
         Ok(Self { store, is_cut_short, files, admin: ledger.map(|ledger| ledger.layout.map.admin) })
+    }
+
+    /// The puts that began named objects, and that the node did not know to be saved. Their names may have gone to others.
+    pub fn unconfirmed_puts(&self) -> Result<BTreeSet<ChangeId>, Error> {
+        let mut puts = BTreeSet::new();
+        for log in self.store.logs_set_apart()? {
+            for record in log.read(log.limits.saved.min(log.end)) {
+                if let Entry::Change(logged, _) = record?.entry
+                    && logged.takes_a_name()
+                {
+                    puts.insert(logged.id);
+                }
+            }
+        }
+        Ok(puts)
     }
 
     /// Gives the wanted changes to `take`, in the order of each log. Returns what is lost or could not be read, in words.

@@ -212,6 +212,10 @@ impl Groups {
         self.table.has_short_pacts()
     }
 
+    pub fn has_heard_of_loss(&self) -> bool {
+        self.has_heard_of_loss
+    }
+
     /// Whether a peer has lost data, or is in reach and has yet to say that it has not.
     pub fn may_have_lost_data(&self, links: &Links) -> bool {
         let is_in_doubt = |follower: &Follower| follower.conn().is_some() && !follower.has_kept_its_data();

@@ -10,13 +10,15 @@ use instep_store::Result;
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
 use super::{
-    Intake, Load, deleting, last_id, repeats,
+    Intake, Load,
+    announcing::Announced,
+    last_id, repeats,
     retention::{self, Origin},
     run::Run,
     verdicts::{Decided, Ruling},
 };
 use crate::{
-    ledger::{ClaimId, Ledger},
+    ledger::Ledger,
     log::{BATCH_BYTES, Log, News, Plan, foresight::Foresight, is_essential},
     losses::returning,
     payloads::Payloads,
@@ -53,8 +55,7 @@ pub(super) struct Admitted<'a> {
     pub cleared: Clearance<'a>,
     pub offered: &'a Offered,
     pub foresight: Foresight,
-    /// The claim to what they delete.
-    pub deletions: Option<ClaimId>,
+    pub announced: &'a Announced,
     /// The links on which co-owners have said that they hold those.
     pub second_copies: Vec<ConnId>,
 }
@@ -85,7 +86,7 @@ impl Intake {
         admitted: Admitted<'_>,
         now: Now,
     ) {
-        let Admitted { conn, standing, cleared, offered, foresight, deletions, second_copies } = admitted;
+        let Admitted { conn, standing, cleared, offered, foresight, announced, second_copies } = admitted;
         let space = cleared.space();
         let is_restore = self.restorers.has(conn);
         if is_restore && !ledger.is_closed(space) {
@@ -111,7 +112,7 @@ impl Intake {
             let contest = match &outcome {
                 Outcome::Log(new) if !is_restore => {
                     let for_names = self.naming.contest(log, ledger, (conn, cleared), batch, new, brings_back);
-                    for_names.max(deleting::contest(ledger, cleared, deletions, new))
+                    for_names.max(announced.contest(log, ledger, cleared, new))
                 }
                 _ => Contest::Won,
             };
@@ -257,6 +258,9 @@ impl Intake {
         if records().any(|record| record.ty.is_members() && record.change.tree() != members.tree()) {
             return refuse(Refusal::Invalid);
         }
+        if is_restore && self.restorers.has_lost_a_name(conn, members, &new) {
+            return refuse(Refusal::Named);
+        }
         if records().any(|record| is_unsupported(space, record)) {
             return refuse(Refusal::Invalid);
         }
@@ -290,16 +294,24 @@ impl Intake {
                 None if retention::is_edit(record) => return Ok(Outcome::Now(Verdict::Unavailable)),
                 _ => Origin::Fresh,
             };
+            // Owners decide side by side, so a name can get in beside a rule. The cutoff that would delete it is refused then.
+            if let Some(ty) = retention::bars_names(record).filter(|_| !matches!(origin, Origin::BroughtBack(_))) {
+                match self.live_names.has_any(&log.store, space, &ty)? {
+                    None => return Ok(Outcome::Now(Verdict::Contested)),
+                    Some(true) => return refuse(Refusal::Named),
+                    Some(false) => {}
+                }
+            }
             match (retention::refusal(log, space, record, origin, clock_ms)?, origin) {
                 (None, _) => {}
                 // This node's clock may be the wrong one, and the device would give up all its later edits.
                 (Some(Refusal::AheadOfClock), Origin::BroughtBack(_)) => return Ok(Outcome::Now(Verdict::Unavailable)),
                 (Some(Refusal::NotDue), Origin::BroughtBack(_)) => {
-                    if !is_closed && self.stranded.review(space, &log.members(space)?.logged) {
+                    if !is_closed && self.stranded.review(conn, space, &log.members(space)?.logged) {
                         returning::close_by_name(log, ledger, ready, space, now);
                     }
                     // It is for this reason alone that a device shows its later edits, and then asks again.
-                    return match ledger.is_closed(space) {
+                    return match ledger.is_closed(space) || !self.stranded.has_read_all(conn, space) {
                         true => Ok(Outcome::Now(Verdict::Unavailable)),
                         false => refuse(Refusal::NotPermitted),
                     };

@@ -10,14 +10,15 @@
 //!
 //! A batch is decided and logged as one, and has one verdict. A change that stands alone is a batch of one.
 //!
-//! This file has the wait for the round. `naming` claims names before it. The later steps are `deciding`, `room` and `second_copies` for a batch with large payloads,
+//! This file has the wait for the round. `naming` and `announcing` make claims before it. The later steps are `deciding`, `room` and `second_copies` for a batch with large payloads,
 //! `run` and `verdicts`.
 
+mod announcing;
 mod answers;
 mod deciding;
-mod deleting;
 mod gathering;
 mod isolation;
+mod live_names;
 mod naming;
 mod repeats;
 mod restorers;
@@ -37,12 +38,14 @@ use std::{
     time::Duration,
 };
 
+use announcing::Announced;
 use answers::Answers;
 use deciding::Admitted;
 use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Role, SpaceId};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
+use live_names::LiveNames;
 use naming::Naming;
 use restorers::Restorers;
 use room::Doubts;
@@ -56,7 +59,7 @@ use vouching::Vouched;
 use crate::{
     driver::Remote,
     driver::WallClock,
-    ledger::{ClaimId, Ledger},
+    ledger::Ledger,
     log::{
         Fullness, Log,
         foresight::{Foresight, TURNS_AHEAD},
@@ -96,8 +99,7 @@ struct Arrival {
 
 struct Waiting {
     conn: ConnId,
-    /// The claim to what it deletes.
-    deletions: Option<ClaimId>,
+    announced: Announced,
     standing: Option<Standing>,
     offered: Arc<Offered>,
     foresight: Foresight,
@@ -124,8 +126,7 @@ pub(crate) struct Intake {
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
     uploads: Uploads,
     naming: Naming,
-    /// The open claims to what offers delete.
-    deleting: Vec<(SpaceId, ClaimId)>,
+    live_names: LiveNames,
     doubts: Doubts,
     isolation: Isolation,
     vouched: Vouched,
@@ -170,11 +171,9 @@ impl Intake {
             self.vouched.note(space, &members.logged, &signed.records);
             // A device shows its lost edits with no standing.
             for record in signed.records.iter().filter(|record| record.ty.is_members() && standing.is_none()) {
-                if members.logged.may_write(&record.change.author, &record.ty)
-                    || self.vouched.voucher(space, &members.logged, record).is_some()
-                {
-                    self.stranded.note(from.conn, space, record);
-                }
+                let is_proven = members.logged.may_write(&record.change.author, &record.ty)
+                    || self.vouched.voucher(space, &members.logged, record).is_some();
+                self.stranded.note(from.conn, space, record, is_proven);
             }
         }
         let cost = weight(bytes, signed.records.len() + 1);
@@ -237,7 +236,7 @@ impl Intake {
         arrival: Arrival,
         now: Now,
     ) {
-        let Arrival { from: Remote { conn, id: sender }, space, standing, offered, cost } = arrival;
+        let Arrival { from: from @ Remote { conn, id: sender }, space, standing, offered, cost } = arrival;
         let load = self.loads.entry(conn).or_insert(Load { sender, ..Load::default() });
         let has_room =
             load.waiting_bytes + cost <= CONN_WAITING_BYTES && self.total.waiting_bytes + cost <= WAITING_BYTES;
@@ -263,13 +262,13 @@ impl Intake {
         {
             self.naming.claim(&members.logged, ledger, replication, (conn, space, &offered), now);
         }
-        let deletions = if self.restorers.has(conn) {
-            None
+        let announced = if self.restorers.has(conn) {
+            Announced::default()
         } else {
-            self.claim_deletions(log, ledger, replication, (sender, space, &offered), now)
+            self.announce(log, ledger, replication, (from, space, &offered), now)
         };
         let foresight = Foresight::default();
-        let waiting = Waiting { conn, deletions, standing, offered, foresight, cost, round, since: now };
+        let waiting = Waiting { conn, announced, standing, offered, foresight, cost, round, since: now };
         self.waiting.entry(space).or_default().push_back(waiting);
     }
 
@@ -303,7 +302,7 @@ impl Intake {
         for ((&space, queue), passed) in queues {
             let mut budget = if self.admitted < most { share } else { 0 };
             while budget > 0
-                && let Some(Waiting { conn, standing, deletions, offered, foresight, cost, round, .. }) = queue
+                && let Some(Waiting { conn, standing, announced, offered, foresight, cost, round, .. }) = queue
                     .pop_front_if(|it| {
                         let does_not_fit = is_full && !it.offered.records.iter().any(is_essential);
                         it.round <= passed
@@ -314,6 +313,7 @@ impl Intake {
                 budget = budget.saturating_sub(offered.records.len());
                 self.admitted += offered.records.len();
                 self.last_served = space;
+                self.naming.closed.extend(&announced.claims);
                 self.total.waiting_bytes -= cost;
                 if let Some(load) = self.loads.get_mut(&conn) {
                     load.waiting_bytes -= cost;
@@ -327,7 +327,7 @@ impl Intake {
                             cleared,
                             offered: &offered,
                             foresight,
-                            deletions,
+                            announced: &announced,
                             second_copies: Vec::new(),
                         };
                         self.log(log, ledger, ready, payloads, admitted, now);

@@ -27,8 +27,8 @@ const HEAD_START: Duration = Duration::from_secs(120);
 pub(super) struct Naming {
     /// Each with the time until which it is kept.
     open: BTreeMap<Name, (ClaimId, Now)>,
-    /// Those that the co-owners have yet to be told are closed.
-    closed: Vec<ClaimId>,
+    /// Those of any kind that the co-owners have yet to be told are closed.
+    pub closed: Vec<ClaimId>,
     /// What has been opened lately, and when its [`HEAD_START`] ends.
     opened: Option<(Closure, Now)>,
 }
@@ -121,7 +121,6 @@ impl Intake {
 
     /// Closes the claims whose batches are decided, and on a `beat` those whose devices have not come back.
     pub fn close_claims(&mut self, replication: &mut Replication, beat: bool, now: Now) {
-        self.close_claims_of_deletions(replication);
         let Naming { open, closed, opened } = &mut self.naming;
         if beat {
             opened.take_if(|(_, until)| now >= *until);

@@ -2,16 +2,36 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_wire::{ConnId, PayloadKey};
+use instep_model::{ChangeId, Members};
+use instep_wire::{ConnId, PayloadKey, Record};
 
-/// Each has the large payloads that its sources lack. One lost photo must not take all later changes of its object with it, so
-/// those changes are logged without, and their payloads are sought like any that a peer's log has named.
+use crate::log::News;
+
 #[derive(Default)]
-pub(crate) struct Restorers(BTreeMap<ConnId, BTreeSet<PayloadKey>>);
+pub(crate) struct Restorers(BTreeMap<ConnId, Restorer>);
+
+#[derive(Default)]
+struct Restorer {
+    /// The large payloads that its sources lack. One lost photo must not take all later changes of its object with it, so
+    /// those changes are logged without, and their payloads are sought like any that a peer's log has named.
+    lacking: BTreeSet<PayloadKey>,
+    /// The first puts that may never have been saved.
+    unconfirmed: BTreeSet<ChangeId>,
+}
 
 impl Restorers {
-    pub fn add(&mut self, conn: ConnId, lacking: Vec<PayloadKey>) {
-        self.0.entry(conn).or_default().extend(lacking);
+    pub fn add(&mut self, conn: ConnId, lacking: Vec<PayloadKey>, unconfirmed: Vec<ChangeId>) {
+        let restorer = self.0.entry(conn).or_default();
+        restorer.lacking.extend(lacking);
+        restorer.unconfirmed.extend(unconfirmed);
+    }
+
+    /// Whether one of these `new` changes is an unconfirmed put, and would alter a create-only object.
+    pub fn has_lost_a_name(&self, conn: ConnId, members: &Members, new: &News<'_>) -> bool {
+        let Some(Restorer { unconfirmed, .. }) = self.0.get(&conn) else { return false };
+        new.iter().any(|(Record { ty, change, .. }, basis)| {
+            unconfirmed.contains(&change.id()) && !basis.tip().heads.is_empty() && members.is_create_only_for_any(ty)
+        })
     }
 
     pub fn remove(&mut self, conn: ConnId) {
@@ -23,6 +43,6 @@ impl Restorers {
     }
 
     pub fn lacks(&self, conn: ConnId, key: &PayloadKey) -> bool {
-        self.0.get(&conn).is_some_and(|lacking| lacking.contains(key))
+        self.0.get(&conn).is_some_and(|restorer| restorer.lacking.contains(key))
     }
 }

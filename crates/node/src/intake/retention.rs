@@ -34,7 +34,17 @@ pub(super) enum Origin {
     BroughtBack(DeviceId),
 }
 
-/// Why a record may not be logged, when the node's clock shows `clock_ms`.
+/// The type whose named objects the record would doom.
+pub(super) fn bars_names(Record { change, .. }: &Record) -> Option<TypeName> {
+    match Extension::of(change)?.ok()? {
+        Extension::Retain { ty, rule: Some(_), .. }
+        | Extension::Expire { ty, cutoff_ms: Some(_), .. }
+        | Extension::Seal { ty, .. } => Some(ty),
+        _ => None,
+    }
+}
+
+/// Why else a record may not be logged, when the node's clock shows `clock_ms`.
 pub(super) fn refusal(
     log: &mut Log,
     space: SpaceId,
@@ -47,30 +57,22 @@ pub(super) fn refusal(
     }
     // A refusal of a lost edit takes all later ones with it, so only what deletes is refused then.
     let is_brought_back = matches!(origin, Origin::BroughtBack(_));
-    let (ty, now_ms, rule, end_ms) = match Extension::of(change) {
-        Some(Ok(Extension::Retain { ty, rule, .. })) => (ty, rule.map_or(0, |rule| rule.since_ms), rule, None),
-        Some(Ok(Extension::Expire { ty, now_ms, cutoff_ms })) => (ty, now_ms, None, cutoff_ms),
-        Some(Ok(Extension::Seal { ty, now_ms, .. })) if is_brought_back => (ty, now_ms, None, None),
-        Some(Ok(Extension::Seal { ty, now_ms, end_ms })) => (ty, now_ms, None, Some(end_ms)),
+    let (ty, now_ms, end_ms) = match Extension::of(change) {
+        Some(Ok(Extension::Retain { ty, rule, .. })) => (ty, rule.map_or(0, |rule| rule.since_ms), None),
+        Some(Ok(Extension::Expire { ty, now_ms, cutoff_ms })) => (ty, now_ms, cutoff_ms),
+        Some(Ok(Extension::Seal { ty, now_ms, .. })) if is_brought_back => (ty, now_ms, None),
+        Some(Ok(Extension::Seal { ty, now_ms, end_ms })) => (ty, now_ms, Some(end_ms)),
         _ => return Ok(None),
     };
-    let has_names = log.store.has_names(space, &ty);
-    let periods =
-        Vec::from_iter(log.types(space).filter(|it| it.plain_str() == ty.as_str()).map(TypeName::period_end_ms));
     let members = &log.members(space)?.logged;
     let retention = members.retention(&ty);
-    if !is_brought_back {
-        // Owners decide side by side, so a name can get in beside a rule. The cutoff that would delete it is refused then.
-        if has_names && (rule.is_some() || end_ms.is_some()) {
-            return Ok(Some(Refusal::Named));
-        } else if members.retentions().len() >= RETAINED_TYPES && !members.retentions().contains_key(&ty) {
-            return Ok(Some(Refusal::TooManyTypes));
-        }
+    if !is_brought_back && members.retentions().len() >= RETAINED_TYPES && !members.retentions().contains_key(&ty) {
+        return Ok(Some(Refusal::TooManyTypes));
     }
     let is_allowed = |end_ms| match origin {
         Origin::Fresh => Cutoff { now_ms, end_ms }.may_be_made(retention),
         Origin::Replay => true,
-        Origin::BroughtBack(_) => Cutoff { now_ms, end_ms }.may_come_back(retention, periods),
+        Origin::BroughtBack(_) => Cutoff { now_ms, end_ms }.is_repeat(retention),
     };
     if !end_ms.is_none_or(is_allowed) {
         return Ok(Some(Refusal::NotDue));

@@ -85,7 +85,7 @@ impl Intake {
                 conn: parked.conn,
                 standing: parked.standing,
                 cleared: held.cleared,
-                deletions: None,
+                announced: &Default::default(),
                 offered: &batch,
                 foresight: Foresight::default(),
                 second_copies,

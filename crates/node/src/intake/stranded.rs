@@ -1,26 +1,50 @@
 //! The lost edits of a membership that follow a cutoff which may not come back, and so cannot be logged either.
 //!
-//! A device shows all its lost edits before it gives any up. If one of them would take a right away, or keep objects for
+//! A device shows all its lost edits before it gives any up. If one of them would give or take a right, or keep objects for
 //! longer, the space is closed and `cluster open` signs that afresh. Only then is the device told to give them up. So
 //! nothing here has to outlast a restart: the device shows its edits again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use instep_model::{Change, ChangeId, Extension, Members, SpaceId};
+use instep_model::{Change, ChangeId, Extension, Members, Role, SpaceId};
 use instep_rules::Safeguard;
 use instep_wire::{ConnId, Record};
 
 use super::weight;
 
-/// The most that is kept of one space's edits. It is enough for 100,000 devices.
+/// The most that is kept of one space's edits. It is enough for lists of 100,000 devices, or 10,000 edits.
 const SHOWN_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 struct Shown {
-    edits: BTreeMap<ChangeId, Change>,
+    /// Each with whether a present admin has signed it, or vouches for it.
+    edits: BTreeMap<ChangeId, (Change, bool)>,
     bytes: usize,
     /// The edits are kept for as long as any of these stands.
     conns: BTreeSet<ConnId>,
+    /// Those of them that have shown an edit for which there was no room.
+    cut_short: BTreeSet<ConnId>,
+    /// Whether the space has been closed to tell the operator of that.
+    has_told_of_cut: bool,
+}
+
+impl Shown {
+    /// The proven edits, and those of the devices that they make admins.
+    fn by_admins(&self, members: &Members) -> Vec<&Change> {
+        let (mut whole, mut left, mut counted) = (members.clone(), Vec::from_iter(self.edits.values()), Vec::new());
+        loop {
+            let counts =
+                |(edit, is_proven): &mut &(Change, bool)| *is_proven || whole.role(&edit.author) == Some(Role::Admin);
+            let more = Vec::from_iter(left.extract_if(.., counts).map(|(edit, _)| edit));
+            if more.is_empty() {
+                return counted;
+            }
+            for edit in more {
+                whole.apply(edit);
+                counted.push(edit);
+            }
+        }
+    }
 }
 
 #[derive(Default)]
@@ -31,23 +55,49 @@ pub(crate) struct Stranded {
 }
 
 impl Stranded {
-    /// Takes note of an edit that a present admin has signed, or vouches for.
-    pub(super) fn note(&mut self, conn: ConnId, space: SpaceId, record @ Record { change, .. }: &Record) {
+    /// Takes note of an edit. It `is_proven` if a present admin has signed it, or vouches for it.
+    pub(super) fn note(
+        &mut self,
+        conn: ConnId,
+        space: SpaceId,
+        record @ Record { change, .. }: &Record,
+        is_proven: bool,
+    ) {
+        if !is_proven && !self.shown.get(&space).is_some_and(|shown| shown.conns.contains(&conn)) {
+            return;
+        }
         if let Some(Ok(Extension::Expire { .. } | Extension::Seal { .. } | Extension::Label(_))) = Extension::of(change)
         {
             return;
         }
         let shown = self.shown.entry(space).or_default();
         shown.conns.insert(conn);
-        if shown.bytes < SHOWN_BYTES && shown.edits.insert(change.id(), change.clone()).is_none() {
+        let Entry::Vacant(place) = shown.edits.entry(change.id()) else { return };
+        if shown.bytes < SHOWN_BYTES {
+            place.insert((change.clone(), is_proven));
             shown.bytes += weight(record.bulk(), 1);
+        } else {
+            shown.cut_short.insert(conn);
         }
     }
 
+    /// Whether every edit that a connection has shown is accounted for. If not, its device must not give them up.
+    pub(super) fn has_read_all(&self, conn: ConnId, space: SpaceId) -> bool {
+        self.shown.get(&space).is_none_or(|shown| !shown.cut_short.contains(&conn))
+    }
+
     /// Works out what the space would lose with the edits that have been shown. Returns whether it has to be closed for that.
-    pub(super) fn review(&mut self, space: SpaceId, members: &Members) -> bool {
-        let Some(shown) = self.shown.get(&space) else { return false };
-        let lacking = Safeguard::lacking(members, shown.edits.values());
+    pub(super) fn review(&mut self, conn: ConnId, space: SpaceId, members: &Members) -> bool {
+        let shown = self.shown.entry(space).or_default();
+        shown.conns.insert(conn);
+        let mut lacking = Safeguard::lacking(members, &shown.by_admins(members));
+        if !shown.cut_short.is_empty() {
+            // An edit that was not read may have ended any of those grants.
+            lacking.retain(|safeguard| !matches!(safeguard, Safeguard::Edit(_)));
+            if !std::mem::replace(&mut shown.has_told_of_cut, true) {
+                lacking.push(Safeguard::Unread);
+            }
+        }
         if lacking.is_empty() {
             return false;
         }
@@ -58,6 +108,7 @@ impl Stranded {
     pub(super) fn closed(&mut self, conn: ConnId) {
         self.shown.retain(|_, shown| {
             shown.conns.remove(&conn);
+            shown.cut_short.remove(&conn);
             !shown.conns.is_empty()
         });
     }

@@ -1,7 +1,7 @@
 //! A tree's logged history, which is its saved changes in the index and then its unsaved ones, and where a change fits in it.
 
-use instep_model::{ChangeId, Heads, SpaceId, TreeId, TypeName};
-use instep_store::{self as store, Fit, Foreseen, Logged, Prior, Result, Tip};
+use instep_model::{Change, ChangeId, Heads, SpaceId, TreeId, TypeName};
+use instep_store::{self as store, Fit, Foreseen, Logged, Offset, Prior, Result, Tip};
 use instep_wire::Record;
 
 use super::{BATCH_BYTES, Log, unsaved::Unsaved};
@@ -55,6 +55,15 @@ impl Log {
     fn unsaved_of(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Option<(&Unsaved, &Logged)> {
         let unsaved = self.unsaved.get(&space)?;
         unsaved.newest(&tree).filter(|newest| newest.ty == *ty).map(|newest| (unsaved, newest))
+    }
+
+    /// The unsaved records that end by `end`, each with its change if it edits the members.
+    pub fn unsaved_to(&self, end: Offset) -> impl Iterator<Item = (&Logged, Option<&Change>)> {
+        self.unsaved.values().flat_map(move |unsaved| {
+            let mut edits = unsaved.of_members();
+            let records = unsaved.changes().iter().take_while(move |logged| logged.end <= end);
+            records.map(move |logged| (logged, if logged.ty.is_members() { edits.next() } else { None }))
+        })
     }
 
     /// Whether a tree's logged history has all of `ids`.

@@ -104,6 +104,20 @@ pub(crate) enum Message {
     Entered(Box<View>),
     /// Both, with the sender's boot: claims to names. Its own come before any later `Ping`, and all before any later `Pong`.
     Claims { boot: BootId, claims: Vec<(ClaimId, Arc<Claim>)> },
+    /// Shipper, before any `Ship`: unsaved records whose claims may have been forgotten.
+    Doubts(Vec<Doubt>),
+    /// Follower, last: it has gone on without this one, so the shipper has to give it up.
+    Lapsed(Doubt),
+}
+
+/// A first put of a name, or a deletion, that is not known to be saved.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Doubt {
+    pub space: SpaceId,
+    pub ty: TypeName,
+    pub tree: TreeId,
+    pub change: ChangeId,
+    pub deletes: bool,
 }
 
 impl Message {

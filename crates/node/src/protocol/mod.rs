@@ -6,5 +6,7 @@ pub(crate) mod incoming;
 mod message;
 mod words;
 
-pub(crate) use message::{Batch, Follow, Inventory, MARK, Message, OwnClaims, PIECE_MARK, Pong, Round, TreeName, View};
+pub(crate) use message::{
+    Batch, Doubt, Follow, Inventory, MARK, Message, OwnClaims, PIECE_MARK, Pong, Round, TreeName, View,
+};
 pub(crate) use words::{Said, Stamp, Words};

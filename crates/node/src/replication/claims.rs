@@ -19,7 +19,7 @@ use super::Replication;
 use crate::{
     groups::Salvaged,
     ledger::{Claim, ClaimId, Ledger},
-    links::Follower,
+    links::{Follower, HEARTBEAT},
     log::Log,
     map::{Placement, StageNumber},
     protocol::{Message, OwnClaims, Pong, Round},
@@ -30,6 +30,8 @@ use crate::{
 const MOST_NAMES: usize = 1 << 18;
 /// A claim that lasts so long has a maker out of reach. It is then looked up, in case its names are taken anyway.
 const LINGERING: Duration = Duration::from_secs(5);
+/// A co-owner hears within a heartbeat that a claim is closed, and forgets it with the next.
+const CLOSING: Duration = HEARTBEAT.saturating_mul(3);
 
 /// What is known of a claim in the ledger, since the start.
 #[derive(Default)]
@@ -55,6 +57,10 @@ pub(super) struct Claims {
     untold: Vec<ClaimId>,
     /// The stage of the map, and the last round that began before it.
     stage: (StageNumber, Round),
+    /// Whether the node is about to stop, and so makes no more.
+    is_stopping: bool,
+    /// About the latest time at which it has had one open.
+    claimed_at: Option<Now>,
 }
 
 impl Claims {
@@ -68,11 +74,24 @@ impl Claims {
             told: BTreeSet::new(),
             untold: Vec::new(),
             stage: (ledger.layout.stage(), 0),
+            is_stopping: false,
+            claimed_at: None,
         };
         for (id, claim) in &ledger.claims {
             claims.index(*id, claim, Heard::default());
         }
         claims
+    }
+
+    /// A claim that outlasts its boot is settled only once all three owners answer. So a node closes its own before it stops.
+    pub fn close_for_good(&mut self) {
+        self.is_stopping = true;
+        self.open.clear();
+    }
+
+    /// Whether the co-owners may have yet to act on that.
+    pub fn delays_stop(&self, now: Now) -> bool {
+        self.is_stopping && self.claimed_at.is_some_and(|at| now < at + CLOSING)
     }
 
     /// What a `Pong` says.
@@ -124,11 +143,12 @@ impl Replication {
     pub fn claim(&mut self, ledger: &mut Ledger, claim: Claim, now: Now) -> Option<ClaimId> {
         let claims = &mut self.claims;
         let id = ClaimId { owner: ledger.me(), boot: claims.boot, number: claims.made };
-        let may_vote = self.groups.is_clear(ledger, &ledger.place(claim.space));
+        let may_vote = !claims.is_stopping && self.groups.is_clear(ledger, &ledger.place(claim.space));
         if !may_vote || claims.by_name.len() >= MOST_NAMES || claims.contest(id, &claim) != Contest::Won {
             return None;
         }
         claims.made += 1;
+        claims.claimed_at = Some(now);
         claims.open.insert(id.number);
         claims.add(ledger, id, claim.into(), Heard { round: self.rounds.pinged, at: now, ..Heard::default() });
         Some(id)
@@ -153,6 +173,11 @@ impl Replication {
         self.claims.open.contains(&id.number)
             && self.claims.to(space, name).any(|claim| claim == id)
             && self.is_checked(ledger, id, space)
+    }
+
+    /// Whether another owner, or an earlier boot of this one, is known to claim this name.
+    pub fn is_claimed_elsewhere(&self, space: SpaceId, name: ShortName) -> bool {
+        self.claims.to(space, name).any(|id| id.boot != self.claims.boot)
     }
 
     /// Whether a claim to this name has lasted so long that its maker must be out of reach.
@@ -211,6 +236,9 @@ impl Replication {
     pub fn forget_claims(&mut self, log: &Log, ledger: &mut Ledger, salvaged: Salvaged, now: Now) {
         assert!(self.claims.untold.is_empty(), "a `Pong` that waits may rest on a claim");
         let own = self.claims.own(salvaged);
+        if !own.open.is_empty() {
+            self.claims.claimed_at = Some(now + HEARTBEAT);
+        }
         let mut done = Vec::new();
         for (&id, claim) in &ledger.claims {
             let (place, heard) = (ledger.place(claim.space), &self.claims.heard[&id]);

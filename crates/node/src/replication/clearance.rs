@@ -67,6 +67,11 @@ impl<'a> Clearance<'a> {
         self.replication.claims.to(self.space(), name).next().is_some()
     }
 
+    /// [`Replication::is_claimed_elsewhere`].
+    pub fn is_claimed_elsewhere(self, name: ShortName) -> bool {
+        self.replication.is_claimed_elsewhere(self.space(), name)
+    }
+
     pub fn store(self, log: &Log) -> &Store {
         &log.store
     }

@@ -6,6 +6,7 @@
 mod claims;
 mod clearance;
 mod greeting;
+mod lapsed;
 mod pace;
 mod quorum;
 mod recency;
@@ -21,6 +22,7 @@ pub(crate) use greeting::{Welcome, gossip};
 use instep_model::{DeviceId, NodeIndex, SpaceId};
 use instep_payload::Files;
 use instep_wire::{BootId, ConnId, Now};
+use lapsed::Doubted;
 use rounds::Rounds;
 
 use crate::{
@@ -41,6 +43,7 @@ pub(crate) struct Replication {
     groups: Groups,
     rounds: Rounds,
     claims: Claims,
+    doubted: Doubted,
     losses: LossWatch,
     /// Whether a loss has been suspected since the start. Recovering from it makes up for every earlier boot.
     suspects_loss: bool,
@@ -56,11 +59,13 @@ impl Replication {
             groups: Groups::new(config.pledge_after, now),
             rounds: Rounds::new(config.stream_after, now),
             claims: Claims::new(ledger),
+            doubted: Doubted::default(),
             losses: LossWatch::default(),
             suspects_loss: false,
             doubts_payloads: false,
         };
         replication.await_again(log, ledger, now);
+        replication.doubted.has_slept = false;
         replication
     }
 
@@ -78,6 +83,7 @@ impl Replication {
 
     /// Forgets all that the node has proved about its log, as a start does. No link may be open, and no session.
     pub fn await_again(&mut self, log: &Log, ledger: &Ledger, now: Now) {
+        self.doubted = Doubted { end: log.end(), has_slept: true };
         self.groups.await_again(ledger);
         self.restart(log, ledger, now);
     }
@@ -187,11 +193,12 @@ impl Replication {
     /// Has the node find out which peers are there, and pledge wherever one is missing. Gives the longest that this takes.
     pub fn prepare_to_stop(&mut self, now: Now) -> Duration {
         self.links.want_pings(|_| true);
+        self.claims.close_for_good();
         self.groups.prepare_to_stop(&self.links, self.rounds.pinged + 1, now)
     }
 
     pub fn may_stop(&self, ledger: &Ledger, now: Now) -> bool {
-        self.groups.may_stop(ledger, &self.links, now)
+        self.groups.may_stop(ledger, &self.links, now) && !self.claims.delays_stop(now)
     }
 
     /// Whether an operator has given the peer up, and it is indeed out of reach.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use instep_disk::Room;
 use instep_feed::Feed;
-use instep_model::{ClusterMap, NodeIndex, SpaceId};
+use instep_model::{ClusterMap, NodeIndex, Role, SpaceId};
 use instep_rules::Finding;
 use instep_store::Shown;
 
@@ -17,6 +17,7 @@ use crate::{
     intake::Intake,
     log::Fullness,
     map::{Lane, Placement},
+    replication::Clearance,
     status::{AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Wait, WaitCause},
 };
 
@@ -297,6 +298,10 @@ impl Saver {
         let may_ask = id == layout.map.admin || only_looks && layout.index_of(&id).is_some();
         let outcome = match request {
             Ok(AdminRequest::Clock) => Ok(AdminReply::Clock(self.intake.wall_clock.time_ms(self.now))),
+            Ok(AdminRequest::GrantsInDoubt { space, authors }) => Clearance::of(&self.replication, &self.ledger, space)
+                .filter(|it| it.members(&mut self.log).is_ok_and(|it| it.logged.role(&id) == Some(Role::Admin)))
+                .map(|_| AdminReply::GrantsInDoubt(Intake::grants_in_doubt(&self.ledger, space, &authors)))
+                .ok_or_else(|| "this takes an admin of a space that the node serves".into()),
             _ if !may_ask => Err("this takes the cluster's admin key".into()),
             Err(why) => Err(why),
             Ok(AdminRequest::Status) => Ok(status(self)),

@@ -145,9 +145,9 @@ impl Saver {
             Some(Ok(AdminRequest::Backup(request))) => {
                 return self.backups.hear(&mut self.ready, &self.payloads.files, conn, request);
             }
-            Some(Ok(AdminRequest::Restore { close, lacking })) => {
+            Some(Ok(AdminRequest::Restore { close, lacking, unconfirmed })) => {
                 self.close_for_restore(close);
-                self.intake.restorers.add(conn, lacking);
+                self.intake.restorers.add(conn, lacking, unconfirmed);
             }
             _ => {
                 self.serving.requests.push_back((conn, id, request));
@@ -219,6 +219,9 @@ impl Saver {
                 self.enforce_closure();
             }
             Message::Claims { boot, claims } => replication.hear_claims(ledger, boot, claims, now),
+            Message::Doubts(doubts) => {
+                replication.hear_doubts(log, ledger, ready, PeerConn { conn, peer: lane.0 }, &doubts, now)
+            }
             Message::Barred(boots) => replication.hear_of_barred(ready, &boots, now),
             Message::Words(words) if lane.1 == Lane::Kept => {
                 if words.asks_for_note(|third| {
@@ -269,6 +272,10 @@ impl Saver {
                     shipper.acknowledged(upto, barred, now);
                 }
                 replication.links().witness(ledger, lane, synced);
+            }
+            Message::Lapsed(record) => {
+                tracing::warn!(?record, "the cluster has gone on without this unsaved record, so the log is set apart");
+                log.set_apart_by = Some(now);
             }
             Message::Ping { number, synced, absorbed } => {
                 replication.pinged(log, ledger, lane, number, absorbed, self.salvage.salvaged());

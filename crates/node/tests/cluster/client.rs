@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use instep_model::{
-    Change, ChangeId, ClusterMap, Heads, Kind, MemberEdit, Payload, PayloadHash, Role, Root, SecretKey, Selection,
-    SpaceId, TypeName, chunk_hash, large_payload_hash,
+    Change, ChangeId, ClusterMap, Heads, Kind, Mark, MemberEdit, Payload, PayloadHash, Role, Root, SecretKey,
+    Selection, SpaceId, TypeName, Unsigned, chunk_hash, large_payload_hash,
     limits::{CHUNK_BYTES, INLINE_PAYLOAD_BYTES},
 };
 use instep_node::{AdminReply, AdminRequest};
@@ -109,6 +109,15 @@ pub fn first(author: &SecretKey, root: &Root, payload: Payload) -> Record {
     Record { ty: root.ty.clone(), nonce: Some(root.nonce), change: change.unwrap() }
 }
 
+/// The first put of a name, by [`writer`].
+pub fn first_put(space: SpaceId, ty: &str, name: &str, row: &'static str) -> Record {
+    let name = name.parse().unwrap();
+    let root = Root::named(space, ty.parse().unwrap(), &name);
+    let (tree, mark, payload) = (root.id(), Some(Mark::Name(name)), Payload::Inline(row.into()));
+    let put = Unsigned { tree, parents: Heads::one(tree.as_change()), time_ms: 0, kind: Kind::Patch, mark, payload };
+    Record { ty: root.ty, nonce: Some(root.nonce), change: put.sign(&writer()).unwrap() }
+}
+
 pub fn child(author: &SecretKey, parent: &Record, payload: Payload) -> Record {
     let change = Change::sign(author, parent.change.tree(), Heads::one(parent.change.id()), 0, Kind::Opaque, payload);
     Record { ty: parent.ty.clone(), nonce: None, change: change.unwrap() }
@@ -154,6 +163,17 @@ impl Cluster {
     pub fn save(&mut self, node: usize, space: SpaceId, records: &[Record]) {
         let verdicts = self.decide(node, space, records);
         assert_eq!(verdicts.iter().find(|verdict| **verdict != Verdict::Saved), None);
+    }
+
+    /// Has a node log a change and crash, before any other has it.
+    pub fn crash_with(&mut self, sender: &SecretKey, node: usize, space: SpaceId, record: &Record) {
+        self.run(seconds(1));
+        self.offer_as(sender, node, space, std::slice::from_ref(record));
+        self.until("it is logged", seconds(5), |it| it.status(node).unsaved > 0);
+        self.isolate(node);
+        self.run(seconds(4));
+        self.stop(node);
+        self.blocked.clear();
     }
 
     /// Saves `count` new objects with payloads of `len` bytes.

@@ -4,6 +4,7 @@ mod answers;
 mod audit;
 mod batches;
 mod budgets;
+mod claims;
 mod client;
 mod copying;
 mod damage;

@@ -1,15 +1,16 @@
 //! Which rules, cutoffs and periods an owner takes. Its clock starts at 1970 here.
 
 use instep_model::{
-    Change, Extension, Heads, Kind, Mark, Payload, RetentionRule, Role, Root, SecretKey, SpaceId, TypeName, Unsigned,
+    Change, Extension, Grant, Members, Payload, RetentionRule, Role, Root, SecretKey, SpaceId, TypeName,
     limits::TYPES_PER_SPACE,
 };
 use instep_node::{AdminReply, AdminRequest};
-use instep_rules::Safeguard;
+use instep_rules::{Readmission, Safeguard};
 use instep_wire::{Record, Refusal, Verdict};
 
 use crate::{
-    client::{child, first, writer},
+    claims::edit_after,
+    client::{child, first, first_put, writer},
     network::{Cluster, admin, key, seconds},
 };
 
@@ -17,6 +18,8 @@ struct Operator {
     cluster: Cluster,
     space: SpaceId,
     last_edit: Record,
+    /// The one that it offers to.
+    node: usize,
 }
 
 fn photo() -> TypeName {
@@ -36,18 +39,13 @@ fn seal(now_ms: u64, end_ms: u64) -> Extension {
     Extension::Seal { ty: photo(), now_ms, end_ms }
 }
 
-fn edit_after(Record { change: parent, .. }: &Record, edit: &Extension) -> Record {
-    let change = Change::sign(&admin(), parent.tree(), Heads::one(parent.id()), 0, Kind::Extension, edit.payload());
-    Record { ty: TypeName::members(), nonce: None, change: change.unwrap() }
-}
-
 impl Operator {
     fn new() -> Self {
         let mut cluster = Cluster::new(3);
         let space = cluster.create_space("depot");
         let last_edit = cluster.client.set_role(space, &key(9), Some(Role::Reader));
         cluster.save(0, space, std::slice::from_ref(&last_edit));
-        Self { cluster, space, last_edit }
+        Self { cluster, space, last_edit, node: 0 }
     }
 
     fn offer(&mut self, edit: &Extension) -> Verdict {
@@ -55,18 +53,21 @@ impl Operator {
     }
 
     fn offer_as(&mut self, sender: &SecretKey, record: &Record) -> Verdict {
-        let conn = self.cluster.offer_as(sender, 0, self.space, std::slice::from_ref(record));
+        let conn = self.cluster.offer_as(sender, self.node, self.space, std::slice::from_ref(record));
         self.cluster.until("the verdict", seconds(5), |it| it.verdict(conn, record).is_some());
         self.cluster.verdict(conn, record).unwrap()
     }
 
+    fn safeguards(&mut self) -> Vec<Safeguard> {
+        let AdminReply::Safeguards(mut lacking) = self.cluster.ask(0, &admin(), &AdminRequest::Safeguards) else {
+            panic!("no safeguards");
+        };
+        assert_eq!(self.cluster.status(0).closure.closes(&self.space), !lacking.is_empty());
+        lacking.remove(&self.space).unwrap_or_default()
+    }
+
     fn named(&self, name: &str) -> Record {
-        let name = name.parse().unwrap();
-        let root = Root::named(self.space, photo(), &name);
-        let (tree, mark, payload) = (root.id(), Some(Mark::Name(name)), Payload::Inline("{}".into()));
-        let put =
-            Unsigned { tree, parents: Heads::one(tree.as_change()), time_ms: 0, kind: Kind::Patch, mark, payload };
-        Record { ty: photo(), nonce: Some(root.nonce), change: put.sign(&writer()).unwrap() }
+        first_put(self.space, "photo", name, "{}")
     }
 
     fn object(&self, ty: TypeName) -> Record {
@@ -117,19 +118,19 @@ fn a_type_with_named_objects_gets_no_retention_on_a_restarted_or_refilled_owner_
 const GIVE_IT_UP: Verdict = Verdict::Refused(Refusal::NotPermitted);
 
 #[test]
-fn a_device_brings_back_no_cutoff_that_the_rule_forbids_or_that_reaches_objects_of_no_known_age() {
-    for has_undated_object in [false, true] {
+fn a_device_brings_back_a_cutoff_only_once_it_deletes_nothing_more() {
+    for period_end_ms in [0, 250] {
         let mut operator = Operator::new();
         operator.cluster.run(seconds(5));
-        let object = operator.object(photo().in_period(if has_undated_object { 0 } else { 250 }));
+        let object = operator.object(photo().in_period(period_end_ms));
         assert_eq!(operator.offer_as(&writer(), &object), Verdict::Saved);
         let [rule, cutoff] = [keep(1000), expire(2000, Some(1000))].map(|it| edit_after(&operator.last_edit, &it));
         assert_eq!(operator.offer_as(&writer(), &cutoff), GIVE_IT_UP);
         let lost_seal = edit_after(&operator.last_edit, &seal(1999, 1000));
         assert_eq!(operator.offer_as(&writer(), &lost_seal), Verdict::Saved, "a seal deletes nothing");
         assert_eq!(operator.offer_as(&writer(), &rule), Verdict::Saved);
-        assert_eq!(operator.offer_as(&writer(), &cutoff), if has_undated_object { GIVE_IT_UP } else { Verdict::Saved });
-        assert_eq!(operator.cluster.agree(operator.space), u64::from(has_undated_object));
+        assert_eq!(operator.offer_as(&writer(), &cutoff), GIVE_IT_UP);
+        assert_eq!(operator.cluster.agree(operator.space), 1);
 
         // It does no harm once it has been signed afresh, whatever the rule is.
         assert_eq!(operator.offer(&expire(3000, Some(1000))), Verdict::Saved);
@@ -151,12 +152,7 @@ fn a_revocation_and_a_lift_behind_a_refused_cutoff_close_the_space_until_they_ar
     let shown = [child(&admin(), &lost_lift, revocation.change.payload.clone()), lost_lift];
     let come_back = |operator: &mut Operator| {
         operator.cluster.offer_as(&writer(), 0, space, &shown);
-        let verdict = operator.offer_as(&writer(), &cutoff);
-        let AdminReply::Safeguards(mut lacking) = operator.cluster.ask(0, &admin(), &AdminRequest::Safeguards) else {
-            panic!("no safeguards");
-        };
-        assert_eq!(operator.cluster.status(0).closure.closes(&space), !lacking.is_empty());
-        (verdict, lacking.remove(&space).unwrap_or_default())
+        (operator.offer_as(&writer(), &cutoff), operator.safeguards())
     };
 
     let limit = Safeguard::Limit { device: key(9).id(), grant: None };
@@ -168,6 +164,80 @@ fn a_revocation_and_a_lift_behind_a_refused_cutoff_close_the_space_until_they_ar
     assert_eq!(operator.offer_as(&admin(), &revocation), Verdict::Saved);
     operator.cluster.open();
     assert_eq!(come_back(&mut operator), (GIVE_IT_UP, Vec::new()));
+}
+
+#[test]
+fn grants_behind_a_refused_cutoff_close_the_space_until_all_work_under_them_is_valid() {
+    let mut operator = Operator::new();
+    let space = operator.space;
+    operator.cluster.run(seconds(5));
+    let cutoff = edit_after(&operator.last_edit, &expire(2000, Some(1000)));
+    let roles = [(21, Some(Role::Writer)), (21, None), (20, Some(Role::Writer))];
+    let fresh = roles.map(|(device, role)| operator.cluster.client.set_role(space, &key(device), role));
+    let shown = fresh.clone().map(|edit| child(&admin(), &cutoff, edit.change.payload.clone()));
+    operator.cluster.offer_as(&key(20), 0, space, &shown);
+    assert_eq!(operator.offer_as(&key(20), &cutoff), Verdict::Unavailable);
+
+    let members = Members::new(space, admin().id());
+    let edits = Vec::from_iter(operator.safeguards().into_iter().filter_map(|safeguard| match safeguard {
+        Safeguard::Edit(body) => members.signed_edit(&body),
+        _ => None,
+    }));
+    let as_writer = |device| [(Grant::Role(Role::Writer), [key(device).id()].into())].into();
+    let expected = Readmission { former: as_writer(21), present: as_writer(20) };
+    assert_eq!(Readmission::of(&members, &Vec::from_iter(&edits)), expected);
+    for edit in &fresh {
+        assert_eq!(operator.offer_as(&admin(), edit), Verdict::Saved);
+    }
+    operator.cluster.open();
+    assert_eq!(operator.offer_as(&key(20), &cutoff), GIVE_IT_UP);
+}
+
+#[test]
+fn a_device_gives_up_no_edits_if_the_node_could_not_keep_all_that_it_has_shown() {
+    let mut operator = Operator::new();
+    let space = operator.space;
+    operator.cluster.run(seconds(5));
+    let cutoff = edit_after(&operator.last_edit, &expire(2000, Some(1000)));
+    let revocation = operator.cluster.client.set_role(space, &key(9), None).change.payload.clone();
+    let filler =
+        (0..2100_u32).map(|number| Payload::Inline([[0xff; 4], number.to_be_bytes()].concat().repeat(500).into()));
+    let conn = operator.cluster.connect(0, writer().id());
+    for payload in filler.chain([revocation]) {
+        operator.cluster.offer_on(conn, space, &[child(&admin(), &cutoff, payload)]);
+    }
+    for safeguards in [vec![Safeguard::Unread], Vec::new()] {
+        operator.cluster.offer_on(conn, space, std::slice::from_ref(&cutoff));
+        operator.cluster.run(seconds(2));
+        assert_eq!(operator.cluster.verdict(conn, &cutoff), Some(Verdict::Unavailable));
+        assert_eq!(operator.safeguards(), safeguards);
+        operator.cluster.open();
+    }
+}
+
+#[test]
+fn neither_a_cutoff_nor_what_would_spare_its_objects_is_saved_while_an_absent_owner_may_hold_the_other() {
+    let cutoff = expire(2000, Some(1000));
+    for sparing in [keep(9000), expire(2001, None)] {
+        for (hidden, later) in [(&cutoff, &sparing), (&sparing, &cutoff)] {
+            let mut operator = Operator::new();
+            operator.cluster.run(seconds(5));
+            assert_eq!([operator.offer(&keep(1000)), operator.offer(&seal(2000, 1000))], [Verdict::Saved; 2]);
+            operator.cluster.crash_with(&admin(), 0, operator.space, &edit_after(&operator.last_edit, hidden));
+            for node in [1, 2] {
+                operator.node = node;
+                assert_eq!(operator.offer(later), Verdict::Contested);
+            }
+            let of_another_type = Extension::Retain { ty: "log".parse().unwrap(), rule: None, replaces: Vec::new() };
+            assert_eq!(operator.offer(&of_another_type), Verdict::Saved);
+
+            operator.cluster.start(0);
+            operator.cluster.until_ready();
+            operator.cluster.run(seconds(2));
+            let verdict = if *later == cutoff { Verdict::Refused(Refusal::NotDue) } else { Verdict::Saved };
+            assert_eq!(operator.offer(later), verdict);
+        }
+    }
 }
 
 #[test]
@@ -217,17 +287,15 @@ fn a_lifted_type_takes_names_only_if_no_absent_owner_can_hold_a_cutoff() {
     }
 }
 
-/// An open bug: a store never forgets that a type has had a name.
 #[test]
-#[should_panic(expected = "the type expires")]
 fn a_type_expires_once_the_named_object_beside_its_rule_is_erased() {
     let mut operator = Operator::new();
     operator.cluster.run(seconds(5));
     assert_eq!(operator.offer(&keep(1000)), Verdict::Saved);
     let named = operator.named("WO-1");
     let change = Change::purge(&admin(), &named.root(operator.space).unwrap()).unwrap();
-    for record in [named, Record { ty: photo(), nonce: None, change }] {
-        assert_eq!(operator.offer_as(&admin(), &record), Verdict::Saved);
-    }
+    assert_eq!(operator.offer_as(&admin(), &named), Verdict::Saved);
+    assert_eq!(operator.offer(&expire(2000, Some(1000))), Verdict::Refused(Refusal::Named));
+    assert_eq!(operator.offer_as(&admin(), &Record { ty: photo(), nonce: None, change }), Verdict::Saved);
     assert_eq!(operator.offer(&expire(2000, Some(1000))), Verdict::Saved, "the type expires");
 }

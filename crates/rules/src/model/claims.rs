@@ -257,6 +257,13 @@ impl Model for Rule {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("at most one put is logged", |_, world: &World| world.logged().count_ones() <= 1),
+            // Writes wait for a deletion by this, a rule for a cutoff, and a revocation learns of a grant.
+            Property::always("each quorum knows of a logged record, or of its claim", |_, world: &World| {
+                let known = |id: Id| world.owners[id].claims | world.owners[id].log;
+                let mut quorums =
+                    [(0, 1), (0, 2), (1, 2)].into_iter().filter(|(one, other)| world.is_quorum(*one, *other));
+                quorums.all(|(one, other)| world.logged() & !(known(one) | known(other)) == 0)
+            }),
             Property::always("two rivals do not wait for each other", |rule: &Self, world: &World| {
                 world.claims != [Claim::Checked; 2] || (0..2).any(|id| rule.decide(&mut { *world }, id).is_some())
             }),

@@ -106,8 +106,8 @@ impl World {
         let Some(Ok(Extension::Expire { now_ms, cutoff_ms: Some(end_ms), .. })) = Extension::of(edit) else {
             return true;
         };
-        let periods = self.spared.iter().filter(|_| self.flaw != Some(Flaw::RuleIsEnough));
-        Cutoff { now_ms, end_ms }.may_come_back(self.retention(), periods.map(TypeName::period_end_ms))
+        let is_taken = if self.flaw == Some(Flaw::RuleIsEnough) { Cutoff::may_be_made } else { Cutoff::is_repeat };
+        is_taken(Cutoff { now_ms, end_ms }, self.retention())
     }
 
     /// Returns whether a lift that the device holds is in force afterwards.
@@ -119,11 +119,15 @@ impl World {
             if stranded.is_empty() && self.takes_back(&edit) { self.save(edit) } else { stranded.push(edit) }
         }
         if self.flaw != Some(Flaw::NothingIsSignedAfresh) {
-            for safeguard in Safeguard::lacking(&self.members, &stranded) {
+            for safeguard in Safeguard::lacking(&self.members, &Vec::from_iter(&stranded)) {
                 let Safeguard::Keep { ty, rule } = safeguard else { panic!("no edit names a device") };
                 self.save(self.sign(&self.retention().edit_to(&ty, rule, &[])));
             }
-            assert_eq!(Safeguard::lacking(&self.members, &stranded), [], "the space would be closed again");
+            assert_eq!(
+                Safeguard::lacking(&self.members, &Vec::from_iter(&stranded)),
+                [],
+                "the space would be closed again"
+            );
         }
         device.retention().rule().is_some() || self.retention().rule().is_none()
     }

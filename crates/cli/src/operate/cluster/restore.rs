@@ -13,7 +13,6 @@ use instep_backup::{Entry, Intent, Journal, Plan, Reach, Restored, Source};
 use instep_disk::ShadowDisk;
 use instep_model::{Deletion, DeviceId, Members, Root, SpaceId};
 use instep_net::{Client, ClusterFolder, clock_ms};
-use instep_rules::Cutoff;
 use instep_wire::Record;
 
 use super::listing::Listing;
@@ -287,7 +286,7 @@ async fn ensure_no_new_object_expires(
         let periods = client.periods(space).await?.of(ty);
         let is_harmless = periods.range(..=end_ms).next().is_none();
         ensure!(
-            is_harmless || Cutoff { now_ms: restored.told_ms(), end_ms }.may_come_back(retention, periods.into_keys()),
+            is_harmless,
             "nothing was restored: an expiry in the sources would delete objects of type {ty:?} that {} has, and that may \
              be new. Restore into a cluster from `instep cluster rebuild --separate`, export there, and import here",
             label(space, present)
@@ -366,11 +365,16 @@ async fn describe(
 }
 
 fn report(
-    Restored { changes, incomplete, lacking_payloads, left_out, damage }: &Restored,
+    Restored { changes, incomplete, lacking_payloads, left_out, outrun, damage }: &Restored,
     spaces: usize,
 ) -> Result<()> {
     for damage in damage {
         note(format_args!("warning: {damage}"));
+    }
+    for (space, tree) in outrun.iter().take(OBJECTS_NAMED) {
+        note(format_args!(
+            "left out an unsaved write to object {tree} of space {space}, since a create-only name in its batch is taken"
+        ));
     }
     for (space, tree) in incomplete.iter().take(OBJECTS_NAMED) {
         note(format_args!(

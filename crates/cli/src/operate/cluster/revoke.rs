@@ -14,8 +14,8 @@ use instep_net::{Client, ClientError, Edited, clock_ms};
 use super::{Folder, admin_client};
 use crate::exit::failure;
 use crate::operate::device_list::{self, Devices, name_some};
+use crate::operate::former_admins;
 use crate::operate::journal::JournalFolder;
-use crate::operate::space::{ADMIN_IN_DOUBT, was_any_admin};
 use crate::operate::survey::{Depth, SpaceSummary, Survey, rosters_of};
 use crate::output::{count, note, print};
 
@@ -53,6 +53,7 @@ pub async fn run(Revoke { folder, devices, timeout }: Revoke) -> Result<()> {
         revoked_in: 0,
         with_members: 0,
         with_admins: Vec::new(),
+        admins: BTreeSet::new(),
     };
     let (mut saving, mut stuck, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
     for space in survey.spaces() {
@@ -83,7 +84,7 @@ pub async fn run(Revoke { folder, devices, timeout }: Revoke) -> Result<()> {
         recorded = recorded.and(journal.record_all(&entries));
     }
     recorded?;
-    revocation.hear_all_owners().await;
+    revocation.settle_admins(&journal).await;
     revocation.report()
 }
 
@@ -96,8 +97,9 @@ struct Revocation {
     revoked_in: u64,
     /// How many of those spaces had any of the devices as a member.
     with_members: u64,
-    /// Those in which any has been an admin.
+    /// Those in which any has been an admin, and which have.
     with_admins: Vec<SpaceSummary>,
+    admins: BTreeSet<DeviceId>,
 }
 
 impl Revocation {
@@ -178,7 +180,9 @@ impl Revocation {
             match outcome {
                 Ok(Edited { before, changes }) => {
                     self.revoked_in += 1;
-                    if was_any_admin(&before, devices) {
+                    let admins = former_admins::among(&before, devices);
+                    if !admins.is_empty() {
+                        self.admins.extend(admins);
                         self.with_admins.push(space.clone());
                     }
                     self.with_members += u64::from(has_any(&before, devices));
@@ -193,13 +197,13 @@ impl Revocation {
         entries
     }
 
-    async fn hear_all_owners(&mut self) {
-        let client = &self.client;
-        let hear = async |space| client.hear_all_owners(space).await;
-        let mut outcomes = in_each(&self.with_admins, &hear);
+    async fn settle_admins(&mut self, journal: &JournalFolder) {
+        let (client, admins) = (&self.client, &Vec::from_iter(self.admins.iter().copied()));
+        let settle = async |space| former_admins::settle(client, journal, space, admins).await;
+        let mut outcomes = in_each(&self.with_admins, &settle);
         while let Some((space, outcome)) = outcomes.next().await {
             if let Err(error) = outcome {
-                self.failures.push(format!("{}: {ADMIN_IN_DOUBT}: {error}", space.label()));
+                self.failures.push(format!("{}: {error:#}", space.label()));
             }
         }
     }

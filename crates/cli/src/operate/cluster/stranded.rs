@@ -1,4 +1,4 @@
-//! Signing afresh the revocations and longer keeps that devices cannot bring back, since they follow a refused cutoff.
+//! Signing afresh the grants, revocations and longer keeps that devices cannot bring back, since they follow a refused cutoff.
 
 use std::collections::BTreeMap;
 
@@ -7,10 +7,10 @@ use instep_backup::Intent;
 use instep_model::SpaceId;
 use instep_net::{Client, ClusterFolder};
 use instep_node::{AdminReply, AdminRequest};
-use instep_rules::Safeguard;
+use instep_rules::{Readmission, Safeguard};
 
 use crate::operate::journal::JournalFolder;
-use crate::operate::survey::{Survey, ask_each};
+use crate::operate::survey::{ClusterClock, Survey, ask_each};
 use crate::output::{count, note};
 
 /// Signs what the nodes have closed spaces for. A node that does not answer closes its spaces again.
@@ -31,6 +31,13 @@ async fn sign_in(space: SpaceId, safeguards: Vec<Safeguard>, client: &Client, jo
         members => members?,
     };
     let name = members.name().unwrap_or_default();
+    let edits = Vec::from_iter(safeguards.iter().filter_map(|safeguard| match safeguard {
+        Safeguard::Edit(body) => members.signed_edit(body),
+        _ => None,
+    }));
+    let edits = Vec::from_iter(&edits);
+    // An earlier run may have signed the grants, which the node's limits would then cut down.
+    let safeguards = if edits.is_empty() { safeguards } else { Safeguard::lacking(&members, &edits) };
     let mut limits = BTreeMap::<_, Vec<_>>::new();
     // The operator may have gone further while the space was closed.
     for safeguard in safeguards {
@@ -42,10 +49,16 @@ async fn sign_in(space: SpaceId, safeguards: Vec<Safeguard>, client: &Client, jo
             Safeguard::Keep { ty, rule } => {
                 let retention = members.retention(&ty);
                 let rule = rule.zip(retention.rule()).map(|(rule, present)| rule.safer(present));
-                let change = client.extend(space, &retention.edit_to(&ty, rule, &[])).await?;
+                let now_ms = ClusterClock::read(client).await?.now_ms();
+                let changes = client.extend_by_all(space, &retention.edits_to(&ty, rule, now_ms)).await?;
                 note(format_args!("from a device: lengthened the retention of {ty:?} in {name:?} again"));
-                journal.record(space, name, Intent::Retain { ty, rule }, vec![change])?;
+                journal.record(space, name, Intent::Retain { ty, rule }, changes)?;
             }
+            Safeguard::Edit(_) => {}
+            Safeguard::Unread => note(format_args!(
+                "warning: a device holds more lost edits of the members of {name:?} than a node can read, so check `instep \
+                 space members`. It keeps them, and brings them back once `instep cluster expire` has caught up"
+            )),
         }
     }
     for (grant, devices) in limits {
@@ -53,6 +66,17 @@ async fn sign_in(space: SpaceId, safeguards: Vec<Safeguard>, client: &Client, jo
         let verb = if grant.is_some() { "lowered the role of" } else { "revoked" };
         note(format_args!("from a device: {verb} {} in {name:?} again", count(devices.len() as u64, "device")));
         journal.record(space, name, Intent::limit(devices, grant.as_ref()), changes)?;
+    }
+    // The revocations have gone first, since a cap lets in a device that no edit names.
+    let Readmission { former, present } = Readmission::of(&members, &edits);
+    for (grant, devices) in former {
+        client.cap(space, &Vec::from_iter(devices), Some(&grant)).await?;
+    }
+    for (grant, devices) in present {
+        let devices = Vec::from_iter(devices);
+        let changes = client.reinstate(space, &devices, &grant).await?.changes;
+        note(format_args!("from a device: made {} {grant} in {name:?} again", count(devices.len() as u64, "device")));
+        journal.record(space, name, Intent::reinstate(devices, &grant), changes)?;
     }
     Ok(())
 }

@@ -120,8 +120,11 @@ impl Progress {
 
 /// One node is enough, since it tells the others.
 async fn mark_on_nodes(client: &Client, survey: &Survey, marks: impl IntoIterator<Item = RestoreMark>) -> Result<()> {
-    let request =
-        AdminRequest::Restore { close: marks.into_iter().map(RestoreMark::as_space).collect(), lacking: Vec::new() };
+    let request = AdminRequest::Restore {
+        close: marks.into_iter().map(RestoreMark::as_space).collect(),
+        lacking: Vec::new(),
+        unconfirmed: Vec::new(),
+    };
     let nodes = survey.require_newest()?.nodes.iter().filter(|node| survey.answer(node.index).is_some());
     let outcomes = join_all(nodes.take(OWNERS).map(|node| tell(client, node, &request))).await;
     ensure!(outcomes.iter().any(Result::is_ok), "no node answers; run this again");

@@ -1,19 +1,25 @@
 //! What `cluster expire` does in one space.
 //!
 //! A cutoff takes three steps, so that it passes over no saved edit. A seal has writes to its periods wait. Then the periods
-//! are read again from each owner. The cutoff covers those that are still due, and ends the seal.
+//! are read again from all three owners. The cutoff covers those that are still due, and ends the seal.
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use instep_backup::{Intent, Journal};
 use instep_model::{ChangeId, Extension, Retention, SpaceId, TypeName};
 use instep_net::{Client, ClientError, Periods};
 use instep_rules::{Expiry, PeriodWatch};
 use instep_wire::Refusal;
+use tokio::sync::OnceCell;
 
 use crate::operate::journal::{JournalFolder, audit};
 use crate::operate::survey::{ClusterClock, SpaceSummary};
+
+const UNSEEN_EDITS: &str = "nothing expires until all three owners are back or replaced, since an absent one may hold an edit of an old object";
+
+/// Whether all owners of a space have answered. They are asked once for all its types, since an absent one takes seconds.
+type RollCall = OnceCell<Result<(), ClientError>>;
 
 /// One type with a rule, as it was last looked at.
 pub struct Finding {
@@ -89,9 +95,10 @@ impl Visit {
                 finding.retention = members.retention(ty).clone();
             }
         }
+        let roll_call = RollCall::new();
         for (ty, mut finding) in std::mem::take(&mut self.findings) {
             let watch = self.watches.entry(ty.clone()).or_default();
-            match signer.see_to(&self.space, &ty, watch, &mut finding).await {
+            match signer.see_to(&self.space, &ty, watch, &mut finding, &roll_call).await {
                 Ok(()) => _ = self.findings.insert(ty, finding),
                 Err(error) => self.failed_types.push(error.context(format!("type {ty:?}"))),
             }
@@ -116,8 +123,9 @@ impl Signer<'_> {
         ty: &TypeName,
         watch: &mut PeriodWatch,
         finding: &mut Finding,
+        roll_call: &RollCall,
     ) -> Result<()> {
-        let change = self.cut_off(space.id, ty, watch, finding).await?;
+        let change = self.cut_off(space.id, ty, watch, finding, roll_call).await?;
         // An earlier run may have been killed before it wrote the journal.
         let cutoff_ms = finding.expiry.expiring.last().copied().or(finding.retention.cutoff_ms());
         let intent = cutoff_ms.map(|end_ms| Intent::CutOff { ty: ty.clone(), end_ms });
@@ -134,8 +142,11 @@ impl Signer<'_> {
         ty: &TypeName,
         watch: &mut PeriodWatch,
         finding: &mut Finding,
+        roll_call: &RollCall,
     ) -> Result<Option<ChangeId>> {
         let now_ms = finding.retention.next_time_ms(self.clock.now_ms());
+        // With the very next time, owners can tell if another edit has ended the seal meanwhile.
+        let end_seal = |cutoff_ms| Extension::Expire { ty: ty.clone(), now_ms: now_ms.saturating_add(1), cutoff_ms };
         let sealed_ms = finding.retention.sealed_ms();
         let mut ends_seal = finding.expiry.held.first().is_some_and(|end_ms| Some(*end_ms) <= sealed_ms);
         if ends_seal {
@@ -144,20 +155,29 @@ impl Signer<'_> {
             self.client.hear_all_owners(space).await.context(why)?;
         }
         if let Some(&end_ms) = finding.expiry.expiring.last() {
+            let needs_all_owners = finding.expiry.rests_on_quiet(&finding.retention);
+            if needs_all_owners {
+                // A seal that no cutoff can follow would only have writes wait.
+                let heard = roll_call.get_or_init(|| self.client.hear_all_owners(space)).await;
+                heard.as_ref().map_err(|absent| anyhow!("{UNSEEN_EDITS}: {absent}"))?;
+            }
             match self.client.extend(space, &Extension::Seal { ty: ty.clone(), now_ms, end_ms }).await {
                 // A node of 0.9.0 knows no seals.
                 Ok(_) | Err(ClientError::Refused(_, Refusal::Invalid)) => ends_seal = true,
                 Err(error) => return Err(error.into()),
             }
-            for periods in self.client.periods_by_owner(space).await? {
+            let looks = if needs_all_owners { self.client.periods_by_owner(space).await } else { Ok(Vec::new()) };
+            if looks.is_err() {
+                self.client.extend(space, &end_seal(None)).await?;
+            }
+            for periods in looks.context(UNSEEN_EDITS)? {
                 let earlier = std::mem::replace(finding, Finding::new(watch, &periods, ty, self.clock));
                 finding.keep_within(Some(&earlier));
             }
         }
         let cutoff_ms = finding.expiry.expiring.last().copied();
         let edit = match ends_seal {
-            // With the very next time, owners can tell if another edit has ended the seal meanwhile.
-            true => Some(Extension::Expire { ty: ty.clone(), now_ms: now_ms.saturating_add(1), cutoff_ms }),
+            true => Some(end_seal(cutoff_ms)),
             false => finding.expiry.edit(ty, &finding.retention, now_ms),
         };
         let Some(edit) = edit else { return Ok(None) };

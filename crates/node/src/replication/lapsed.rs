@@ -1,0 +1,100 @@
+//! Records that come back after their claims have been forgotten.
+//!
+//! A claim goes once its maker has recovered, or left, with nothing to show for it. But the record may be on an earlier disk, or
+//! on a node that has slept while the space moved away and back. So a stream begins by naming the unsaved records that may have
+//! lapsed. A follower that has gone on without one takes nothing of the stream, and its shipper sets the log apart.
+
+use instep_model::{Change, Deletion, Heads, NodeIndex};
+use instep_store::{Logged, Offset, Result};
+use instep_wire::{ConnId, Now};
+
+use super::Replication;
+use crate::{
+    driver::PeerConn,
+    ledger::Ledger,
+    log::Log,
+    protocol::{Doubt, Message},
+    ready::Ready,
+};
+
+const DOUBTS_PER_MESSAGE: usize = 4096;
+
+/// The part of the log from before the node last had to prove itself.
+#[derive(Default)]
+pub(super) struct Doubted {
+    pub end: Offset,
+    /// Whether that was for missing stages of the map.
+    pub has_slept: bool,
+}
+
+impl Doubt {
+    /// For any record that may have needed a claim. Only an edit of the members needs its `change` for that.
+    pub fn of(logged @ Logged { space, ty, tree, .. }: &Logged, change: Option<&Change>) -> Option<Self> {
+        let deletes =
+            logged.is_purge() || change.is_some_and(|change| Deletion::of(*space, ty, *tree, change).is_some());
+        (deletes || logged.takes_a_name()).then(|| Self {
+            space: *space,
+            ty: ty.clone(),
+            tree: *tree,
+            change: logged.id,
+            deletes,
+        })
+    }
+
+    /// Whether a log lacks the record, and could not simply take it.
+    pub fn is_open(&self, log: &mut Log) -> Result<bool> {
+        let Self { space, ty, tree, change, deletes } = self;
+        Ok((*deletes || log.members(*space)?.logged.is_create_only_for_any(ty))
+            && !log.store.is_tree_dead(*space, ty, *tree)
+            && !log.has_all(*space, ty, *tree, &Heads::one(*change))?)
+    }
+
+    /// Whether it is a put, and the log has an object under its name.
+    pub fn has_rival(&self, log: &Log) -> Result<bool> {
+        let heads = log.tip(self.space, &self.ty, self.tree)?.heads;
+        Ok(!self.deletes && !heads.is_empty() && !heads.has(&self.tree.erased_head()))
+    }
+}
+
+impl Replication {
+    /// Names those records on a stream that has just begun.
+    pub(super) fn tell_doubts(&self, log: &Log, ledger: &Ledger, ready: &mut Ready, conn: ConnId) {
+        // A follower that lacks a deletion may only be behind, so that takes a sign that its claim can have gone.
+        let may_be_forgotten = ledger.lossy || self.suspects_loss || self.doubted.has_slept;
+        let doubts = log.unsaved_to(self.doubted.end).filter_map(|(logged, change)| Doubt::of(logged, change));
+        for some in Vec::from_iter(doubts.filter(|doubt| may_be_forgotten || !doubt.deletes)).chunks(DOUBTS_PER_MESSAGE)
+        {
+            ready.send(conn, &Message::Doubts(some.to_vec()));
+        }
+    }
+
+    /// Ends a stream that would bring a record which has lapsed, or of which that cannot be told.
+    pub fn hear_doubts(
+        &mut self,
+        log: &mut Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        PeerConn { conn, peer }: PeerConn,
+        doubts: &[Doubt],
+        now: Now,
+    ) {
+        for doubt in doubts {
+            match self.has_lapsed(log, ledger, peer, doubt) {
+                Ok(false) => continue,
+                Ok(true) => ready.send(conn, &Message::Lapsed(doubt.clone())),
+                Err(error) => tracing::debug!(%error, "cannot check a peer's unsaved records"),
+            }
+            return self.close(ready, conn, now);
+        }
+    }
+
+    fn has_lapsed(&self, log: &mut Log, ledger: &Ledger, shipper: NodeIndex, doubt: &Doubt) -> Result<bool> {
+        let is_claimed = || ledger.claims.iter().any(|(id, claim)| id.owner == shipper && claim.space == doubt.space);
+        let has_taken_writes = || {
+            self.groups.is_whole(ledger.me(), &ledger.place(doubt.space))
+                && !log.has_nothing_of(doubt.space)
+                && !is_claimed()
+        };
+        Ok((doubt.has_rival(log)? || doubt.deletes && has_taken_writes()) && doubt.is_open(log)?)
+    }
+}
