@@ -248,6 +248,9 @@ pub struct SpaceStatus {
     pub deleted: bool,
     /// About how much of this node's disk each type's changes and large payloads took a few seconds ago.
     pub bytes_by_type: BTreeMap<TypeName, u64>,
+    /// The types whose old objects take no writes, since a `cluster expire` has sealed them over 10 s ago and not gone on.
+    #[serde(with = "instep_wire::added")]
+    pub sealed_types: Vec<TypeName>,
 }
 
 instep_wire::extensible!(SpaceStatus);

@@ -57,6 +57,9 @@ pub struct SpaceSummary {
     pub owners: [NodeIndex; OWNERS],
     /// Whether some owner would save a change now.
     pub can_save: bool,
+    /// The types whose old objects take no writes until the next `cluster expire`.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub sealed_types: BTreeSet<TypeName>,
     /// The owners that are down, lack the space, or have no current copy of it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub missing_on: Vec<NodeIndex>,
@@ -264,6 +267,7 @@ impl Survey {
                 if summary.owners.contains(&status.index) {
                     summary.lost_payloads = summary.lost_payloads.max(space.lost_payloads);
                     summary.lost_marks.extend((space.lost_payloads > 0).then_some((status.index, space.lost_mark)));
+                    summary.sealed_types.extend(space.sealed_types.iter().filter(|_| space.can_save).cloned());
                     summary.servers += usize::from(space.serving);
                     summary.lacks.extend(space.lack.map(|lack| (status.index, lack)));
                     summary.missing_on.retain(|&owner| owner != status.index || space.lack.is_some());

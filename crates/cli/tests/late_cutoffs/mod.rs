@@ -56,10 +56,11 @@ fn the_next_run_ends_the_seal_that_an_interrupted_one_has_left_on_an_edited_peri
     let ((client, space), ty) = (admin(&shell), "note".parse().unwrap());
     let retention = || block_on(client.members(space)).unwrap().retention(&ty).clone();
     let rule = retention().edit(&ty, Some(3_600_000), false, 1);
-    let seal = Extension::Seal { ty: ty.clone(), now_ms: clock_ms(), end_ms: 0 };
-    let time = Extension::Expire { ty: ty.clone(), now_ms: clock_ms() - 1000, cutoff_ms: None };
+    let seal = Extension::Seal { ty: ty.clone(), now_ms: clock_ms() - 20_000, end_ms: 0 };
+    let time = Extension::Expire { ty: ty.clone(), now_ms: clock_ms() - 30_000, cutoff_ms: None };
     block_on(client.extend_by_all(space, &[rule, time, seal])).unwrap();
     assert_eq!(retention().sealed_ms(), Some(0));
+    assert_eq!(shell.json("cluster status c")["spaces_with_seals"][0]["sealed_types"], json!(["note"]));
 
     assert_eq!(shell.json("cluster expire c --yes")[0]["held_back"], 1);
     assert_eq!(retention().sealed_ms(), None);

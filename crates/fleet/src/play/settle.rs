@@ -156,6 +156,7 @@ mod tests {
                 can_save: false,
                 deleted: false,
                 bytes_by_type: Default::default(),
+                sealed_types: Vec::new(),
                 space,
                 name: None,
                 devices: 0,

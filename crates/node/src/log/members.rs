@@ -65,9 +65,11 @@ impl MemberCache {
         self.loaded.clear();
     }
 
-    /// Frees the members of the spaces that are not `in_use`, if they are few.
+    /// Frees the members of the spaces that are not `in_use`, if they are few and seal nothing.
     pub fn sweep(&mut self, store: &Store, in_use: impl Fn(&SpaceId) -> bool) {
-        self.loaded.retain(|space, members| in_use(space) || members.saved.named() > MANY_MEMBERS);
+        let has_seal = |members: &Members| members.retentions().values().any(|it| it.sealed_ms().is_some());
+        self.loaded
+            .retain(|space, members| in_use(space) || has_seal(&members.saved) || members.saved.named() > MANY_MEMBERS);
         self.names.get_mut().retain(|space, _| store.types(*space).next().is_some());
     }
 }
@@ -92,6 +94,13 @@ impl Log {
             return Err(store::Error::Invalid("a later version has edited the space's members: upgrade this node"));
         }
         Ok(members)
+    }
+
+    /// The types that have been sealed since before `time_ms`, if the space has been in use since the start.
+    pub fn sealed_since(&self, space: SpaceId, time_ms: u64) -> Vec<TypeName> {
+        let retentions = self.members.loaded.get(&space).into_iter().flat_map(|members| members.saved.retentions());
+        let sealed = retentions.filter(|(_, it)| it.sealed_ms().is_some() && it.next_time_ms(0) <= time_ms);
+        sealed.map(|(ty, _)| ty.clone()).collect()
     }
 
     /// Whether any logged edit of the space's members is as `wanted`. It reads them all.

@@ -21,6 +21,7 @@ use crate::{
     status::{AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Wait, WaitCause},
 };
 
+const LONGEST_SEAL_MS: u64 = 10_000;
 const NEARLY_FULL: &str = "the last of its room is kept for revoking devices and deleting spaces";
 
 /// Both sides of a node at one moment.
@@ -212,6 +213,9 @@ impl Report<'_> {
         let (lost_payloads, lost_mark) = (self.saver.payloads.lost_count(space), self.saver.payloads.lost_mark(space));
         let bytes_by_type = self.saver.scrub.usage().get(&space).cloned().unwrap_or_default();
         let deleted = log.store.is_deleted(space);
+        let clock_ms = self.saver.intake.wall_clock.time_ms(self.saver.now);
+        let sealed_types =
+            if deleted { Vec::new() } else { log.sealed_since(space, clock_ms.saturating_sub(LONGEST_SEAL_MS)) };
         if let Some(Shown { digest, objects, .. }) = self.saver.taking.shown(space) {
             let name = log.has_saved(space).then(|| log.name(space)).flatten();
             return Some(SpaceStatus {
@@ -228,6 +232,7 @@ impl Report<'_> {
                 closed: ledger.is_closed(space),
                 deleted,
                 bytes_by_type,
+                sealed_types,
             });
         }
         let types = self.saver.log.store.types(space).filter(|(ty, _)| !ty.is_members());
@@ -245,6 +250,7 @@ impl Report<'_> {
             lost_mark,
             deleted,
             bytes_by_type,
+            sealed_types,
         })
     }
 

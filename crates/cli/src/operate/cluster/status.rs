@@ -51,6 +51,8 @@ struct Report {
     health: Health,
     /// Those with large payloads that no owner has, whether or not that has been accepted.
     spaces_with_lost_payloads: Vec<SpaceSummary>,
+    /// Those in which an interrupted `cluster expire` has left a seal.
+    spaces_with_seals: Vec<SpaceSummary>,
     /// The closed spaces whose members can be checked now, and those whose owners have yet to recover.
     closed_spaces: Vec<SpaceSummary>,
     closed_spaces_recovering: Vec<SpaceSummary>,
@@ -130,6 +132,7 @@ impl Report {
             cannot_open: why_unsettled(survey).filter(|_| health.closed),
             health,
             spaces_with_lost_payloads,
+            spaces_with_seals: spaces.iter().filter(|space| !space.sealed_types.is_empty()).cloned().collect(),
             closed_spaces,
             closed_spaces_recovering,
             kept_spaces: survey.kept_spaces(),
@@ -178,6 +181,12 @@ impl Report {
                 "  If no device has them any more, --accept-lost-payloads stops counting them against health."
             )?;
         }
+        list(out, &self.spaces_with_seals, |space| {
+            format!(
+                "takes no writes to old objects of {:?} until the next `instep cluster expire`",
+                Vec::from_iter(&space.sealed_types)
+            )
+        })?;
         if health.may_miss_spaces {
             writeln!(out, "  A space whose owners are all down is not counted.")?;
         }
