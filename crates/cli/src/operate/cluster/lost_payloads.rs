@@ -59,6 +59,7 @@ fn an_accepted_loss_is_kept_and_excuses_no_later_loss_and_no_other_lack() {
         lost_payloads: 2,
         lost_marks: [(0, mark), (1, mark)].into(),
         can_save: true,
+        sealed_types: Default::default(),
         servers: 2,
         closed: false,
     };

@@ -5,21 +5,21 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use instep_backup::{Intent, Journal};
 use instep_model::{ChangeId, Extension, Retention, SpaceId, TypeName};
 use instep_net::{Client, ClientError, Periods};
+use instep_node::{AdminReply, AdminRequest};
 use instep_rules::{Expiry, PeriodWatch};
-use instep_wire::Refusal;
 use tokio::sync::OnceCell;
 
 use crate::operate::journal::{JournalFolder, audit};
-use crate::operate::survey::{ClusterClock, SpaceSummary};
+use crate::operate::survey::{ClusterClock, SpaceSummary, ask_each};
 
 const UNSEEN_EDITS: &str = "nothing expires until all three owners are back or replaced, since an absent one may hold an edit of an old object";
 
-/// Whether all owners of a space have answered. They are asked once for all its types, since an absent one takes seconds.
-type RollCall = OnceCell<Result<(), ClientError>>;
+/// The outcome of [`Signer::call_the_roll`]. A space's owners are asked once for all its types, since an absent one takes seconds.
+type RollCall = OnceCell<Result<bool, ClientError>>;
 
 /// One type with a rule, as it was last looked at.
 pub struct Finding {
@@ -155,22 +155,23 @@ impl Signer<'_> {
             self.client.hear_all_owners(space).await.context(why)?;
         }
         if let Some(&end_ms) = finding.expiry.expiring.last() {
-            let needs_all_owners = finding.expiry.rests_on_quiet(&finding.retention);
-            if needs_all_owners {
+            let mut looks = Vec::new();
+            if finding.expiry.rests_on_quiet(&finding.retention) {
                 // A seal that no cutoff can follow would only have writes wait.
-                let heard = roll_call.get_or_init(|| self.client.hear_all_owners(space)).await;
-                heard.as_ref().map_err(|absent| anyhow!("{UNSEEN_EDITS}: {absent}"))?;
+                let all_know_seals = roll_call.get_or_init(|| self.call_the_roll(space)).await;
+                if *all_know_seals.as_ref().map_err(|absent| anyhow!("{UNSEEN_EDITS}: {absent}"))? {
+                    self.client.extend(space, &Extension::Seal { ty: ty.clone(), now_ms, end_ms }).await?;
+                    ends_seal = true;
+                }
+                let by_owner = self.client.periods_by_owner(space).await;
+                if by_owner.is_err() && ends_seal {
+                    self.client.extend(space, &end_seal(None)).await?;
+                }
+                looks = by_owner.context(UNSEEN_EDITS)?;
+            } else if self.client.members_among(space, &[]).await?.retention(ty).rule() != finding.retention.rule() {
+                bail!("its rule has been changed meanwhile; run this again");
             }
-            match self.client.extend(space, &Extension::Seal { ty: ty.clone(), now_ms, end_ms }).await {
-                // A node of 0.9.0 knows no seals.
-                Ok(_) | Err(ClientError::Refused(_, Refusal::Invalid)) => ends_seal = true,
-                Err(error) => return Err(error.into()),
-            }
-            let looks = if needs_all_owners { self.client.periods_by_owner(space).await } else { Ok(Vec::new()) };
-            if looks.is_err() {
-                self.client.extend(space, &end_seal(None)).await?;
-            }
-            for periods in looks.context(UNSEEN_EDITS)? {
+            for periods in looks {
                 let earlier = std::mem::replace(finding, Finding::new(watch, &periods, ty, self.clock));
                 finding.keep_within(Some(&earlier));
             }
@@ -182,5 +183,14 @@ impl Signer<'_> {
         };
         let Some(edit) = edit else { return Ok(None) };
         Ok(Some(self.client.extend(space, &edit).await?))
+    }
+
+    /// Gives whether all owners know seals. One of 0.9.0 would refuse a seal after a restore, and with it all later edits.
+    async fn call_the_roll(&self, space: SpaceId) -> Result<bool, ClientError> {
+        self.client.hear_all_owners(space).await?;
+        // This request came with seals.
+        let owners = self.client.owners(space);
+        let replies = ask_each(self.client, owners.iter(), &AdminRequest::Clock).await;
+        Ok(!replies.iter().any(|(_, reply)| matches!(reply, Ok(AdminReply::Refused(_)))))
     }
 }
