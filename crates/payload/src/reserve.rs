@@ -6,13 +6,14 @@
 
 use std::{
     io,
+    ops::Range,
     sync::{
         Mutex, PoisonError,
         atomic::{AtomicBool, Ordering},
     },
 };
 
-use instep_disk::Disk;
+use instep_disk::{Disk, File};
 use instep_model::chunk_hash;
 
 const PATH: &str = "payload-reserve";
@@ -25,8 +26,8 @@ const BLOCK_BYTES: usize = 1 << 20;
 pub(crate) struct Reserve {
     pub bytes: u64,
     is_there: AtomicBool,
-    /// Held by the job that is writing it.
-    making: Mutex<()>,
+    /// Held by the job that is writing it. It has the last length that has not fitted, which is not tried again.
+    making: Mutex<u64>,
 }
 
 impl Reserve {
@@ -50,13 +51,31 @@ impl Reserve {
         if disk.open(PATH).and_then(|file| file.len()).is_ok_and(|len| len >= self.bytes) {
             return Ok(());
         }
-        self.write(disk).inspect_err(|_| self.remove(disk))
+        disk.create(PATH).and_then(|file| Self::fill(&*file, 0..self.bytes)).inspect_err(|_| self.remove(disk))
     }
 
-    fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+    /// Makes the file longer than usual, by the whole blocks in `extra_bytes`, if that takes at most half of the spare room.
+    pub fn extend(&self, disk: &dyn Disk, extra_bytes: u64) -> io::Result<()> {
+        let mut too_long = self.making.lock().unwrap_or_else(PoisonError::into_inner);
+        let wanted = self.bytes + extra_bytes - extra_bytes % BLOCK_BYTES as u64;
+        if wanted == self.bytes || wanted == *too_long {
+            return Ok(());
+        }
+        let file = disk.open(PATH)?;
+        let len = file.len()?;
+        if len >= wanted || wanted - len > disk.room().spare_bytes() / 2 {
+            return Ok(());
+        }
+        Self::fill(&*file, len..wanted).inspect_err(|_| {
+            *too_long = wanted;
+            _ = file.truncate(len);
+        })
+    }
+
+    fn fill(file: &dyn File, range: Range<u64>) -> io::Result<()> {
         let noise = (0u32..).flat_map(|number| chunk_hash(&number.to_le_bytes()));
-        let (block, file) = (Vec::from_iter(noise.take(BLOCK_BYTES.min(self.bytes as usize))), disk.create(PATH)?);
-        (0..self.bytes).step_by(block.len()).try_for_each(|offset| file.write_at(offset, &block))?;
+        let block = Vec::from_iter(noise.take(BLOCK_BYTES.min((range.end - range.start) as usize)));
+        range.step_by(block.len()).try_for_each(|offset| file.write_at(offset, &block))?;
         file.sync()
     }
 
@@ -78,5 +97,13 @@ impl Reserve {
         // If this fails, the next failed write brings another try.
         _ = disk.remove(PATH);
         self.is_there.store(false, Ordering::SeqCst);
+    }
+}
+
+impl crate::Files {
+    /// Makes the reserve `extra_bytes` longer than usual, if it is there and that leaves enough room. It is slow.
+    pub fn extend_reserve(&self, extra_bytes: u64) {
+        // Nothing depends on it.
+        _ = self.reserve.extend(&*self.disk, extra_bytes);
     }
 }

@@ -59,18 +59,28 @@ fn small_neighbour(files: &NodeFiles, pack: &Pack, piece_bytes: u64) -> Option<A
 /// Where the last piece starts of the raw file that has the offsets in `range`. It lies between batches, and within one extent.
 fn last_piece(log: &DurableLog, range: Range<Offset>, piece_bytes: u64) -> Result<Offset> {
     let start = range.start.max(log.log.segments().origin_changes_before(range.end));
+    if range.end - start <= piece_bytes + piece_bytes / 4 {
+        return Ok(start);
+    }
     let mut len = piece_bytes;
-    while range.end - start > len + len / 4 {
+    loop {
+        let (from, mut last_batch) = (range.end.saturating_sub(len).max(start), None);
         // The search begins inside a record, which reads as damage.
-        let mut records = log.log.view().near(range.end).records(range.end - len);
+        let mut records = log.log.view().near(range.end).records(from);
         while let Some(record) = records.next()?.filter(|record| record.offset < range.end) {
             if record.body.is_some_and(|body| !Ties::split(body[0]).1.to_previous) {
-                return Ok(record.offset);
+                if len == piece_bytes {
+                    return Ok(record.offset);
+                }
+                last_batch = Some(record.offset);
             }
+        }
+        // A longer batch is a piece by itself, since a full disk's reserve has room for no more.
+        if last_batch.is_some() || from == start {
+            return Ok(last_batch.unwrap_or(start));
         }
         len *= 2;
     }
-    Ok(start)
 }
 
 /// What a pack is to have of a range of the log.

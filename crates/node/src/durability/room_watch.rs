@@ -14,6 +14,9 @@ const BUSY_PAUSE: Duration = Duration::from_millis(200);
 const IDLE_PAUSE: Duration = Duration::from_secs(2);
 /// A disk with more free room than this needs no reserve yet.
 const AMPLE_BYTES: u64 = 8 << 30;
+/// One part in so many of the reserve is for what a peer had logged when the disk filled. Until that is acknowledged, the
+/// peer can carry out no deletion.
+const OVERDRAFT_SHARE: u64 = 4;
 
 #[derive(Clone, Copy)]
 struct Look {
@@ -50,8 +53,10 @@ impl RoomWatch {
             self.released_bytes += look.released_bytes;
         }
         let Look { room, synced, at, .. } = self.last;
-        let free_bytes = room.free_bytes.saturating_sub(log.end() - synced + self.released_bytes);
-        log.fullness = Fullness::of(Room { free_bytes, ..room });
+        let free_bytes = room.free_bytes.saturating_sub(log.end() - synced);
+        log.fullness = Fullness::of(Room { free_bytes: free_bytes.saturating_sub(self.released_bytes), ..room });
+        log.overdraft_bytes =
+            (self.released_bytes / OVERDRAFT_SHARE).saturating_sub(self.released_bytes.saturating_sub(free_bytes));
         let is_roomy = log.fullness == Fullness::Roomy;
         if is_roomy {
             self.released_bytes = 0;
@@ -63,6 +68,7 @@ impl RoomWatch {
         }
         let (disk, files, synced, has_met_quota) =
             (self.disk.clone(), self.files.clone(), log.synced(), self.has_met_quota);
+        let batch_bytes = log.longest_batch_bytes;
         let (job, ticket) = Job::new("look at the room", move || {
             let (room, mut released_bytes) = (disk.room(), 0);
             // Some file systems fail writes while they still show a little room.
@@ -72,6 +78,8 @@ impl RoomWatch {
                 released_bytes = files.give_up_reserve();
             } else if room.free_bytes < AMPLE_BYTES && !has_met_quota {
                 files.keep_reserve();
+                // A log is packed in whole batches, and that takes twice their length.
+                files.extend_reserve(2 * batch_bytes);
             }
             Look { room: disk.room(), synced, at: now, released_bytes }
         });

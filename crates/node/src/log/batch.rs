@@ -72,6 +72,7 @@ impl Log {
         via: Option<BootId>,
         mut logged: impl FnMut(&Record, Offset),
     ) -> Result<()> {
+        self.take_room(new.iter().map(|(record, _)| *record), via.is_some())?;
         let batch_start = self.end();
         for (at, (record, planned)) in new.iter().enumerate() {
             let newest = (at > 0).then(|| self.unsaved.get(&space)?.newest(&record.change.tree())).flatten();
@@ -87,6 +88,7 @@ impl Log {
                 }
             }
         }
+        self.longest_batch_bytes = self.longest_batch_bytes.max(self.end() - batch_start);
         Ok(())
     }
 

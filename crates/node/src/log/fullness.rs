@@ -2,6 +2,7 @@
 
 use instep_disk::Room;
 use instep_model::Kind;
+use instep_store::{Error, Result};
 use instep_wire::Record;
 
 /// How full the disk is. Large payloads stop first, at its [headroom](Room::headroom_bytes).
@@ -29,4 +30,20 @@ impl Fullness {
 /// Whether a full disk takes the record: it edits a space's members, or may be a deletion.
 pub(crate) fn is_essential(record: &Record) -> bool {
     record.ty.is_members() || record.change.kind == Kind::Extension
+}
+
+impl super::Log {
+    /// Fails if the disk is too full for a batch.
+    pub(super) fn take_room<'a>(
+        &mut self,
+        batch: impl IntoIterator<Item = &'a Record>,
+        is_from_peer: bool,
+    ) -> Result<()> {
+        let mut batch = batch.into_iter().peekable();
+        if self.fullness == Fullness::Brimful && batch.peek().is_some_and(|first| !is_essential(first)) {
+            let left = self.overdraft_bytes.checked_sub(batch.map(|record| record.bulk() as u64).sum());
+            self.overdraft_bytes = left.filter(|_| is_from_peer).ok_or(Error::Full)?;
+        }
+        Ok(())
+    }
 }

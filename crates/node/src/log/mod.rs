@@ -83,6 +83,10 @@ pub(crate) struct Log {
     /// With more than this unsaved, nothing is taken in that no peer is acknowledging.
     pub most_unsaved_bytes: u64,
     pub fullness: Fullness,
+    /// What peers' ordinary changes may still take of the reserve, once the disk is [`Fullness::Brimful`].
+    pub overdraft_bytes: u64,
+    /// Of those logged since the start.
+    pub longest_batch_bytes: u64,
     /// They are logged, and wait for their fsync.
     unlisted_departures: Vec<Listed>,
     pub freeing: departures::Freeing,
@@ -124,6 +128,8 @@ impl Log {
             tear: None,
             most_unsaved_bytes,
             fullness: Fullness::Roomy,
+            overdraft_bytes: 0,
+            longest_batch_bytes: 0,
             unlisted_departures: Vec::new(),
             freeing: departures::Freeing::default(),
             arrivals: Arrivals::default(),
@@ -192,6 +198,7 @@ impl Log {
 
     /// Logs a change that is [`Placed::New`]. Follow a run of these with [`Log::keep_for_shipping`].
     pub fn append(&mut self, space: SpaceId, record: &Record, basis: &Basis, via: Option<BootId>) -> Result<()> {
+        self.take_room([record], via.is_some())?;
         self.append_tied(space, record, basis, via, Ties::default())
     }
 
@@ -203,9 +210,6 @@ impl Log {
         via: Option<BootId>,
         ties: Ties,
     ) -> Result<()> {
-        if self.fullness == Fullness::Brimful && !ties.to_previous && !is_essential(record) {
-            return Err(store::Error::Full);
-        }
         let (root, tag) = (record.root(space), via.map_or(0, |boot| boot.0));
         let logged =
             self.store.log_tied_change(space, &record.ty, root.as_ref(), basis.tip(), &record.change, (tag, ties))?;
