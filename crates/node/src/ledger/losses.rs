@@ -237,6 +237,12 @@ impl Losses {
         other.opened.iter().copied().rfind(|loss| !seen.contains(loss))
     }
 
+    /// Whether the other knows of a loss that has closed spaces and been opened, and this node has heard of neither.
+    pub fn has_slept_through_a_loss(&self, other: &Self) -> bool {
+        let known = BTreeSet::from_iter(self.opened.iter().copied().chain(self.closure.losses()));
+        other.opened.iter().any(|loss| !known.contains(loss))
+    }
+
     /// Whether the other knows of the same first starts, and of the same last opening.
     pub fn has_past_of(&self, other: &Self) -> bool {
         self.births == other.births

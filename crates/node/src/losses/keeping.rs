@@ -3,7 +3,29 @@
 //! A change of map passes spaces on as it goes. But a folder from before the change can be put back beside one from after it, or
 //! beside empty disks, and then has the only copy. Only `cluster restore` brings that back, so the node keeps it, and lists it.
 
-use crate::{groups::Salvaged, ledger::Ledger, log::Log, ready::Ready};
+use instep_model::SpaceId;
+
+use crate::{
+    groups::Salvaged,
+    ledger::{Ledger, Losses},
+    log::Log,
+    ready::Ready,
+};
+
+/// The spaces that the folder has, and that its index does not serve.
+fn unowned_spaces(log: &Log, ledger: &Ledger) -> Vec<SpaceId> {
+    let unowned = log.spaces().into_iter().filter(|space| !ledger.place(*space).is_holder(ledger.index));
+    unowned.chain(ledger.leftovers.keys().copied()).collect()
+}
+
+/// Call it before a peer's losses are merged. Nobody remembers which spaces an opened loss was for, so a former owner
+/// that has slept through one keeps all its old copies. A backup finds that out by [`Losses::missed`].
+pub(crate) fn keep_after_unseen_loss(log: &Log, ledger: &mut Ledger, theirs: &Losses) {
+    if ledger.losses.own.is_none() && ledger.losses.has_slept_through_a_loss(theirs) {
+        let spaces = unowned_spaces(log, ledger);
+        ledger.kept_spaces.extend(spaces.into_iter().map(|space| (space, true)));
+    }
+}
 
 /// Call it on the beat, and before the node's loss is forgotten.
 pub(crate) fn review(log: &Log, ledger: &mut Ledger, ready: &mut Ready, salvaged: Salvaged) {
@@ -14,10 +36,9 @@ pub(crate) fn review(log: &Log, ledger: &mut Ledger, ready: &mut Ready, salvaged
     }
     let mut kept = ledger.kept_spaces.clone();
     if may_list {
-        let unowned = log.spaces().into_iter().filter(|space| !ledger.place(*space).is_holder(ledger.index));
         // A former owner's old copy is as good as a backup, once the present owners have lost data.
         let may_be_last = |space: &_| ledger.losses.is_from_a_backup() || ledger.is_closed(*space);
-        for space in unowned.chain(ledger.leftovers.keys().copied()).filter(may_be_last) {
+        for space in unowned_spaces(log, ledger).into_iter().filter(may_be_last) {
             kept.entry(space).or_default();
         }
     }

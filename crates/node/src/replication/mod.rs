@@ -31,7 +31,7 @@ use crate::{
     ledger::{Ledger, Losses},
     links::{Budget, Follower, Haste, Links, Shipper},
     log::Log,
-    losses::{LossWatch, returning},
+    losses::{LossWatch, keeping, returning},
     map::{LaneOf, Pair},
     protocol::{Inventory, Words},
     ready::Ready,
@@ -332,6 +332,7 @@ impl Replication {
         now: Now,
     ) {
         returning::close_spaces_of_a_late_backup(log, ledger, ready, theirs, now);
+        keeping::keep_after_unseen_loss(log, ledger, theirs);
         self.losses.note_theirs(ledger, peer, theirs);
         self.change_losses(log, ledger, ready, |losses| losses.merge(theirs), now);
     }

@@ -38,6 +38,14 @@ impl Cluster {
         self.create_space(&(0..).map(|number| format!("other{number}")).find(is_its).unwrap());
     }
 
+    /// Tells node 1 what all the others have, as its driver would.
+    fn tell_of_owners(&mut self) {
+        self.run(seconds(5));
+        let words = [0, 2, 3].map(|node| (self.status(node), self.node(node).spaces()));
+        self.machines[1].node.as_mut().unwrap().hear_owners(&words);
+        self.run(seconds(10));
+    }
+
     /// Loses all disks, and restores node 1 alone.
     #[track_caller]
     pub(super) fn assert_restored_from(&mut self, backup: SimDisk, spaces: &[SpaceId]) {
@@ -89,6 +97,45 @@ fn a_space_that_a_new_index_has_left_out_and_that_comes_back_is_indexed_once() {
     cluster.assert_placed(&spaces, 5);
     cluster.run(seconds(2));
     assert_eq!(instep_node::verify(cluster.machines[1].disk.snapshot().shared()).unwrap().problems, [""; 0]);
+}
+
+#[test]
+fn a_copy_that_is_dropped_on_its_owners_word_can_come_back() {
+    for has_new_index in [false, true] {
+        let (mut cluster, spaces) = with_moved_spaces();
+        if has_new_index {
+            cluster.rebuild_index(1);
+        }
+        cluster.tell_of_owners();
+        assert_eq!(cluster.status(1).former_spaces, 0);
+        cluster.assert_placed(&spaces, 5);
+        cluster.propose(0, &[0, 1, 2]);
+        cluster.until_changed();
+        cluster.assert_placed(&spaces, 5);
+    }
+}
+
+#[test]
+fn a_former_owner_keeps_and_lists_its_copy_once_the_owners_have_lost_data() {
+    for is_away in [false, true] {
+        let (mut cluster, spaces) = with_moved_spaces();
+        let backups = cluster.back_up();
+        if is_away {
+            cluster.stop(1);
+        }
+        cluster.restore(&[0, 2, 3], &backups);
+        cluster.run(seconds(5));
+        cluster.open();
+        cluster.run(seconds(5));
+        if is_away {
+            cluster.start(1);
+        }
+        cluster.until_ready();
+        cluster.open();
+        cluster.tell_of_owners();
+        let kept = cluster.status(1).kept_spaces;
+        assert!(spaces.iter().all(|space| kept.contains(space)), "away: {is_away}");
+    }
 }
 
 /// Gives how many problems and notes there are after the harm.
