@@ -1,0 +1,326 @@
+"""Ways to falsify a record. Each names the start of the rule that has to catch it."""
+
+import copy
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+from record import ARCHIVE, FRESH, TYPES, Json
+from rules.facts import Facts
+
+T = TypeVar("T")
+Lie = Callable[[Facts], None]
+LIES: dict[str, tuple[str, Lie]] = {}
+
+
+def breaks(*starts: str) -> Callable[[Lie], Lie]:
+    def register(lie: Lie) -> Lie:
+        LIES.update({f"{start}: {lie.__name__}": (start, lie) for start in starts})
+        return lie
+
+    return register
+
+
+def _middle(items: Iterable[T]) -> T:
+    listed = list(items)
+    return listed[len(listed) // 2]
+
+
+def _during(facts: Facts, kind: str) -> list[Json]:
+    return [entry for entry in facts.log.ok(kind) if entry["t0"] < facts.log.final]
+
+
+def _of_fresh(facts: Facts, kind: str) -> list[Json]:
+    return [entry for entry in facts.log.ok(kind) if entry["d"] == FRESH]
+
+
+def _again(facts: Facts, entry: Json, **fields: object) -> None:
+    """Repeats an entry at the very end."""
+    time = facts.log.entries[-1]["t0"]
+    facts.log.entries.append(copy.deepcopy(entry) | {"t0": time, "t1": time} | fields)
+
+
+def _reads(facts: Facts, kind: str = "get") -> list[Json]:
+    lasting = [
+        it for it in _during(facts, kind) if not facts.may_be_gone(it["q"]["o"]) and it["r"]["state"] == "present"
+    ]
+    return [it for it in lasting if it["r"]["value"] and facts.replay(it["q"]["o"], it["r"]["heads"])]
+
+
+def _edits(facts: Facts) -> list[Json]:
+    sure = facts.kept - facts.shaky
+    edits = [it for it in _during(facts, "edit") if it["r"]["change"] in sure and "patch" in it["q"]["items"][0]]
+    return [it for it in edits if not facts.may_be_gone(it["r"]["id"])]
+
+
+def _keyed(facts: Facts) -> Json:
+    keyed = [it for it in _during(facts, "create") if "key" in it["q"] and not it["q"]["reuse"]]
+    return _middle(it for it in keyed if it["q"]["type"] == "form")
+
+
+def _last_rows(facts: Facts) -> list[list[object]]:
+    queries = [it for it in facts.log.ok("query") if it["t0"] > facts.log.final and it["q"]["t"] == "order"]
+    rows: list[list[object]] = _middle(it["r"]["rows"] for it in queries if it["r"]["rows"])
+    return rows
+
+
+def _expired_reads(facts: Facts) -> list[Json]:
+    expired = {sight.object_id for sight in facts.absences}
+    return [it for it in _during(facts, "get") if it["q"]["o"] in expired]
+
+
+def _forget(facts: Facts, change: str) -> None:
+    for entry in _of_fresh(facts, "hist"):
+        entry["r"]["changes"] = [item for item in entry["r"]["changes"] if item["id"] != change]
+
+
+def _rewind(facts: Facts, kind: str) -> None:
+    busy = [it for it in _reads(facts, kind) if facts.saved_before(it["q"]["o"], facts.synced(it)).bit_count() > 20]
+    item = _middle(it["r"] for it in busy if not it["r"].get("unchecked"))
+    item["heads"] = item["held_heads"] = [facts.changes.of[item["id"]][1]]
+
+
+def _hide_some(facts: Facts, kind: str) -> None:
+    for entry in facts.log.ok(kind):
+        entry["r"]["objects"] = [item for item in entry["r"]["objects"] if not item["id"].startswith("a")]
+
+
+@breaks("B1 S2 D8")
+def saved_edit_is_lost(facts: Facts) -> None:
+    _forget(facts, _middle(it["r"]["change"] for it in _edits(facts) if it["r"]["saved"]))
+
+
+@breaks("S1 S3")
+def unsaved_edit_vanishes(facts: Facts) -> None:
+    _middle(it for it in _edits(facts) if not it["r"]["saved"] and it["d"] == ARCHIVE)["r"]["change"] = "e" * 12
+
+
+@breaks("W1 a batch")
+def half_a_batch_is_kept(facts: Facts) -> None:
+    firsts = [it["r"]["writes"][0]["change"] for it in _during(facts, "batch") if it["q"]["items"][0]["t"] == "pa"]
+    _forget(facts, _middle(it for it in firsts if it in facts.kept and it not in facts.shaky))
+
+
+@breaks("W1 a sync")
+def sync_ends_on_half_a_batch(facts: Facts) -> None:
+    syncs = [] if facts.log.of("disaster") else _during(facts, "sync")
+    _middle(it["r"]["by_type"] for it in syncs if "pa" in it["r"]["by_type"])["pa"]["skipped"] = 999
+
+
+@breaks("W3")
+def failed_edit_is_kept(facts: Facts) -> None:
+    _middle(_edits(facts)).update(st=409, r={"error": "not_held"})
+
+
+@breaks("W4 W5 a repeat")
+def repeat_makes_another_object(facts: Facts) -> None:
+    _again(facts, entry := _keyed(facts), r=entry["r"] | {"id": "d" * 12})
+
+
+@breaks("W4 key_reused")
+def repeat_is_called_a_reuse(facts: Facts) -> None:
+    _again(facts, _keyed(facts), st=409, r={"error": "key_reused"})
+
+
+@breaks("W7")
+def name_gets_another_id(facts: Facts) -> None:
+    _middle(it for it in _during(facts, "put") if it["q"]["items"][0]["name"] == "c0")["r"]["id"] = "c" * 12
+
+
+@breaks("W8")
+def puts_drop_a_field(facts: Facts) -> None:
+    for entry in _during(facts, "put")[20:60]:
+        entry["q"]["items"][0]["patch"]["z"] = 1
+
+
+@breaks("W12", "W13", "S2 W11")
+def saved_edit_is_listed_as_refused(facts: Facts) -> None:
+    told = [it for it in _edits(facts) if it["d"] == ARCHIVE and facts.told[ARCHIVE, it["r"]["change"]]]
+    entry = _middle(it for it in told if facts.era(it, it["t0"]) == facts.era(it, facts.log.final))
+    item = {"id": entry["r"]["change"], "object": entry["r"]["id"], "in_doubt": False}
+    _again(facts, entry, k="refused", r={"changes": [item]})
+
+
+@breaks("B3 D41")
+def history_lacks_its_root(facts: Facts) -> None:
+    pages = [it["r"]["changes"] for it in _during(facts, "hist") if "since" not in it["q"] and not it["q"]["page"]]
+    _middle(page for page in pages if len(page) > 4).pop(0)
+
+
+@breaks("S14")
+def payload_is_damaged(facts: Facts) -> None:
+    earlier = {it["q"]["c"] for it in _during(facts, "pay") if isinstance(it["r"], str)}
+    _middle(it for it in _of_fresh(facts, "pay") if it["q"]["c"] in earlier)["r"] = "sha:0"
+
+
+@breaks("D13")
+def value_is_wrong(facts: Facts) -> None:
+    _middle(_reads(facts))["r"]["value"]["f1"] = "x"
+
+
+@breaks("D15")
+def conflict_of_a_first_put_is_hidden(facts: Facts) -> None:
+    def has_one(item: Json) -> bool:
+        sides = [side["change"] for conflict in item["conflicts"] for side in conflict["values"]]
+        return {facts.changes.all[side].parents == (item["id"],) for side in sides} == {True, False}
+
+    _middle(it["r"] for it in _reads(facts) if it["r"]["type"] == "cust" and has_one(it["r"]))["conflicts"] = []
+
+
+@breaks("D9", "D10 after sync a")
+def heads_go_back(facts: Facts) -> None:
+    _rewind(facts, "get")
+
+
+@breaks("D33 fetch and")
+def fetch_is_stale(facts: Facts) -> None:
+    _rewind(facts, "fetch")
+
+
+@breaks("D11 in step")
+def in_step_with_unsaved_writes(facts: Facts) -> None:
+    _middle(_during(facts, "status"))["r"].update(in_step=True, unsaved=1)
+
+
+@breaks("D11 D1")
+def in_step_with_another_digest(facts: Facts) -> None:
+    state = facts.log.of("converged")[-1]["states"][-1]
+    state["to"] += 20
+    state["spaces"][0]["devices"]["b0"]["digest"] = "0" * 12
+
+
+@breaks("D38")
+def events_leave_out_a_type(facts: Facts) -> None:
+    for entry in facts.log.of("events"):
+        entry["r"] = [event for event in entry["r"] if event.get("type") != "form"]
+
+
+@breaks("D39 changed")
+def changed_leaves_objects_out(facts: Facts) -> None:
+    _hide_some(facts, "changed")
+
+
+@breaks("D40 the feed of")
+def feed_of_all_spaces_leaves_objects_out(facts: Facts) -> None:
+    _hide_some(facts, "all")
+
+
+@breaks("Q1 Q2")
+def table_lacks_a_row(facts: Facts) -> None:
+    _last_rows(facts).pop()
+
+
+@breaks("Q3 a row")
+def row_is_wrong(facts: Facts) -> None:
+    _last_rows(facts)[0][2] = "{}"
+
+
+@breaks("Q5")
+def search_misses_a_row(facts: Facts) -> None:
+    _last_rows(facts)[0][6] = 0
+
+
+@breaks("R2 R7 R8")
+def own_admins_lesser_grant_is_ignored(facts: Facts) -> None:
+    facts.grants[ARCHIVE, 0][0].update(write=[], create=TYPES, by_own_admin=True)
+
+
+@breaks("R2 K6")
+def own_admins_revocation_is_ignored(facts: Facts) -> None:
+    facts.grants[ARCHIVE, 0][0].update(role="none", by_own_admin=True)
+
+
+@breaks("R4")
+def valid_edit_is_not_permitted(facts: Facts) -> None:
+    _again(facts, _middle(it for it in _edits(facts) if it["d"] == ARCHIVE), st=403, r={"error": "not_permitted"})
+
+
+@breaks("R9")
+def two_puts_take_one_name(facts: Facts) -> None:
+    page = _middle(it["r"]["changes"] for it in _of_fresh(facts, "hist") if facts.type[it["q"]["o"]] == "sign")
+    page.append(page[1] | {"id": "f" * 12})
+
+
+@breaks("E8 S21")
+def erased_object_comes_back(facts: Facts) -> None:
+    erased = {it["o"] for it in facts.log.of("erase") if facts.log.surely_holds(it)}
+    _again(facts, _middle(it for it in _during(facts, "get") if it["q"]["o"] in erased))
+
+
+@breaks("E4")
+def expired_object_comes_back(facts: Facts) -> None:
+    _again(facts, _expired_reads(facts)[0])
+
+
+@breaks("E1 E2 E6")
+def object_goes_before_expires_ms(facts: Facts) -> None:
+    _expired_reads(facts)[0]["r"]["expires_ms"] = 3e12
+
+
+@breaks("E1 E2 E6")
+def lifted_rule_goes_on_deleting(facts: Facts) -> None:
+    first, *later = facts.log.of("retain")
+    facts.log.entries.append(first | {"t0": first["t1"], "keep": None})
+    for entry in later:
+        entry["keep"] = None
+
+
+@breaks("E3")
+def object_expires_just_after_its_edit(facts: Facts) -> None:
+    entry, object_id, _ = _middle(facts.absences)
+    for rule in facts.log.of("retain"):
+        rule["even_if_edited"] = False
+    for page in facts.log.ok("hist"):
+        for item in page["r"]["changes"] if page["q"]["o"] == object_id else []:
+            item["time_ms"] += int((entry["t0"] - facts.changes.made_at(item["id"])) * 1000)
+
+
+@breaks("E2 what is due")
+def expiry_succeeds_and_deletes_nothing(facts: Facts) -> None:
+    report = f'[{{"space": "{facts.log.of("space")[0]["id"]}", "held_back": 0}}]'
+    later = facts.log.final + 1000
+    for rule in facts.log.of("retain"):
+        rule["keep"] = rule["keep"] or 100
+    _again(facts, facts.log.of("expire")[-1], t0=later, t1=later, code=0, out=report)
+
+
+@breaks("E1 a command")
+def expiry_goes_by_a_wrong_clock(facts: Facts) -> None:
+    _middle(facts.log.of("expire")).update(code=0, skew=3600)
+
+
+@breaks("O18")
+def command_panics(facts: Facts) -> None:
+    _middle(facts.log.of("repair"))["code"] = 101
+
+
+@breaks("O9")
+def timer_fails_for_good(facts: Facts) -> None:
+    facts.log.of("timers")[0]["failed"] = ["backup"]
+
+
+@breaks("K5", "K12")
+def restore_fails(facts: Facts) -> None:
+    _middle(it for it in facts.log.of("disaster") if it["how"] != "copies").update(is_restored=False, is_open=False)
+    for backup in facts.log.of("backup"):
+        backup["code"] = 0
+
+
+@breaks("K11")
+def closed_space_saves(facts: Facts) -> None:
+    facts.log.of("disaster")[0]["opening"] += 20
+
+
+@breaks("S22")
+def held_change_does_not_come_back(facts: Facts) -> None:
+    heads = [it["r"]["heads"][0] for it in _reads(facts) if it["d"] == ARCHIVE]
+    _forget(facts, _middle(it for it in heads if it in facts.shaky and it in facts.ever_saved))
+
+
+@breaks("B2 one")
+def agreement_is_late(facts: Facts) -> None:
+    facts.log.of("converged")[-1]["took"] = 61
+
+
+@breaks("B2 B3")
+def device_ends_without_an_object(facts: Facts) -> None:
+    _middle(it["r"]["objects"] for it in facts.log.ok("list") if it["q"].get("last") and it["r"]["objects"]).pop()
