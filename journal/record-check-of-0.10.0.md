@@ -1,20 +1,25 @@
 # Recorded requests, before and after the first fixes of 0.10.0
 
-Two models that had written none of the code ran a load under faults, and checked each record by about 80 rules. The load has names, keys, SQL, retention, erasure, moves, restores and rebuilds. Its checker is not yet in `checks/promises`.
+Three models that had written none of the code ran a load under faults, and checked each record by about 80 rules. The load has names, keys, SQL, retention, erasure, moves, restores and rebuilds. The third one's form is `checks/record`.
 
 | code | runs | requests | faults | confirmed writes lost |
 |---|---|---|---|---|
 | ad17d811 | 12 | 550,494 | 2,189 | none |
 | ca3baa75 and 1ab104ee | 10 | 321,322 | 770 | none |
+| 158f0871 and 937430f1 | 26 | 1,006,205 | 1,943 | none |
 
-Both met the known expiry of a cursor. The second found [false reports of damage](bugs/sound-tablet-reports-damage-after-a-copy.md). Two of its rules were changed, for the new conflicts of first puts and for changes of `keep`.
+The first two met the known expiry of a cursor. The second found [false reports of damage](bugs/sound-tablet-reports-damage-after-a-copy.md). Two of its rules were changed, for the new conflicts of first puts and for changes of `keep`.
 Neither checked the promises about scale, the bindings, upgrades, monitoring, or wrong clocks.
+
+The third added wrong clocks, changes of `keep`, spaces' own admins, 666 killed commands and 257 restores. It found no new bug, and its rules caught 46 of 46 falsifications.
+After a disaster, a change since the backup counted only if the device that selects all had shown it. Two runs missed the 60 s, by the wait of create-only names after `cluster open`, and such names were then left out of the disasters.
+Its rules for conflicts of puts were written after reading the code. Beside what its README lists, it did not check nested conflicts or clocks that jump.
 
 ## Seen once, and not explained
 
 It is not known whether 0.9.0 has these.
 
-- **Two tablets said that they were in step, with another digest than all nodes.** That was 91 s after an expiry that followed restores, and that held some periods back. Both selected that type and not all others. The next grant ended it. Two like loads and 44 aimed rounds did not repeat it.
+- **Two tablets said that they were in step, with another digest than all nodes.** That was 91 s after an expiry that followed restores, and that held some periods back. Both selected that type and not all others. The next grant ended it. Two like loads, 44 aimed rounds and 463 later comparisons at rest did not repeat it.
 - A former owner logged "cannot store a large payload" just after a move, and the cluster was not healthy for 60 s. Twelve more moves did not repeat it.
 - After damage to a device's index, a named object's heads went back. That was on ad17d811.
 
