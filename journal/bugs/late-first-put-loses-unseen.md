@@ -11,8 +11,9 @@ A first put's plain value now counts as seen only by a change that follows it, o
 
 **What the first fix got wrong,** as a model testing it found: it failed every put of a pending object, at once. An object is pending whenever a photo of it is on its way. So 14 of 300 puts failed on a live device, and an offline one could not put a new row at all.
 The second took every changed row, and so dropped a field that such a row had changed back. A connected device can fetch, so it fails again. Going by `connected` for that refused puts for some seconds after the network had gone, so the device asks a node.
+The third asked only if it was connected, and so took a device that was still dialling for offline: a model testing the clients lost a field in 9 of 9 runs. Now the node is always asked.
 An offline one is behind like any other, and [that has no fix](../puts-and-conflicts.md).
 
-**Cost.** A thrifty device has to fetch a pending object before a put. One such row fails its whole batch. Just after the network has gone, a put of a pending object can take 10 s. Some old objects show a conflict that was hidden.
+**Cost.** A thrifty device has to fetch a pending object before a put. One such row fails its whole batch. On a dead network, a put of a pending object can take 5 s. Some old objects show a conflict that was hidden.
 
 **Tests.** `names::promises` in `crates/sim`; `puts::a_pending_object…` in `crates/cli`.

@@ -49,6 +49,14 @@ struct Row<'a> {
     json: String,
 }
 
+/// A batch's wait for its pending objects.
+struct Arrivals {
+    /// How long it may yet take.
+    patience: Duration,
+    /// Whether no node could be reached for the first of them.
+    is_offline: Option<bool>,
+}
+
 /// # Named objects
 impl Space {
     /// The id of the object with this type and name. It is the same on every device, whether or not the object exists.
@@ -62,7 +70,7 @@ impl Space {
     /// has lost. So putting a row again undoes no edit, and writes nothing: it gives the last put. A row that has changed
     /// fails with [`Error::Deleted`] if its object is deleted, and any row with [`Error::Erased`] if that is erased.
     ///
-    /// A connected device at a live pace waits up to 5 s for a pending object. If that stays pending, the put fails with
+    /// A device that reaches a node, at a live pace, waits up to 5 s for a pending object. If that stays pending, the put fails with
     /// [`Error::NotHeld`]. An offline device cannot fetch, so it takes a row that differs from the puts that it holds.
     pub fn put_named(&self, ty: &str, name: &str, row: &(impl Display + ?Sized)) -> Result<Written> {
         let PutRow { written, is_passed_over, .. } = self.put_all_named(ty, &[(name, row)])?.remove(0);
@@ -121,10 +129,10 @@ impl Space {
         let device = driver.read(|replica| Ok(replica.id()))?;
         let (mut batch, mut written) = (Batch::new(driver, space), HashMap::new());
         let (mut changed, mut new, mut bytes) = (Vec::new(), Vec::new(), 0);
-        let (mut patience, mut is_known_offline) = (ARRIVAL_PATIENCE, false);
+        let mut arrivals = Arrivals { patience: ARRIVAL_PATIENCE, is_offline: None };
         for Row { name, object, json } in rows {
             let object = *object;
-            let entry = self.entry_once_here(ty, object, &mut patience)?;
+            let entry = self.entry_once_here(ty, object, &mut arrivals)?;
             if entry.as_ref().is_some_and(Entry::is_erased) {
                 let purge = Written { id: object, change: object.erased_head(), parents: Default::default() };
                 written.insert(*name, PutRow::passed_over(purge));
@@ -132,13 +140,7 @@ impl Space {
             }
             let is_new = !is_held(&entry);
             // A put that has yet to arrive may have changed a field that this row changes back.
-            if is_pending(&entry) && !is_new && !is_known_offline {
-                if self.can_reach_node(object)? {
-                    return Err(pending(name));
-                }
-                is_known_offline = true;
-            }
-            if is_pending(&entry) && is_new {
+            if is_pending(&entry) && (is_new || arrivals.is_offline != Some(true)) {
                 // No sync would help a create-only device whose name is taken.
                 self.check_may_write(ty, Right::Write)?;
                 return Err(pending(name));
@@ -181,38 +183,23 @@ impl Space {
         Ok(made.map(|made| changed.into_iter().zip(made.into_iter().map(PutRow::made)).chain(written).collect()))
     }
 
-    /// An object's entry. If its content is on its way, this waits for that, and takes the time from `patience`.
-    fn entry_once_here(&self, ty: &TypeName, object: TreeId, patience: &mut Duration) -> Result<Option<Entry>> {
-        let look = || Ok(self.driver.read(|replica| replica.entries(self.id(), ty, &[object]))?.remove(0));
+    /// An object's entry. If its content is on its way, this waits for that.
+    fn entry_once_here(&self, ty: &TypeName, object: TreeId, arrivals: &mut Arrivals) -> Result<Option<Entry>> {
         loop {
-            let entry = look()?;
-            if !is_pending(&entry) || patience.is_zero() || !self.is_receiving()? {
+            let entry = self.driver.read(|replica| replica.entries(self.id(), ty, &[object]))?.remove(0);
+            if !is_pending(&entry) || arrivals.patience.is_zero() {
                 return Ok(entry);
             }
-            let started = Instant::now();
-            let fetched = self.fetch(object, *patience);
-            *patience = patience.saturating_sub(started.elapsed());
+            let (started, inquiry) = (Instant::now(), self.inquire(object, arrivals.patience)?);
+            // The status cannot tell: the device may be dialling, or have just lost its network.
+            let is_offline =
+                *arrivals.is_offline.get_or_insert_with(|| matches!(inquiry.check(Duration::MAX), Ok(false)));
+            let may_fetch = !is_offline && self.driver.read(|replica| Ok(replica.pace()))? == Pace::Live;
             // The entry says all that a put needs to know of a failure.
-            if fetched.is_err() {
-                return look();
-            }
+            let has_come = may_fetch && matches!(inquiry.fetch(Duration::MAX), Ok(_) | Err(Error::Erased(_)));
+            arrivals.patience =
+                if has_come { arrivals.patience.saturating_sub(started.elapsed()) } else { Duration::ZERO };
         }
-    }
-
-    /// It asks a node, since a device that has just lost its network still counts as connected.
-    fn can_reach_node(&self, object: TreeId) -> Result<bool> {
-        if !self.status()?.connected {
-            return Ok(false);
-        }
-        match self.inquire(object, ARRIVAL_PATIENCE)?.check(Duration::MAX) {
-            // A node has been heard, and only its answer is late.
-            Err(Error::TimedOut) => Ok(true),
-            is_checked => is_checked,
-        }
-    }
-
-    fn is_receiving(&self) -> Result<bool> {
-        Ok(self.status()?.connected && self.driver.read(|replica| Ok(replica.pace()))? == Pace::Live)
     }
 
     /// A put that writes nothing is still answered as made, so it needs the same rights as one that does.

@@ -88,6 +88,10 @@ fn a_pending_object_takes_no_import_and_no_put_that_could_be_lost_unseen() {
         device.pipe(IMPORT, OPEN).fails(4, r#"1 object of type "order" pending"#);
         device.pipe("put - --type order --name A-1", OPEN).fails(4, r#""A-1" is pending"#);
     }
+    // The command's own device has only begun to dial.
+    for _ in 0..20 {
+        thrifty.pipe("put - --type order --name A-1", r#"{"state": "open", "due": 2}"#).fails(4, "is pending");
+    }
     let api = thrifty.serve();
     wait_for("a connection", || (api.call("GET").json(200)["connected"] == true).then_some(()));
     let changed_row = || api.send("PUT /named/order/A-1", JSON, r#"{"no": "A-1", "state": "open", "due": 2}"#);
