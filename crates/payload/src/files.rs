@@ -46,6 +46,8 @@ struct State {
     damaged: BTreeSet<PayloadKey>,
     unreadable: BTreeSet<PayloadKey>,
     absent: BTreeSet<PayloadKey>,
+    /// On a device: the payloads of which a part could not be read the last time, and why.
+    failed_reads: BTreeMap<PayloadKey, (PayloadPart, String)>,
     /// Payloads that are slowly arriving and may be passed on, each with the first bytes of a part that is not whole.
     arriving: BTreeMap<PayloadKey, Option<(PayloadPart, Bytes)>>,
 }
@@ -328,6 +330,27 @@ impl Files {
         }
     }
 
+    fn note_read(&self, key: &PayloadKey, part: PayloadPart, failure: Option<&io::Error>) {
+        let failed_reads = &mut self.state().failed_reads;
+        match failure.filter(|error| !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData)) {
+            Some(error) => {
+                if failed_reads.len() >= DAMAGED_LIMIT {
+                    failed_reads.pop_first();
+                }
+                if failed_reads.insert(key.clone(), (part, error.to_string())).is_none() {
+                    tracing::warn!(tree = ?key.tree, %error, "cannot read a payload");
+                }
+            }
+            None if failed_reads.get(key).is_some_and(|(failed, _)| *failed == part) => _ = failed_reads.remove(key),
+            None => {}
+        }
+    }
+
+    /// A `chosen` payload that is here, but that [`Files::read`] could not read on this device, with the cause.
+    pub fn failed_read(&self, chosen: impl Fn(&PayloadKey) -> bool) -> Option<(TreeId, String)> {
+        self.state().failed_reads.iter().find(|(key, _)| chosen(key)).map(|(key, (_, why))| (key.tree, why.clone()))
+    }
+
     /// [`Files::serve`], for a node that follows an upload to this one: it also gets what has come so far.
     pub fn serve_peer(&self, request: RequestId, key: &PayloadKey, part: PayloadPart) -> Vec<PayloadMessage> {
         let (answer, begun) = (self.serve(request, key, part), self.state().arriving.get(key).cloned());
@@ -359,7 +382,11 @@ impl Files {
             let absent = &mut self.state().absent;
             absent.extend((absent.len() < ABSENT_LIMIT).then(|| key.clone()));
         });
-        self.noting_damage(key, read_part(&*file?, key, part))
+        let read = file.and_then(|file| self.noting_damage(key, read_part(&*file, key, part)));
+        if self.opening.is_some() {
+            self.note_read(key, part, read.as_ref().err());
+        }
+        read
     }
 
     /// Sets a payload aside if `result` shows it to be damaged. A fetch then resumes from its sound beginning.

@@ -2,6 +2,8 @@
 
 use std::{fmt, time::Duration};
 
+use instep_model::TreeId;
+
 /// Why a space is not getting in step.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Problem {
@@ -13,6 +15,8 @@ pub enum Problem {
     Closed,
     /// The device's store fails, for this reason.
     Storage(String),
+    /// The file of an unsaved payload of this object cannot be read, for this reason.
+    PayloadUnreadable(TreeId, String),
     /// The device's disk is too full for what it lacks.
     DiskFull,
     /// The link is full.
@@ -58,6 +62,7 @@ impl fmt::Display for Problem {
                  and run `instep cluster open`",
             ),
             Self::Storage(why) => write!(f, "the device's store fails: {why}"),
+            Self::PayloadUnreadable(object, why) => write!(f, "the device cannot read its unsaved payload of {object}: {why}"),
             Self::DiskFull => f.write_str("the disk is full, so fetching has paused: select less, or free some room"),
             Self::SlowLink { is_upward, kbit_per_s, round_trip, is_gaining } => {
                 let way = if *is_upward { "up" } else { "down" };

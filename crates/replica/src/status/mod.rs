@@ -259,6 +259,10 @@ impl Monitor {
         if core.pace == Pace::Paused {
             return Some(Problem::Paused);
         }
+        let is_unsaved = |key: &_| local.outbox().with_payload(key).any(|seq| local.outbox().unsaved.contains(&seq));
+        if let Some((object, why)) = core.files.failed_read(is_unsaved) {
+            return Some(Problem::PayloadUnreadable(object, why));
+        }
         let full_owner = || uploader.full_owner().map(|owner| Problem::OwnerFull(address_of(core, owner).into()));
         if stream.connected(core).is_some() {
             if uploader.holds_payloads() || local.trees().downloads().holds_payloads() {

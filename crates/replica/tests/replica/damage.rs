@@ -495,3 +495,20 @@ fn a_folder_that_has_lost_all_its_stubs_and_has_no_name_stored_does_not_pass_for
     assert_eq!((status.name, status.counts.present + status.counts.pending), (None, 1), "nothing else shows the loss");
     assert!(!status.only_own_writes);
 }
+
+#[test]
+fn a_device_that_cannot_open_its_unsaved_payload_names_that_and_not_the_cluster() {
+    let mut depot = Depot::new(0);
+    let crew = depot.crew;
+    depot.world.isolate(crew);
+    let photo = depot.world.try_create(crew, "order", Some(100_000)).unwrap().object;
+    depot.world.run_for(secs(1));
+    depot.world.note_corruption(crew.host);
+    let disk = depot.world.disk(crew);
+    let (path, _) = disk.files().into_iter().find(|(path, _)| path.contains(&photo.to_string())).unwrap();
+    disk.ruin_inode(&path);
+    depot.come_back();
+    depot.world.run_for(secs(15));
+    let problem = depot.world.status(crew).problem;
+    assert!(matches!(problem, Some(instep_replica::Problem::PayloadUnreadable(it, _)) if it == photo), "{problem:?}");
+}
