@@ -3,12 +3,12 @@
 use std::{
     collections::{BTreeSet, HashMap},
     mem, panic,
-    sync::{LazyLock, Mutex},
+    sync::{Arc, LazyLock, Mutex},
     thread,
     time::SystemTime,
 };
 
-use instep_model::{Heads, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, Heads, SpaceId, TreeId, TypeName};
 use instep_replica::{
     Commit, Edit, Keyed, LargeWrite, LongWrite, Now, Replica, Staged, Stager, Stored, Target, WriteKey,
 };
@@ -16,6 +16,7 @@ use instep_replica::{
 use crate::{
     Result, Written,
     driver::{DISK_PAUSE, Driver, locked},
+    moments::Moments,
 };
 
 /// More edits to new objects than this are stored in slices.
@@ -42,6 +43,7 @@ pub(crate) struct Batch<'a> {
     /// How many of their edits go to new objects.
     new_edits: usize,
     long: Option<LongWrite>,
+    long_changes: Vec<(TreeId, ChangeId)>,
     /// By place. `None` for a write that is waiting.
     written: Vec<Option<Written>>,
 }
@@ -52,6 +54,8 @@ pub(crate) struct Closed {
     time_ms: u64,
     key: Option<WriteKey>,
     long: Option<LongWrite>,
+    long_changes: Vec<(TreeId, ChangeId)>,
+    moments: Arc<Moments>,
     rest: Edits,
     written: Vec<Option<Written>>,
 }
@@ -74,6 +78,7 @@ impl<'a> Batch<'a> {
             waiting: Vec::new(),
             new_edits: 0,
             long: None,
+            long_changes: Vec::new(),
             written: Vec::new(),
         }
     }
@@ -113,14 +118,14 @@ impl<'a> Batch<'a> {
             self.store_new()?;
         }
         self.waiting.extend(last);
-        let Self { driver, space, time_ms, key, waiting, long, written, .. } = self;
+        let Self { driver, space, time_ms, key, waiting, long, long_changes, written, .. } = self;
         let mut rest = Edits::sign(&driver.stager, space, waiting, time_ms)?;
         let type_of = |object| driver.read(|replica| replica.entry(space, object)).map(|entry| entry.period);
         driver.stager.file_drafts(space, &mut rest.edits, type_of)?;
         driver.wait_for_disk()?;
         let held = held_heads(driver, space, &rest.edits)?;
         sign_edits(&driver.stager, &mut rest.edits, held, time_ms);
-        Ok(Closed { space, time_ms, key, long, rest, written })
+        Ok(Closed { space, time_ms, key, long, long_changes, moments: driver.moments.clone(), rest, written })
     }
 
     /// Moves the waiting writes that start objects to the long write.
@@ -131,7 +136,9 @@ impl<'a> Batch<'a> {
         let begin = || self.driver.update(|core, now| Ok(core.replica.begin_write(self.space, now)?));
         let long = self.long.take().map_or_else(begin, Ok)?;
         let long = self.long.insert(long);
-        note(&mut self.written, &ends, &long.add(edits, self.time_ms)?);
+        let added = long.add(edits, self.time_ms)?;
+        note(&mut self.written, &ends, &added);
+        self.long_changes.extend(added.iter().map(|written| (written.object, written.change)));
         loop {
             match self.driver.update(|core, now| Ok(core.replica.store_slice(long, now)?))? {
                 Stored::All => return Ok(()),
@@ -170,6 +177,9 @@ impl Closed {
             (None, Some(long)) => replica.finish_write(long, self.rest.edits, self.time_ms, now)?,
             (None, None) => replica.write(self.space, self.rest.edits, self.time_ms, now)?,
         };
+        self.moments.note_written(
+            self.long_changes.into_iter().chain(changes.iter().map(|written| (written.object, written.change))),
+        );
         Ok((commit, in_order(self.written, &self.rest.ends, &changes)))
     }
 }

@@ -37,6 +37,7 @@ mod events;
 mod fetch;
 mod folder;
 mod key;
+mod moments;
 mod named;
 #[doc(hidden)]
 pub mod output_file;
@@ -64,6 +65,8 @@ pub use instep_replica::{
     ChangeInfo, Changed, ChangedCursor, Conflict, Counts, Entry, Object, Pace, Page, PayloadReader, Refusal,
     Refused as RefusedChange, Side, State, Unsaved as UnsavedChange,
 };
+#[doc(hidden)]
+pub use moments::Moment;
 pub use named::PutRow;
 pub use space::{Space, types};
 pub use views::{Progress, Query, Status, Verified};

@@ -19,7 +19,7 @@ use crate::{
 
 /// The most objects listed under one hold of the lock.
 const LIST_STEP: usize = 1024;
-/// How often a `sync` looks whether it is still wanted.
+/// How often a `sync` looks whether it is still wanted, and a `wait_saved` whether a node can still answer.
 const WANTED_POLL: Duration = Duration::from_secs(1);
 /// How long a `pin` waits to hear whether an unknown object exists.
 const PIN_PATIENCE: Duration = Duration::from_secs(10);
@@ -235,9 +235,35 @@ impl Space {
     }
 
     /// Waits until a change is on two nodes. Fails with [`Error::Refused`] or [`Error::TimedOut`]; after a time-out
-    /// the change stays queued. If it is neither queued here nor shown by its object, that is [`Error::NotFound`], or
-    /// [`Error::NotHeld`] while the object's history is not here.
+    /// the change stays queued. If it is neither queued here nor shown by its object, that is [`Error::NotFound`].
+    /// Where the object's history is not here, a node is asked. Unless that has the change, it is [`Error::NotHeld`].
     pub fn wait_saved(&self, written: &Written, timeout: Duration) -> Result<()> {
+        let (started, mut called_at) = (Instant::now(), None);
+        loop {
+            let left = timeout.saturating_sub(started.elapsed());
+            let unknown = match self.wait_for_verdict(written, left) {
+                Err(unknown @ Error::NotHeld(_)) => unknown,
+                outcome => return outcome,
+            };
+            let asked = self.driver.update(|core, now| {
+                let called_at = *called_at.get_or_insert(now);
+                let is_asked = !core.is_offline()
+                    && core.replica.ask_if_saved(self.id, written.id, written.change, called_at, now)?;
+                Ok(is_asked.then(|| core.waiters.begin(Topic::Changed(written.id))))
+            });
+            let wait = match asked {
+                Err(Error::ReadOnly) => None,
+                asked => asked?,
+            };
+            match self.driver.finish(wait.ok_or(unknown)?, left.min(WANTED_POLL)) {
+                Ok(()) | Err(Error::TimedOut) if !left.is_zero() => {}
+                outcome => return outcome.and(Err(Error::TimedOut)),
+            }
+        }
+    }
+
+    /// [`Space::wait_saved`], by what the device itself has.
+    fn wait_for_verdict(&self, written: &Written, timeout: Duration) -> Result<()> {
         let wait = self.driver.inspect(|core, _| {
             let recorded_object = core.replica.object_of(self.id, written.change)?;
             if recorded_object.is_some_and(|object| object != written.id) {
@@ -263,13 +289,14 @@ impl Space {
 
     /// The changes that wait to be saved, in the order of writing. `after` is the `next` of the page before.
     pub fn unsaved(&self, after: Option<u64>, limit: usize) -> Result<Page<UnsavedChange, u64>> {
-        self.fill(after, limit, |replica, after, limit| replica.unsaved(self.id, after, limit.min(LIST_STEP)))
+        let step = |replica: &Replica, after, limit: usize| replica.unsaved(self.id, after, limit.min(LIST_STEP));
+        self.read_whole(|| self.fill(after, limit, step))
     }
 
     /// Local changes that the cluster refused, in the order of writing. [`Space::payload`] still reads them.
     /// One that is [in doubt](RefusedChange::in_doubt) leaves the list by itself if it turns up saved.
     pub fn refused(&self, after: Option<ChangeId>, limit: usize) -> Result<Page<RefusedChange, ChangeId>> {
-        self.fill(after, limit, |replica, after, limit| replica.refused(self.id, after, limit))
+        self.read_whole(|| self.fill(after, limit, |replica, after, limit| replica.refused(self.id, after, limit)))
     }
 
     /// Offers all refused changes again, with their ids and batches as they were written. Durable on return; works

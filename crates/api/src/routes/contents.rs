@@ -3,8 +3,10 @@
 use std::{collections::HashSet, io::Read};
 
 use axum::Json;
-use instep_device::{self as device, ChangeInfo, Heads, Kind, Space, TreeId};
-use instep_model::Mark;
+use instep_device::{self as device, ChangeInfo, Heads, Kind, Moment, Space, TreeId};
+use instep_model::{Mark, merge_patch, parse_patch};
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::reads::Filter;
 use crate::{
@@ -26,17 +28,33 @@ pub async fn get_content(space: Joined, Path(path): Path<ObjectPath>) -> Result<
     space.call(move |space| content(&space, space.entry(path.object)?).map(Json)).await
 }
 
-/// Lists objects with their content. A page ends early once it carries 4 MiB.
-#[utoipa::path(
-    get, path = "/v1/spaces/{space}/contents", tag = "objects", params(SpacePath, Filter, Paging),
-    responses((status = 200, description = "A page", body = Contents)),
-)]
-pub async fn list_contents(space: Joined, filter: Query<Filter>, paging: Query<Paging>) -> Result<Json<Contents>> {
-    let query = filter.0.query(&paging.0)?;
-    space.call(move |space| space.read_whole(|| page_of_contents(&space, &query)).map(Json)).await
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Reading {
+    /// A random number. Pages with the same one leave out what this device has written since the first of them.
+    moment: Option<u64>,
 }
 
-fn page_of_contents(space: &Space, query: &device::Query) -> Result<Contents> {
+/// Lists objects with their content. A page ends early once it carries 4 MiB.
+#[utoipa::path(
+    get, path = "/v1/spaces/{space}/contents", tag = "objects", params(SpacePath, Filter, Paging, Reading),
+    responses((status = 200, description = "A page", body = Contents)),
+)]
+pub async fn list_contents(
+    space: Joined,
+    filter: Query<Filter>,
+    paging: Query<Paging>,
+    Query(reading): Query<Reading>,
+) -> Result<Json<Contents>> {
+    let query = filter.0.query(&paging.0)?;
+    let read = move |space: Space| {
+        let moment = reading.moment.map(|name| space.moment(name));
+        space.read_whole(|| page_of_contents(&space, &query, moment)).map(Json)
+    };
+    space.call(read).await
+}
+
+fn page_of_contents(space: &Space, query: &device::Query, moment: Option<Moment>) -> Result<Contents> {
     // Damage can take objects from the index at any time, and they can be back soon after.
     let was_complete = space.status()?.index_complete;
     let page = space.list(query)?;
@@ -49,14 +67,16 @@ fn page_of_contents(space: &Space, query: &device::Query) -> Result<Contents> {
             break;
         }
         let id = entry.id;
-        let content = match content(space, entry) {
+        let content = match content(space, entry).and_then(|now| as_of(space, now, moment)) {
+            Ok(Some(content)) => content,
+            Ok(None) => continue,
             // Its creation has been refused since it was listed.
             Err(_) if matches!(space.entry(id), Err(device::Error::NotFound(_))) => continue,
             Err(error) if error.error == Code::Erased => {
                 let device::Entry { ty, state, .. } = space.entry(id)?;
                 Content { id, ty, state, name: None, deleted: true, json: None, bytes: None }
             }
-            content => content?,
+            Err(error) => return Err(error),
         };
         carried += content.json.as_ref().map_or(0, |json| json.0.len());
         carried += content.bytes.as_ref().and_then(|bytes| bytes.data.as_ref()).map_or(0, |data| data.0.len());
@@ -80,6 +100,44 @@ fn content(space: &Space, entry: device::Entry) -> Result<Content> {
 fn content_at(space: &Space, entry: device::Entry) -> Result<Content> {
     let (entry, history, value) = at_one_instant(space, entry)?;
     let Entry { id, ty, state, .. } = entry.into();
+    content_of(space, (id, ty, state), &history, value)
+}
+
+/// The content that has been read `now`, without this device's changes since `moment` and all that follows those. It is
+/// `None` if the object has no other.
+fn as_of(space: &Space, now: Content, moment: Option<Moment>) -> Result<Option<Content>> {
+    let Some(moment) = moment.filter(|moment| space.has_written_to(*moment, now.id)) else { return Ok(Some(now)) };
+    let mut history = match space.history(now.id, Some(now.id.as_change()), usize::MAX) {
+        Err(device::Error::NotHeld(_)) => return Ok(Some(now)),
+        history => history?.items,
+    };
+    let mut later = HashSet::new();
+    for change in &history {
+        if space.has_written_since(moment, change.id) || change.parents.iter().any(|parent| later.contains(parent)) {
+            later.insert(change.id);
+        }
+    }
+    if later.is_empty() || later.len() == history.len() {
+        return Ok(later.is_empty().then_some(now));
+    }
+    history.retain(|change| !later.contains(&change.id));
+    drop_repeats(&mut history);
+    let mut value = None;
+    for change in patches(&history).filter(|_| patches(&history).nth(1).is_some()) {
+        if let Ok(patch) = parse_patch(&payload(space, now.id, change)?) {
+            merge_patch(value.get_or_insert_default(), patch);
+        }
+    }
+    content_of(space, (now.id, now.ty, now.state), &history, value).map(Some)
+}
+
+/// What a `history` without repeats comes to. `value` is its patches merged, if it has several.
+fn content_of(
+    space: &Space,
+    (id, ty, state): (TreeId, device::TypeName, device::State),
+    history: &[ChangeInfo],
+    value: Option<device::Json>,
+) -> Result<Content> {
     let of_kind = |kind| history.iter().filter(move |change| change.kind == Some(kind));
     let deleted = of_kind(Kind::Tombstone).next().is_some();
     let name = history.iter().find_map(|change| match &change.mark {
@@ -90,7 +148,7 @@ fn content_at(space: &Space, entry: device::Entry) -> Result<Content> {
     if deleted {
         return Ok(content);
     }
-    content.json = match (value, patches(&history).next()) {
+    content.json = match (value, patches(history).next()) {
         (Some(value), _) => Some(JsonText(value.to_string())),
         // Merging would drop a record's nulls and reorder its fields.
         (None, Some(only)) => String::from_utf8(as_given(space, id, only)?)
@@ -143,9 +201,13 @@ fn up_to(history: Vec<ChangeInfo>, heads: &Heads) -> Option<Vec<ChangeInfo>> {
         }
     }
     covered.reverse();
-    let mut operations = HashSet::new();
-    covered.retain(|change| change.operation.is_none_or(|operation| operations.insert(operation)));
+    drop_repeats(&mut covered);
     wanted.is_empty().then_some(covered)
+}
+
+fn drop_repeats(history: &mut Vec<ChangeInfo>) {
+    let mut operations = HashSet::new();
+    history.retain(|change| change.operation.is_none_or(|operation| operations.insert(operation)));
 }
 
 fn patches(history: &[ChangeInfo]) -> impl Iterator<Item = &ChangeInfo> {

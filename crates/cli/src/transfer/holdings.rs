@@ -23,6 +23,8 @@ pub struct Holdings<'a> {
     /// The types of which the objects count that happen to be present.
     on_demand: &'a [String],
     needs_index: bool,
+    /// Names this reading to the device, so that no page has a later one of its batches.
+    moment: u64,
 }
 
 impl<'a> Holdings<'a> {
@@ -47,7 +49,13 @@ impl<'a> Holdings<'a> {
             }
             types.push((ty.as_str(), counts.present));
         }
-        Ok(Self { space, types, on_demand: &[], needs_index: status.index_complete })
+        Ok(Self {
+            space,
+            types,
+            on_demand: &[],
+            needs_index: status.index_complete,
+            moment: instep_net::fresh_random(),
+        })
     }
 
     /// Adds the present objects of the on-demand types. The device may have their only copies.
@@ -58,9 +66,10 @@ impl<'a> Holdings<'a> {
     /// Shows `each` those that are not deleted, by type and then id. Fails once any has stopped being present.
     pub fn each(&self, doing: &'static str, mut each: impl FnMut(&Content) -> Result<()>) -> Result<()> {
         let bar = object_bar(doing, self.types.iter().map(|(_, objects)| objects).sum());
+        let contents = |ty: &str| self.space.get("/contents").query("type", ty).query("moment", self.moment);
         for &(ty, objects) in &self.types {
             let mut seen = 0;
-            self.space.each_page(self.space.get("/contents").query("type", ty), |page: Contents| {
+            self.space.each_page(contents(ty), |page: Contents| {
                 ensure!(page.index_complete || !self.needs_index, failure(Code::NotHeld, INCOMPLETE));
                 for content in &page.objects {
                     signals::check()?;
@@ -78,7 +87,7 @@ impl<'a> Holdings<'a> {
             ensure!(seen >= objects, failure(Code::NotHeld, message()));
         }
         for ty in self.on_demand {
-            let request = self.space.get("/contents").query("type", ty).query("state", State::Present.as_str());
+            let request = contents(ty).query("state", State::Present.as_str());
             self.space.each_page(request, |page: Contents| {
                 for content in page.objects.iter().filter(|content| content.state == State::Present && !content.deleted)
                 {

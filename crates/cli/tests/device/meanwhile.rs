@@ -261,3 +261,39 @@ fn a_refusal_fails_a_waiting_import_although_an_older_one_is_discarded() {
     }
     assert_eq!(import.0.wait().unwrap().code(), Some(5));
 }
+
+#[test]
+fn an_export_has_no_part_of_a_batch_that_is_written_meanwhile() {
+    let cluster = Cluster::offline();
+    let device = cluster.device("office", "log");
+    // Several pages, of which the pipe takes less than one.
+    let record = format!("{}\n", json!({"text": "x".repeat(15_000)}));
+    device.pipe("import --records - --type log", record.repeat(1000)).text();
+    let run = device.serve();
+    let listed = device.run("ls --json").json();
+    let mut export = Process::start(&mut device.command("export --records - --type log"));
+    let mut lines = export.lines().map(Result::unwrap).peekable();
+    lines.peek();
+
+    let edits = listed["objects"].as_array().unwrap().iter().map(|it| json!({"object": it["id"], "patch": {"n": 1}}));
+    let writes = Vec::from_iter(edits.chain(iter::repeat_n(json!({"type": "log", "patch": {"n": 1}}), 200)));
+    let batch = format!("POST /v1/spaces/{}/batch", device.space);
+    run.send(&batch, JSON, json!({"writes": writes}).to_string()).json(200);
+    let (old, new): (Vec<_>, Vec<_>) = lines.partition(|line| line == record.trim_end());
+    assert_eq!((old.len(), new.len()), (1000, 0));
+}
+
+#[test]
+fn a_photo_that_is_skipped_by_now_is_still_known_to_be_saved_after_a_restart() {
+    let cluster = Cluster::start();
+    let tablet = cluster.device("tablet", "photo");
+    let photo = tablet.pipe("put - --type photo --json", "photo").json();
+    let [id, change] = ["id", "change"].map(|field| photo[field].as_str().unwrap());
+    tablet.pipe(&format!("put - --object {id}"), r#"{"caption": "Clip"}"#).text();
+    tablet.sync();
+    tablet.run("select order --on-demand photo").text();
+    let run = tablet.serve();
+    let wait = |change: &str| run.call(&format!("GET /v1/spaces/{}/objects/{id}/changes/{change}/saved", tablet.space));
+    assert_eq!(wait(change).json(200)["saved"], true);
+    wait(&"7".repeat(64)).fails(409, "not_held");
+}

@@ -91,6 +91,7 @@ pub(crate) struct Driver {
     gates: whole_reads::Gates,
     pub(crate) stager: Stager,
     pub(crate) put_turns: turns::Turns,
+    pub(crate) moments: Arc<crate::moments::Moments>,
     pub(crate) events: Arc<EventLog>,
     pub(crate) derivations: Arc<Derivations>,
 }
@@ -195,6 +196,7 @@ impl Driver {
             gates: Default::default(),
             stager,
             put_turns: Default::default(),
+            moments: Arc::default(),
             events,
             derivations,
         })

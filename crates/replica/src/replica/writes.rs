@@ -153,6 +153,20 @@ impl Replica {
         Ok(self.space(space)?.local().object_of(&self.core, change))
     }
 
+    /// Has a node asked whether it has a change, which then counts as lately saved. [`crate::Event::Barrier`] tells when to
+    /// look again. Says false if the node has not found it, or if none could be reached since `called_at`.
+    pub fn ask_if_saved(
+        &mut self,
+        space: SpaceId,
+        object: TreeId,
+        change: ChangeId,
+        called_at: Now,
+        now: Now,
+    ) -> Result<bool> {
+        let (space, core) = self.enter(space, now)?;
+        space.ask_if_saved(core, object, change, called_at)
+    }
+
     /// Succeeds if the cluster has shown this change of an object, which is then saved.
     pub fn check_shown(&self, space: SpaceId, object: TreeId, change: ChangeId) -> Result<()> {
         self.space(space)?.local().check_shown(&self.core, object, change)

@@ -24,7 +24,7 @@ use crate::{
     read::{Bookmarks, LongHistories, Reader},
     status::{Monitor, Parts},
     stream::{Inbox, Notice, Stream},
-    syncs::{Deletions, Syncs},
+    syncs::{Deletions, SaveChecks, Syncs},
     upload::Uploader,
 };
 
@@ -46,6 +46,7 @@ pub(crate) struct Space {
     stream: Stream,
     syncs: Syncs,
     deletions: Deletions,
+    save_checks: SaveChecks,
     monitor: Monitor,
     untold: Untold,
     bookmarks: Bookmarks,
@@ -63,6 +64,7 @@ impl Space {
             stream: Stream::new(core, id),
             syncs: Syncs::default(),
             deletions: Deletions::default(),
+            save_checks: SaveChecks::default(),
             monitor: Monitor::default(),
             untold: Untold::default(),
             bookmarks: Bookmarks::default(),
@@ -166,6 +168,7 @@ impl Space {
         self.local.clear_unfinished(core)?;
         self.local.drop_receipts(core)?;
         self.deletions.ask(core, &mut self.local, &mut self.stream);
+        self.save_checks.ask(core, &mut self.stream);
         self.advance_syncs(core)
     }
 
@@ -307,6 +310,19 @@ impl Space {
         self.syncs.passage(core, &self.stream, barrier, object, ty.as_ref())
     }
 
+    /// See [`Replica::ask_if_saved`](crate::Replica::ask_if_saved).
+    pub fn ask_if_saved(
+        &mut self,
+        core: &mut Core,
+        object: TreeId,
+        change: instep_model::ChangeId,
+        called_at: crate::Now,
+    ) -> Result<bool> {
+        let (ty, _) = self.local.locate(core, object)?;
+        let may_be_answered = self.syncs.hopeless_to(core, &self.stream) < Some(called_at);
+        Ok(may_be_answered && self.save_checks.want(core, ty, object, change))
+    }
+
     pub fn retry_slice(&mut self, core: &mut Core, retry: &mut Retry) -> Result<Commit> {
         self.local.check_outbox(core, 0)?;
         let taken_up = self.local.retry_slice(core, retry).and_then(|()| self.commit(core));
@@ -362,7 +378,14 @@ impl Space {
                 self.guarded(core, |space, core| space.stream.ended(core, &mut space.local, why));
                 receipt.needs_turn = true;
             }
+            ToDevice::Located { channel, places: Ok(places) } if self.save_checks.has_asked(channel) => {
+                self.save_checks.take_answer(core, self.local.id(), &places);
+                receipt.needs_turn = true;
+            }
             ToDevice::Located { places, .. } => {
+                if places.is_err() {
+                    self.save_checks.give_up();
+                }
                 self.guarded(core, |space, core| space.stream.take_places(core, &mut space.local, places));
                 receipt.needs_turn = true;
             }

@@ -8,6 +8,7 @@ mod echoes;
 mod last_step;
 mod look_ups;
 mod owed;
+mod save_checks;
 mod sent_look_up;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -16,7 +17,6 @@ use instep_model::{TreeId, TypeName};
 use instep_wire::{Finding, Now, PayloadKey, RequestId, Withheld};
 
 pub use self::barriers::{Barrier, Passage};
-pub(crate) use self::deletions::Deletions;
 use self::{
     aftermath::Aftermath,
     barriers::Barriers,
@@ -25,6 +25,7 @@ use self::{
     look_ups::LookUps,
     owed::Owed,
 };
+pub(crate) use self::{deletions::Deletions, save_checks::SaveChecks};
 use crate::{
     Error, Event, Pace, Result, SyncToken,
     core::{Core, Level},
@@ -154,7 +155,7 @@ impl Syncs {
     }
 
     /// The time up to which the calls that wait for one can get no answer for now.
-    fn hopeless_to(&self, core: &Core, stream: &Stream) -> Option<Now> {
+    pub fn hopeless_to(&self, core: &Core, stream: &Stream) -> Option<Now> {
         let takes_nothing = stream.is_shut_out()
             || core.pace == Pace::Paused
             || core.room.level() == Level::Nothing
