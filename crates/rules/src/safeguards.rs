@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{Change, DeviceId, Grant, Members, RetentionRule, TypeName};
+use instep_model::{Change, DeviceId, Grant, Members, RetentionRule, Role, TypeName};
 use serde::{Deserialize, Serialize};
 
 /// What a lost edit did to keep a device out, or objects alive. It deletes nothing, and gives no right on a node's word.
@@ -74,12 +74,12 @@ pub struct Readmission {
 }
 
 impl Readmission {
-    /// What `members` lack of those `stranded` edits that admins have made.
+    /// What `members` lack of those `stranded` edits whose authors are admins still. The operator may have revoked one since.
     pub fn of(members: &Members, stranded: &[&Change]) -> Self {
         let (mut whole, mut left, mut grants) = (members.clone(), stranded.to_vec(), Vec::new());
         // One of them may have made another's author an admin.
         loop {
-            let valid = Vec::from_iter(left.extract_if(.., |edit| whole.is_valid(edit, &TypeName::members())));
+            let valid = Vec::from_iter(left.extract_if(.., |edit| whole.role(&edit.author) == Some(Role::Admin)));
             if valid.is_empty() {
                 break;
             }

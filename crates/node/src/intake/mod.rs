@@ -171,9 +171,9 @@ impl Intake {
             self.vouched.note(space, &members.logged, &signed.records);
             // A device shows its lost edits with no standing.
             for record in signed.records.iter().filter(|record| record.ty.is_members() && standing.is_none()) {
-                let is_proven = members.logged.may_write(&record.change.author, &record.ty)
-                    || self.vouched.voucher(space, &members.logged, record).is_some();
-                self.stranded.note(from.conn, space, record, is_proven);
+                let author = Some(record.change.author).filter(|author| members.logged.may_write(author, &record.ty));
+                let admin = author.or_else(|| self.vouched.voucher(space, &members.logged, record));
+                self.stranded.note(from.conn, space, record, admin);
             }
         }
         let cost = weight(bytes, signed.records.len() + 1);

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use instep_model::{Change, ChangeId, Extension, Members, Role, SpaceId};
+use instep_model::{Change, ChangeId, DeviceId, Extension, Members, Role, SpaceId};
 use instep_rules::Safeguard;
 use instep_wire::{ConnId, Record};
 
@@ -17,8 +17,8 @@ const SHOWN_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 struct Shown {
-    /// Each with whether a present admin has signed it, or vouches for it.
-    edits: BTreeMap<ChangeId, (Change, bool)>,
+    /// Each with the admin that vouches for it, or else its author.
+    edits: BTreeMap<ChangeId, (Change, DeviceId)>,
     bytes: usize,
     /// The edits are kept for as long as any of these stands.
     conns: BTreeSet<ConnId>,
@@ -29,12 +29,11 @@ struct Shown {
 }
 
 impl Shown {
-    /// The proven edits, and those of the devices that they make admins.
+    /// The edits that present admins stand for, and those of the devices that these make admins.
     fn by_admins(&self, members: &Members) -> Vec<&Change> {
         let (mut whole, mut left, mut counted) = (members.clone(), Vec::from_iter(self.edits.values()), Vec::new());
         loop {
-            let counts =
-                |(edit, is_proven): &mut &(Change, bool)| *is_proven || whole.role(&edit.author) == Some(Role::Admin);
+            let counts = |(_, voucher): &mut &(Change, DeviceId)| whole.role(voucher) == Some(Role::Admin);
             let more = Vec::from_iter(left.extract_if(.., counts).map(|(edit, _)| edit));
             if more.is_empty() {
                 return counted;
@@ -55,15 +54,15 @@ pub(crate) struct Stranded {
 }
 
 impl Stranded {
-    /// Takes note of an edit. It `is_proven` if a present admin has signed it, or vouches for it.
+    /// Takes note of an edit. A present `admin` may have signed it, or vouch for it.
     pub(super) fn note(
         &mut self,
         conn: ConnId,
         space: SpaceId,
         record @ Record { change, .. }: &Record,
-        is_proven: bool,
+        admin: Option<DeviceId>,
     ) {
-        if !is_proven && !self.shown.get(&space).is_some_and(|shown| shown.conns.contains(&conn)) {
+        if admin.is_none() && !self.shown.get(&space).is_some_and(|shown| shown.conns.contains(&conn)) {
             return;
         }
         if let Some(Ok(Extension::Expire { .. } | Extension::Seal { .. } | Extension::Label(_))) = Extension::of(change)
@@ -74,7 +73,7 @@ impl Stranded {
         shown.conns.insert(conn);
         let Entry::Vacant(place) = shown.edits.entry(change.id()) else { return };
         if shown.bytes < SHOWN_BYTES {
-            place.insert((change.clone(), is_proven));
+            place.insert((change.clone(), admin.unwrap_or(change.author)));
             shown.bytes += weight(record.bulk(), 1);
         } else {
             shown.cut_short.insert(conn);

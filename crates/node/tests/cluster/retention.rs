@@ -194,6 +194,21 @@ fn grants_behind_a_refused_cutoff_close_the_space_until_all_work_under_them_is_v
 }
 
 #[test]
+fn a_grant_that_an_admin_has_only_shown_is_not_signed_afresh_once_that_is_revoked() {
+    let mut operator = Operator::new();
+    let space = operator.space;
+    operator.cluster.run(seconds(5));
+    let roles = [(9, Some(Role::Admin)), (9, None), (20, Some(Role::Writer))];
+    let [promotion, revocation, grant] =
+        roles.map(|(device, role)| operator.cluster.client.set_role(space, &key(device), role));
+    let cutoff = edit_after(&promotion, &expire(2000, Some(1000)));
+    assert_eq!(operator.offer_as(&admin(), &promotion), Verdict::Saved);
+    operator.offer_as(&key(9), &child(&key(9), &cutoff, grant.change.payload.clone()));
+    assert_eq!(operator.offer_as(&admin(), &revocation), Verdict::Saved);
+    assert_eq!((operator.offer_as(&key(9), &cutoff), operator.safeguards()), (GIVE_IT_UP, Vec::new()));
+}
+
+#[test]
 fn a_device_gives_up_no_edits_if_the_node_could_not_keep_all_that_it_has_shown() {
     let mut operator = Operator::new();
     let space = operator.space;
