@@ -66,6 +66,7 @@ An offer's later edits make no claims while an earlier one waits. Otherwise a se
 
 ## What is left
 
-- Labels, and new or shorter rules, behind a refused cutoff are lost.
+- Labels, new or shorter rules, and a former admin's grants behind a refused cutoff are lost.
+- A lift that the journal repeats tells no time. No late cutoff is left for that to guard against, and a second time would move the period of keyed writes.
 - Devices of 0.9.0 still use the oldest period after a lift, and show a given-up cutoff's periods only after a restart.
 - A writer can hold back its type's expiry for as long as it likes, and no rule can end that. It only has to do what an honest device does that edits an old object, or has not heard of the rule. Deleting those objects all the same would lose the honest one's work.
