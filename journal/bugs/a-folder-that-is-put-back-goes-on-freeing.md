@@ -18,7 +18,7 @@ Listing every space that had ever moved away needed no reading, but would have m
 
 **And again.** The space's large payloads were still removed at the instant of the move, so such a folder had each photo's record and no photo. They now go last: the census makes each file due that names one,
 however little of it is dead, and reports the spaces for which none is left. Waiting for the scrub would have kept them, and their room, for a day beyond any erasure's reach.
-That costs earlier rewriting of those files, behind erasures, and the payloads' room comes back seconds to hours later. A full disk frees them first, since it may need their room to write a pack at all.
+That costs earlier rewriting of those files, behind erasures, and the payloads' room comes back seconds to hours later. At first a full disk freed them first. It need not, since it packs with its reserve, as for an erasure.
 
 **Left.** What the node had freed before its folder was copied is not in the copy, and no order of freeing can change that. A node that learns only from its peers that its disk is old does not look.
 

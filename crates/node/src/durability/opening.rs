@@ -161,7 +161,7 @@ fn keep_unfreed_spaces(store: &Store, ledger: &mut Ledger) {
     let Some(end) = passed_on.iter().map(|space| ledger.dropped[space]).max() else { return };
     // A file that cannot be read may have any of them.
     for space in store.spaces_with_records(&passed_on, end).unwrap_or(passed_on) {
-        // The range is empty, since the large payloads before it may have gone, on a full disk or under 0.9.0.
+        // The range is empty, since the large payloads before it may have gone with a move under 0.9.0.
         let dropped_at = ledger.dropped[&space];
         ledger.leftovers.entry(space).or_insert(dropped_at..dropped_at);
     }

@@ -20,8 +20,6 @@ pub(crate) struct Freeing {
     pub due: Arc<Departed>,
     /// Those whose large payloads no record names any more.
     pub done: Departed,
-    /// Without the payloads' room, the node might never be able to write its log's files again.
-    is_pressed: bool,
 }
 
 impl Freeing {
@@ -32,8 +30,7 @@ impl Freeing {
 
     /// The spaces whose large payloads may go.
     pub fn needless_payloads(&self) -> BTreeSet<SpaceId> {
-        let needless =
-            self.due.iter().filter(|(space, at)| self.is_pressed || self.done.get(space).unwrap_or(&0) == *at);
+        let needless = self.due.iter().filter(|(space, at)| self.done.get(space).unwrap_or(&0) == *at);
         needless.map(|(space, _)| *space).collect()
     }
 }
@@ -94,8 +91,7 @@ impl Log {
     /// Breaks off freeing while the new owners may have lost what was passed on to them. A disk that is short of room, without
     /// which the node might never recover, spares only the leftovers. Those have all that a backup has brought.
     pub fn review_freeing(&mut self, ledger: &Ledger, lacks_room: bool) {
-        self.freeing.is_pressed = lacks_room || self.fullness != Fullness::Roomy;
-        if ledger.losses.may_hold_last_copies() && !self.freeing.is_pressed {
+        if ledger.losses.may_hold_last_copies() && !lacks_room && self.fullness == Fullness::Roomy {
             self.store.spare_departed(ledger.dropped.keys().copied());
         } else {
             self.store.spare_departed(ledger.leftovers.keys().copied());

@@ -174,6 +174,26 @@ fn a_map_that_changes_all_owners_ends_although_every_node_loses_power_at_the_sea
     cluster.assert_placed(&spaces, 2);
 }
 
+/// A known issue: past the seal, a change can neither be withdrawn nor end without two new owners of each space.
+#[test]
+#[should_panic(expected = "the change waits")]
+fn a_change_ends_although_two_new_owners_of_a_space_die_at_the_seal() {
+    let (mut cluster, spaces) = in_zones(12, 24);
+    let (old, mut next) = (cluster.map.clone(), cluster.successor(0..12));
+    next.groups.rotate_left(5);
+    let space = spaces.iter().find(|it| BTreeSet::from(old.owners(it)).is_disjoint(&next.owners(it).into())).unwrap();
+    let [one, other, survivor] = next.owners(space).map(usize::from);
+    cluster.begin_change(next.signed(&admin()).unwrap());
+    while (0..12).all(|node| cluster.status(node).map.version == 1) {
+        assert!(cluster.now < seconds(70));
+        cluster.step();
+    }
+    cluster.stop(one);
+    cluster.stop(other);
+    cluster.run(seconds(45));
+    assert!(!cluster.status(survivor).transition.is_some_and(|change| change.sealed), "the change waits");
+}
+
 #[test]
 fn a_withdrawal_drops_what_was_copied_and_the_next_change_copies_it_again() {
     let (mut cluster, spaces) = in_zones(12, 36);

@@ -405,7 +405,8 @@ fn a_folder_from_just_after_a_move_keeps_and_lists_the_only_copy_unless_it_had_f
 
 #[test]
 fn a_former_owner_keeps_large_payloads_for_as_long_as_their_records() {
-    for options in [packing(11), Options::large(11)] {
+    let reserving = Options { reserve_bytes: Some(400_000), ..Options::large(11) };
+    for (options, is_full) in [(packing(11), false), (Options::large(11), false), (reserving, true)] {
         let (mut world, first, _) = cluster(options);
         let spaces = Vec::from_iter(std::iter::once(first).chain((0..7).map(|_| world.create_space())));
         for space in &spaces {
@@ -421,6 +422,8 @@ fn a_former_owner_keeps_large_payloads_for_as_long_as_their_records() {
         world.run_for(secs(60));
         let space = spaces.into_iter().find(|it| world.owners(*it).contains(&new)).unwrap();
         let former = nodes.into_iter().find(|node| !world.owners(space).contains(node)).unwrap();
+        world.set_free_bytes(former, is_full.then_some(0));
+        world.run_for(secs(10));
         let folder = format!("payloads/{space}/");
         let photos = |world: &World| world.disk(former).files().iter().filter(|it| it.0.starts_with(&folder)).count();
         assert_eq!(photos(&world), 2, "a copy of its folder could not give them back");

@@ -115,6 +115,17 @@ fn a_copy_that_is_dropped_on_its_owners_word_can_come_back() {
     }
 }
 
+/// A known issue: no deletion reaches the copy meanwhile.
+#[test]
+#[should_panic(expected = "the old copies stay")]
+fn a_former_owner_drops_its_copy_while_one_owner_is_cut_off() {
+    let (mut cluster, _) = with_moved_spaces();
+    cluster.isolate(2);
+    cluster.run(seconds(20));
+    cluster.tell_of_owners();
+    assert_eq!(cluster.status(1).former_spaces, 0, "the old copies stay");
+}
+
 #[test]
 fn a_former_owner_keeps_and_lists_its_copy_once_the_owners_have_lost_data() {
     for is_away in [false, true] {
