@@ -17,5 +17,5 @@ pub use error::{ApiError, Code};
 pub use handover::{CONFIRMED_WRITE, PROOF_HEADER, WRITE_HEADER, proof};
 pub use json_text::{JsonText, from_json};
 pub use routes::openapi;
-pub use server::{IMPORT_HEADER, OFFLINE_HEADER, Server, VERSION, VERSION_HEADER};
+pub use server::{IMPORT_HEADER, MOMENT_HEADER, OFFLINE_HEADER, Server, VERSION, VERSION_HEADER};
 pub use text::as_utf8;

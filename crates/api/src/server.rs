@@ -39,6 +39,8 @@ pub const OFFLINE_HEADER: &str = "instep-offline";
 /// The header of an import's writes, and of a read that waits for those. They go on after their command has been stopped,
 /// and whoever finishes the import must see what they make. The read is [`Code::TimedOut`] after 5 s of that.
 pub const IMPORT_HEADER: &str = "instep-import";
+/// Has a random number. Pages of contents with the same one leave out what the device has written since the first of them.
+pub const MOMENT_HEADER: &str = "instep-moment";
 /// This program's version.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// The open files that connections leave to the store, the tables and the links.

@@ -2,11 +2,9 @@
 
 use std::{collections::HashSet, io::Read};
 
-use axum::Json;
+use axum::{Json, http::HeaderMap};
 use instep_device::{self as device, ChangeInfo, Heads, Kind, Moment, Space, TreeId};
 use instep_model::{Mark, merge_patch, parse_patch};
-use serde::Deserialize;
-use utoipa::IntoParams;
 
 use super::reads::Filter;
 use crate::{
@@ -28,27 +26,21 @@ pub async fn get_content(space: Joined, Path(path): Path<ObjectPath>) -> Result<
     space.call(move |space| content(&space, space.entry(path.object)?).map(Json)).await
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct Reading {
-    /// A random number. Pages with the same one leave out what this device has written since the first of them.
-    moment: Option<u64>,
-}
-
 /// Lists objects with their content. A page ends early once it carries 4 MiB.
 #[utoipa::path(
-    get, path = "/v1/spaces/{space}/contents", tag = "objects", params(SpacePath, Filter, Paging, Reading),
+    get, path = "/v1/spaces/{space}/contents", tag = "objects", params(SpacePath, Filter, Paging),
     responses((status = 200, description = "A page", body = Contents)),
 )]
 pub async fn list_contents(
     space: Joined,
     filter: Query<Filter>,
     paging: Query<Paging>,
-    Query(reading): Query<Reading>,
+    headers: HeaderMap,
 ) -> Result<Json<Contents>> {
     let query = filter.0.query(&paging.0)?;
+    let name = headers.get(crate::MOMENT_HEADER).and_then(|name| name.to_str().ok()?.parse().ok());
     let read = move |space: Space| {
-        let moment = reading.moment.map(|name| space.moment(name));
+        let moment = name.map(|name| space.moment(name));
         space.read_whole(|| page_of_contents(&space, &query, moment)).map(Json)
     };
     space.call(read).await

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use instep_api::{
-    Code,
+    Code, MOMENT_HEADER,
     bodies::{Content, Contents, State, Status},
 };
 
@@ -66,7 +66,7 @@ impl<'a> Holdings<'a> {
     /// Shows `each` those that are not deleted, by type and then id. Fails once any has stopped being present.
     pub fn each(&self, doing: &'static str, mut each: impl FnMut(&Content) -> Result<()>) -> Result<()> {
         let bar = object_bar(doing, self.types.iter().map(|(_, objects)| objects).sum());
-        let contents = |ty: &str| self.space.get("/contents").query("type", ty).query("moment", self.moment);
+        let contents = |ty: &str| self.space.get("/contents").query("type", ty).header(MOMENT_HEADER, self.moment);
         for &(ty, objects) in &self.types {
             let mut seen = 0;
             self.space.each_page(contents(ty), |page: Contents| {
