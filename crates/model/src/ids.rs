@@ -159,6 +159,7 @@ pub(crate) enum Domain {
     Value = 21,
     Name = 22,
     Erased = 32,
+    Saved = 40,
 }
 
 impl Domain {

@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use rand_chacha::{ChaCha12Rng, rand_core::SeedableRng};
 
-use crate::{Change, DeviceId, ParseIdError};
+use crate::{Change, ChangeId, DeviceId, ParseIdError, SpaceId, ids::Domain};
 
 /// Sets signed hashes apart from what the same key signs in a TLS handshake.
 const CONTEXT: &[u8; 15] = b"instep signed 1";
@@ -20,6 +20,27 @@ pub struct Signature(pub [u8; 64]);
 impl fmt::Debug for Signature {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Signature")
+    }
+}
+
+impl Signature {
+    /// Whether `node` has made it by [`SecretKey::sign_saved`].
+    pub fn proves_saved(&self, node: &DeviceId, space: SpaceId, changes: &[ChangeId]) -> bool {
+        verify_hash(node, &saved_hash(space, changes), self)
+    }
+}
+
+impl serde::Serialize for Signature {
+    fn serialize<S: serde::Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        let (halves, _) = self.0.as_chunks::<32>();
+        [halves[0], halves[1]].serialize(out)
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for Signature {
+    fn deserialize<D: serde::Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        let halves = <[[u8; 32]; 2]>::deserialize(input)?;
+        Ok(Self(std::array::from_fn(|at| halves.as_flattened()[at])))
     }
 }
 
@@ -53,6 +74,11 @@ impl SecretKey {
         self.id
     }
 
+    /// A node's word that these `changes` are saved.
+    pub fn sign_saved(&self, space: SpaceId, changes: &[ChangeId]) -> Signature {
+        self.sign_hash(&saved_hash(space, changes))
+    }
+
     pub(crate) fn sign_hash(&self, hash: &[u8; 32]) -> Signature {
         Signature(self.signing.sign(&message(hash)).into())
     }
@@ -72,6 +98,10 @@ impl fmt::Debug for SecretKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "SecretKey({:?})", self.id)
     }
+}
+
+fn saved_hash(space: SpaceId, changes: &[ChangeId]) -> [u8; 32] {
+    Domain::Saved.hash(Vec::from_iter([space.0].into_iter().chain(changes.iter().map(|id| id.0))).as_flattened())
 }
 
 fn message(hash: &[u8; 32]) -> [u8; 47] {

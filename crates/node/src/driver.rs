@@ -37,6 +37,8 @@ impl WallClock {
 pub struct Config {
     /// The node's public key.
     pub id: DeviceId,
+    /// Its secret key. Without it, verdicts come with no [proofs](instep_wire::SaveProof).
+    pub key: Option<instep_model::SecretKey>,
     /// A map that lists the node. It may be out of date: the node keeps the current one on its disk.
     pub map: ClusterMap,
     /// The disk was restored from a backup, so trust nothing that it says of the peers' logs or of its own payloads.
@@ -84,6 +86,7 @@ impl Config {
     pub fn new(id: DeviceId, map: ClusterMap) -> Self {
         Self {
             id,
+            key: None,
             map,
             recover: false,
             pledge_after: Duration::from_secs(60),

@@ -80,6 +80,8 @@ pub(crate) enum Table {
     Erased = b'E',
     /// No name; a number that each erasure raises.
     LastErasure = b'L',
+    /// No name, and the extent of the proofs that changes were saved; or a big-endian number, and that `SaveProof`.
+    SaveProofs = b'S',
     /// No name. Only 0.8.0 has written it, and it is only ever removed.
     Born = b'y',
 }
@@ -127,6 +129,7 @@ impl Table {
         Self::Expired,
         Self::Erased,
         Self::LastErasure,
+        Self::SaveProofs,
         Self::Born,
     ];
 

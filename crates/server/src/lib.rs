@@ -77,8 +77,11 @@ impl Options {
     /// The usual settings, without HTTP.
     pub fn new(key: SecretKey, map: ClusterMap, disk: Arc<dyn Disk>, listener: TcpListener) -> Self {
         let threads = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN).min(DEFAULT_THREADS_MAX);
-        let config =
-            Config { wall_clock: instep_node::WallClock::Read(instep_net::clock_ms), ..Config::new(key.id(), map) };
+        let config = Config {
+            key: Some(key.clone()),
+            wall_clock: instep_node::WallClock::Read(instep_net::clock_ms),
+            ..Config::new(key.id(), map)
+        };
         Self { key, config, disk, listener, http: None, dialer: Arc::new(TcpDialer), threads, callers: usize::MAX }
     }
 }

@@ -239,6 +239,7 @@ impl World {
                 config.pledge_after = self.options.pledge_after.unwrap_or(config.pledge_after);
                 config.far_behind_bytes = self.options.far_behind_bytes.unwrap_or(config.far_behind_bytes);
                 config.reserve_bytes = self.options.reserve_bytes.unwrap_or(config.reserve_bytes);
+                config.key = Some(machine.key.clone());
                 config.wall_clock = instep_node::WallClock::Since(machine.wall_clock_ms + self.now.as_millis() as u64);
                 config.recent_bytes = self.options.recent_bytes;
                 config.segment_bytes = self.options.segment_bytes;

@@ -22,6 +22,7 @@ mod payload;
 mod race;
 mod record;
 mod sample;
+mod save_proof;
 mod stamp;
 mod standing;
 mod to_device;
@@ -46,6 +47,7 @@ pub use offer::{BatchName, Offered, ShortName};
 pub use payload::{PayloadKey, PayloadMessage, PayloadPart};
 pub use record::Record;
 pub use sample::Sample;
+pub use save_proof::{SaveProof, SaveSignatures};
 use serde::{Serialize, de::DeserializeOwned};
 pub use stamp::{NodeClock, Stamp};
 pub use standing::Standing;
@@ -70,7 +72,8 @@ pub fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_extend(message, Vec::with_capacity(encoded_len(message))).expect("a vector grows").into()
 }
 
-fn encoded_len(value: &impl Serialize) -> usize {
+/// The length of its [`encode`]d form.
+pub fn encoded_len(value: &impl Serialize) -> usize {
     postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
         .expect("messages have no part that fails to encode")
 }

@@ -128,6 +128,9 @@ pub enum ToDevice {
         space: SpaceId,
         /// One for each change decided, or for the last of a batch.
         verdicts: Vec<(ChangeId, Verdict)>,
+        /// The node's, of those that are saved.
+        #[serde(with = "crate::added")]
+        signatures: crate::SaveSignatures,
     },
     /// The node's map, sent before it turns a device away from a space that it does not own. Check the signature, and
     /// keep it if its version is higher.

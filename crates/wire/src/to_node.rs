@@ -200,6 +200,13 @@ pub enum ToNode {
         /// The object, and what the device has of it.
         what: crate::LookUp,
     },
+    /// Shows that changes which this connection is about to offer were saved before a restore. It has no answer.
+    Proof {
+        /// The space.
+        space: SpaceId,
+        /// The proof.
+        proof: Box<crate::SaveProof>,
+    },
 }
 
 /// How a subscription's first round begins.

@@ -174,7 +174,7 @@ impl<'a> Upload<'a> {
     fn hear(&mut self, node: NodeIndex, message: ToDevice) -> Result<()> {
         self.loads.entry(node).or_default().heard = self.network.now();
         match message {
-            ToDevice::Verdicts { space, verdicts } => {
+            ToDevice::Verdicts { space, verdicts, .. } => {
                 self.take_verdicts(node, space, verdicts);
                 self.begin_again_if_due(space)?;
             }

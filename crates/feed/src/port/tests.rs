@@ -20,7 +20,7 @@ fn feed(channel: Channel, bytes: usize) -> ToDevice {
 }
 
 fn verdicts() -> ToDevice {
-    ToDevice::Verdicts { space: SpaceId::default(), verdicts: Vec::new() }
+    ToDevice::Verdicts { space: SpaceId::default(), verdicts: Vec::new(), signatures: Default::default() }
 }
 
 /// Publishes a piece of so many bytes for each audience.

@@ -1,7 +1,7 @@
 //! The answers to offers, on their way to the devices, and how many changes have had each kind.
 
-use instep_model::{ChangeId, SpaceId};
-use instep_wire::{ConnId, Offered, Verdict};
+use instep_model::{ChangeId, SecretKey, SpaceId};
+use instep_wire::{ConnId, Offered, SaveSignatures, Verdict};
 
 use super::{last_id, uploads::Parked, verdicts::Ruling};
 use crate::replication::{Clearance, Rebuff, Replies};
@@ -9,6 +9,8 @@ use crate::replication::{Clearance, Rebuff, Replies};
 #[derive(Default)]
 pub(crate) struct Answers {
     pub replies: Replies,
+    /// The node's, which signs what is saved.
+    pub key: Option<SecretKey>,
     pub offered: u64,
     pub saved: u64,
     pub refused: u64,
@@ -46,7 +48,14 @@ impl Answers {
         for ruling in &rulings {
             self.count(ruling.verdict, ruling.changes);
         }
-        self.replies.vouch(cleared, conn, rulings.iter().map(|ruling| (ruling.last, ruling.verdict)).collect());
+        self.send_signed(cleared, conn, &rulings);
+    }
+
+    pub(super) fn send_signed(&mut self, cleared: Clearance<'_>, conn: ConnId, rulings: &[Ruling]) {
+        let saved = rulings.iter().filter(|it| it.verdict == Verdict::Saved).map(|it| (&it.earlier[..], it.last));
+        let signatures = self.key.as_ref().map(|key| SaveSignatures::sign(key, cleared.space(), saved));
+        let verdicts = rulings.iter().map(|ruling| (ruling.last, ruling.verdict)).collect();
+        self.replies.vouch(cleared, conn, verdicts, signatures.unwrap_or_default());
     }
 
     fn count(&mut self, verdict: Verdict, changes: u32) {

@@ -235,7 +235,9 @@ impl Intake {
             let is_passed_on = || !is_from_admin && sender.is_some_and(|sender| members.right(&sender, ty) >= needed);
             is_restore && members.is_valid(change, ty)
                 || members.right(&change.author, ty) >= needed
-                || (is_passed_on() || self.vouched.voucher(space, members, record).is_some())
+                || (is_passed_on()
+                    || self.proofs.cover(conn, members, record)
+                    || self.vouched.voucher(space, members, record).is_some())
                     && members.ever_allowed(&change.author, ty)
         };
         // The round has brought every saved change into the log, so no saved object can pass for a new one.
@@ -247,6 +249,9 @@ impl Intake {
                     .all(|(it, basis)| is_permitted(it, needed.next(&it.change, !basis.tip().heads.is_empty())))
         };
         if !records().all(|record| is_permitted(record, Right::Write)) && !is_permitted_to_create() {
+            if brings_back && self.proofs.has_forgotten(conn) {
+                return Ok(Outcome::Now(Verdict::Unavailable));
+            }
             return refuse(Refusal::NotPermitted);
         }
         if let Some(Record { ty, change: purge, .. }) = records().find(|record| record.change.is_purge()) {

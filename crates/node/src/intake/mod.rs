@@ -21,6 +21,7 @@ mod isolation;
 mod live_names;
 mod naming;
 mod repeats;
+mod proofs;
 mod restorers;
 mod retention;
 mod room;
@@ -42,11 +43,12 @@ use announcing::Announced;
 use answers::Answers;
 use deciding::Admitted;
 use gathering::{Gathered, Gathering};
-use instep_model::{ChangeId, DeviceId, Role, SpaceId};
+use instep_model::{ChangeId, DeviceId, Role, SecretKey, SpaceId};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
 use live_names::LiveNames;
 use naming::Naming;
+use proofs::Proofs;
 use restorers::Restorers;
 use room::Doubts;
 pub(crate) use room::RoomAnswer;
@@ -119,6 +121,7 @@ struct Load {
 #[derive(Default)]
 pub(crate) struct Intake {
     pub answers: Answers,
+    pub proofs: Proofs,
     pub restorers: Restorers,
     pub stranded: Stranded,
     gathering: Gathering,
@@ -149,8 +152,8 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    pub fn new(wall_clock: WallClock) -> Self {
-        Self { wall_clock, ..Self::default() }
+    pub fn new(wall_clock: WallClock, key: Option<SecretKey>) -> Self {
+        Self { wall_clock, answers: Answers { key, ..Answers::default() }, ..Self::default() }
     }
 
     pub fn offer(
@@ -216,7 +219,12 @@ impl Intake {
             }
             Gathered::Saved => match Clearance::of(replication, ledger, space) {
                 Some(cleared) => {
-                    let ruling = Ruling { last: batch.last, changes: batch.changes, verdict: Verdict::Saved };
+                    let ruling = Ruling {
+                        last: batch.last,
+                        earlier: Vec::new(),
+                        changes: batch.changes,
+                        verdict: Verdict::Saved,
+                    };
                     return self.answers.answer(cleared, conn, vec![ruling]);
                 }
                 None => Rebuff::Unavailable,
@@ -393,6 +401,7 @@ impl Intake {
     pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
         self.loads.remove(&conn);
         self.renewers.remove(&conn);
+        self.proofs.closed(conn);
         self.restorers.remove(conn);
         self.stranded.closed(conn);
         self.uploads.closed(conn);

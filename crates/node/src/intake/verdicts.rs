@@ -12,16 +12,19 @@ use crate::{
 };
 
 /// The verdict on one batch.
-#[derive(Clone, Copy)]
 pub(super) struct Ruling {
     pub last: ChangeId,
+    /// The changes before that, if the batch is saved and they are at hand.
+    pub earlier: Vec<ChangeId>,
     pub changes: u32,
     pub verdict: Verdict,
 }
 
 impl Ruling {
     pub fn on(batch: &[Record], verdict: Verdict) -> Self {
-        Self { last: last_id(batch), changes: batch.len() as u32, verdict }
+        let signed = if verdict == Verdict::Saved { &batch[..batch.len() - 1] } else { &[] };
+        let earlier = signed.iter().map(|record| record.change.id()).collect();
+        Self { last: last_id(batch), earlier, changes: batch.len() as u32, verdict }
     }
 }
 
@@ -65,7 +68,7 @@ impl Intake {
     }
 
     fn pronounce(&mut self, cleared: Clearance<'_>, conn: ConnId, rulings: Vec<Ruling>) {
-        for &Ruling { last, changes, verdict } in &rulings {
+        for &Ruling { last, changes, verdict, .. } in &rulings {
             self.gathering.conclude(cleared.space(), last, changes, verdict);
         }
         self.answers.answer(cleared, conn, rulings);
@@ -78,11 +81,12 @@ impl Intake {
         let saved = |ty, name: &ShortName| {
             let Ok(Found::One(stub)) = store.find_prefix(space, ty, name.tree()) else { return None };
             let first = stub.known.partition_point(|head| head.0[..8] < name.change()[..]);
-            stub.known.get(first).filter(|head| head.0.starts_with(&name.change())).map(|head| (*head, Verdict::Saved))
+            let last = *stub.known.get(first).filter(|head| head.0.starts_with(&name.change()))?;
+            Some(Ruling { last, earlier: Vec::new(), changes: 1, verdict: Verdict::Saved })
         };
-        let verdicts: Vec<_> =
+        let rulings: Vec<_> =
             changes.iter().flat_map(|(ty, names)| names.iter().filter_map(|it| saved(ty, it))).collect();
-        self.answers.replies.vouch(cleared, conn, verdicts);
+        self.answers.send_signed(cleared, conn, &rulings);
     }
 
     /// Takes back the verdicts that wait in the chosen spaces, whose unsaved changes this node no longer watches.

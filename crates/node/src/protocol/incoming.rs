@@ -26,7 +26,12 @@ impl Incoming {
         match self.0 {
             Frame::Device(message @ ToNode::Payload(PayloadMessage::Want { .. })) => Sides::Feed(message.into()),
             Frame::Device(
-                ToNode::Recall { .. } | ToNode::Found { .. } | ToNode::Admin(_) | ToNode::WantMap | ToNode::Payload(_),
+                ToNode::Recall { .. }
+                | ToNode::Proof { .. }
+                | ToNode::Found { .. }
+                | ToNode::Admin(_)
+                | ToNode::WantMap
+                | ToNode::Payload(_),
             ) => Sides::Saver(self),
             Frame::Device(message) => Sides::Feed(message.into()),
             _ => Sides::Saver(self),
@@ -170,6 +175,7 @@ fn decode_from_device(frame: &[u8]) -> Result<Frame, Malformed> {
         {
             return Err(Malformed("too many changes in one recall"));
         }
+        ToNode::Proof { space, proof } if !proof.is_signed(space) => Frame::Heartbeat,
         message => Frame::Device(message),
     })
 }

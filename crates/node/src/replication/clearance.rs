@@ -9,7 +9,8 @@ use instep_model::{ChangeId, ClusterMap, SpaceId};
 use instep_rules::Contest;
 use instep_store::{Result, Store};
 use instep_wire::{
-    BatchName, ConnId, Now, PayloadKey, PayloadMessage, Refusal, RequestId, ShortName, ToDevice, Verdict,
+    BatchName, ConnId, Now, PayloadKey, PayloadMessage, Refusal, RequestId, SaveSignatures, ShortName, ToDevice,
+    Verdict,
 };
 
 use super::Replication;
@@ -108,18 +109,35 @@ pub(crate) struct Replies(Vec<(ConnId, ToDevice)>);
 
 impl Replies {
     /// Gives verdicts that rest on the store.
-    pub fn vouch(&mut self, cleared: Clearance<'_>, conn: ConnId, verdicts: Vec<(ChangeId, Verdict)>) {
-        self.verdicts(conn, cleared.space, verdicts);
+    pub fn vouch(
+        &mut self,
+        cleared: Clearance<'_>,
+        conn: ConnId,
+        verdicts: Vec<(ChangeId, Verdict)>,
+        signatures: SaveSignatures,
+    ) {
+        self.verdicts(conn, cleared.space, verdicts, signatures);
     }
 
     /// Turns away the batches that end with these changes.
     pub fn rebuff(&mut self, conn: ConnId, space: SpaceId, lasts: impl IntoIterator<Item = ChangeId>, why: Rebuff) {
-        self.verdicts(conn, space, lasts.into_iter().map(|last| (last, why.into())).collect());
+        self.verdicts(
+            conn,
+            space,
+            lasts.into_iter().map(|last| (last, why.into())).collect(),
+            SaveSignatures::default(),
+        );
     }
 
-    fn verdicts(&mut self, conn: ConnId, space: SpaceId, verdicts: Vec<(ChangeId, Verdict)>) {
+    fn verdicts(
+        &mut self,
+        conn: ConnId,
+        space: SpaceId,
+        verdicts: Vec<(ChangeId, Verdict)>,
+        signatures: SaveSignatures,
+    ) {
         if !verdicts.is_empty() {
-            self.0.push((conn, ToDevice::Verdicts { space, verdicts }));
+            self.0.push((conn, ToDevice::Verdicts { space, verdicts, signatures }));
         }
     }
 

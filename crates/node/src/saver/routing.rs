@@ -96,6 +96,9 @@ impl Saver {
                 }
                 self.intake.answers.replies.recalled(conn, space, request);
             }
+            Frame::Device(ToNode::Proof { proof, .. }) => {
+                self.intake.proofs.add(&self.ledger.layout.map, conn, *proof);
+            }
             Frame::Device(ToNode::Admin(request)) => return self.hear_operator(conn, id, request),
             // Its guess may be a draft, which lacks nodes that the caller still needs.
             Frame::Device(ToNode::WantMap) if !self.ledger.confirmed => {

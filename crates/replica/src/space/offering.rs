@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use instep_model::{ChangeId, Members, NodeIndex, SpaceId, TypeName};
-use instep_wire::{BatchName, ConnId, Now, PayloadKey, RequestId, Standing, Verdict};
+use instep_wire::{BatchName, ConnId, Now, PayloadKey, RequestId, SaveProof, SaveSignatures, Standing, Verdict};
 
 use super::Space;
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
     outbox::{Evidence, Outbox, Reason, Seq, read_encoded},
     route::Route,
     status::Monitor,
-    upload::{Facts, Io, Outcome, Uploader},
+    upload::{Facts, Io, Outcome, Uploader, read_proofs, store_proofs},
 };
 
 struct SpaceIo<'a> {
@@ -75,6 +75,10 @@ impl Io for SpaceIo<'_> {
         read_encoded(&self.core.store, self.space, seq)
     }
 
+    fn proofs(&self, from: u64) -> impl Iterator<Item = Result<(u64, SaveProof)>> {
+        read_proofs(&self.core.store, self.space, from)
+    }
+
     fn standing(&self) -> Standing {
         Standing::of(self.members, &self.core.config.key.id())
     }
@@ -131,9 +135,35 @@ impl Space {
         self.uploader.restart(self.local.for_upload().0);
     }
 
-    pub fn take_verdicts(&mut self, core: &mut Core, conn: ConnId, verdicts: &[(ChangeId, Verdict)]) {
+    /// Stores the proofs that have come with verdicts, unless saving needs the disk's room more.
+    fn keep_proofs(
+        &self,
+        core: &mut Core,
+        conn: ConnId,
+        verdicts: &[(ChangeId, Verdict)],
+        signatures: &SaveSignatures,
+    ) -> Result<()> {
+        let node = core.links.open.get(&conn).and_then(|link| core.config.map.node(link.node));
+        let Some(node) = node.filter(|_| !core.room.is_tight() && !core.is_blocked()) else { return Ok(()) };
+        let outbox = self.local.outbox();
+        let changes_of = |last| {
+            let (seq, _) = outbox.find(&last)?;
+            outbox.members(outbox.last_of(seq)).map(|seq| Some(outbox.changes.get(&seq)?.id)).collect()
+        };
+        let saved = verdicts.iter().filter(|(_, verdict)| *verdict == Verdict::Saved).map(|(last, _)| *last);
+        store_proofs(&mut core.store, self.id(), &signatures.proofs(node.id, saved, changes_of))
+    }
+
+    pub fn take_verdicts(
+        &mut self,
+        core: &mut Core,
+        conn: ConnId,
+        verdicts: &[(ChangeId, Verdict)],
+        signatures: &SaveSignatures,
+    ) {
         self.stream.hear_verdicts(verdicts);
         self.guarded(core, |space, core| {
+            space.keep_proofs(core, conn, verdicts, signatures)?;
             let facts = space.upload_facts(core);
             let mut answers = Uploader::begin_verdicts(space.local.for_upload().0, conn, facts, verdicts);
             for &(id, verdict) in verdicts {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
-use instep_wire::{ConnId, Now, Standing};
+use instep_wire::{ConnId, Now, SaveProof, Standing};
 
 use crate::{Result, clock::Clock, links::Links, outage::Outage, outbox::Seq};
 
@@ -28,6 +28,8 @@ pub(crate) trait Io {
 
     /// A queued change's record, as it is offered.
     fn record(&self, seq: Seq) -> Result<Vec<u8>>;
+    /// See [`read_proofs`](super::read_proofs).
+    fn proofs(&self, from: u64) -> impl Iterator<Item = Result<(u64, SaveProof)>>;
     /// This device's standing, by the membership that it holds.
     fn standing(&self) -> Standing;
 }

@@ -17,6 +17,7 @@ mod parts;
 mod places;
 mod probing;
 mod releases;
+mod save_proofs;
 mod sending;
 #[cfg(test)]
 mod tests;
@@ -39,10 +40,12 @@ use self::{
     offers::{OfferState, Offers, Sent},
     probing::Probing,
     releases::Releases,
+    save_proofs::Proving,
     window::Window,
 };
 pub(crate) use self::{
     io::{Facts, Io},
+    save_proofs::{read_proofs, store_proofs},
     verdicts::Outcome,
 };
 use crate::{
@@ -96,6 +99,7 @@ pub(crate) struct Uploader {
 
     /// The connection on which the lost membership has been shown newest first, and when.
     vouched: Option<(ConnId, Now)>,
+    proving: Proving,
     /// The standing that a node has told of, after the one that the held membership gave then.
     told_standing: Option<(Standing, Standing)>,
     /// Whether the last refusal has decided nothing, because the membership may have been out of date.

@@ -73,6 +73,10 @@ impl Io for Network {
         Ok(self.records[&seq].clone())
     }
 
+    fn proofs(&self, _: u64) -> impl Iterator<Item = Result<(u64, instep_wire::SaveProof)>> {
+        std::iter::empty()
+    }
+
     fn standing(&self) -> Standing {
         instep_wire::decode(&[0; 4]).unwrap()
     }

@@ -179,7 +179,11 @@ fn the_verdict_on_a_long_batch_is_taken_in_slices() {
     });
     let last = world.write_batch(crew, vec![(Target::Create(ty("order")), None); 10_000]).unwrap()[9_999].change;
     world.wait_saved(last);
-    let verdict = instep_wire::encode(&ToDevice::Verdicts { space, verdicts: vec![(last, Verdict::Saved)] });
+    let verdict = instep_wire::encode(&ToDevice::Verdicts {
+        space,
+        verdicts: vec![(last, Verdict::Saved)],
+        signatures: Default::default(),
+    });
     world.call(crew, |replica, now| {
         let unsaved = |replica: &instep_replica::Replica| replica.status(space, now).unwrap().unsaved;
         let conn = (1..10).map(ConnId).find(|conn| {

@@ -231,3 +231,42 @@ fn after_a_restore_a_saved_signoff_has_a_head_start_over_a_new_put_of_its_name()
     let other = sign(&mut world, ben, "WO-2");
     world.wait_until("the head start is over", secs(150), |world| world.is_saved(other.change));
 }
+
+#[test]
+fn saved_work_comes_back_after_a_restore_although_its_grant_has_shrunk_and_unsaved_work_does_not() {
+    let (mut world, [ada, _]) = crew();
+    let backups = world.back_up_cluster();
+    let mut saved = world.write_batch(ada, vec![(Target::Create("order".parse().unwrap()), None); 300]).unwrap();
+    saved.extend(sign_with_photo(&mut world, ada));
+    let edit = world.edit(ada, saved[0].object);
+    world.settle();
+    world.isolate(ada);
+    let unsaved = [world.edit(ada, saved[0].object), world.create(ada, "order").change];
+    world.run_for(secs(5));
+    world.crash(ada, Crash::PowerLoss);
+    world.restore_cluster(&backups);
+    let grant = world.grant_types(ada, &["price"], &[]);
+    world.wait_saved(grant);
+    world.start(ada);
+    world.settle();
+    assert!(saved.iter().map(|it| it.change).chain([edit]).all(|change| world.has_two_copies(change)));
+    assert!(!unsaved.iter().any(|change| world.is_saved(*change)));
+    assert_eq!(world.status(ada).refused, 2);
+}
+
+#[test]
+fn a_saved_signoff_comes_back_after_a_restore_although_its_name_has_been_taken_since() {
+    let (mut world, [ada, ben]) = crew();
+    let backups = world.back_up_cluster();
+    world.isolate(ben);
+    let saved = sign(&mut world, ada, "WO-1");
+    world.sync(ada);
+    world.run_for(secs(5));
+    let rival = sign(&mut world, ben, "WO-1");
+    world.isolate(ada);
+    world.restore_cluster(&backups);
+    world.reconnect(ben);
+    world.wait_until("the head start is over", secs(200), |world| world.is_saved(rival.change));
+    world.settle();
+    assert!(world.has_two_copies(saved.change) && world.has_two_copies(rival.change));
+}

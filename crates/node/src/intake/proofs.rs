@@ -1,0 +1,55 @@
+//! The changes of which a connection has shown that they were saved before a restore.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use instep_model::{ChangeId, ClusterMap, Kind, Members};
+use instep_wire::{ConnId, Record, SaveProof};
+
+/// How many changes are remembered in all. That is what four devices can have proofs of.
+const CHANGES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(crate) struct Proofs {
+    proven: BTreeMap<ConnId, BTreeSet<ChangeId>>,
+    changes: usize,
+    /// The connections whose proofs have had to make room.
+    forgotten: BTreeSet<ConnId>,
+}
+
+impl Proofs {
+    /// Takes a proof whose signature has been checked. The key of a node that was replaced may have leaked, and does not count.
+    pub fn add(&mut self, map: &ClusterMap, conn: ConnId, proof: SaveProof) {
+        if !map.nodes.iter().chain(&map.superseded).any(|node| node.id == proof.node) {
+            return;
+        }
+        let proven = self.proven.entry(conn).or_default();
+        for change in proof.changes {
+            self.changes += usize::from(proven.insert(change));
+        }
+        while self.changes > CHANGES
+            && let Some((&largest, _)) = self.proven.iter().max_by_key(|(_, proven)| proven.len())
+        {
+            self.closed(largest);
+            self.forgotten.insert(largest);
+        }
+    }
+
+    /// Whether a record may come back whatever its author's grant has become. Old nodes go on signing until they hear of a
+    /// rebuild, so a proof neither outranks a revocation, nor counts for what only an admin may do.
+    pub fn cover(&self, conn: ConnId, members: &Members, Record { ty, change, .. }: &Record) -> bool {
+        self.proven.get(&conn).is_some_and(|proven| proven.contains(&change.id()))
+            && !ty.is_members()
+            && change.kind != Kind::Extension
+            && members.role(&change.author).is_some()
+    }
+
+    /// Whether the node cannot tell what this connection has shown.
+    pub fn has_forgotten(&self, conn: ConnId) -> bool {
+        self.forgotten.contains(&conn)
+    }
+
+    pub fn closed(&mut self, conn: ConnId) {
+        self.changes -= self.proven.remove(&conn).map_or(0, |proven| proven.len());
+        self.forgotten.remove(&conn);
+    }
+}
