@@ -7,7 +7,10 @@ import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Callable
+from pathlib import Path
 
+from cases.backups import _rebuild
 from catalogue import Seen, case
 from network import Link
 from processes import Device, Node
@@ -331,10 +334,8 @@ def tablet_sends_its_sealed_edits_again_and_again(rig: Rig) -> Seen:
     return sent > 1_000_000, f"{seen}; the cluster is healthy: {rig.is_healthy(5)}"
 
 
-@case(30)
-def restoring_a_folder_that_turns_up_deletes_all_that_was_saved_since(rig: Rig) -> Seen:
-    """A first rule and an expiry are younger than the backup and the copy of the cluster's folder. After the restore
-    readings are saved, and then an old node's folder is added. In the control nothing had expired."""
+def _add_a_folder_with_a_lost_cutoff(rig: Rig, prepare: Callable[[], list[Path]]) -> Seen:
+    """`prepare` runs first, and gives further sources. If the restore is refused, those go alone."""
     nodes = rig.start()
     office, copy, found = rig.device("office"), rig.folder / "copy", rig.folder / "found"
     rig.instep("cluster", "backup", rig.cluster, rig.folder / "backup")
@@ -351,10 +352,43 @@ def restoring_a_folder_that_turns_up_deletes_all_that_was_saved_since(rig: Rig) 
     _rebuild_and_restore(rig)
     tablet = rig.device("tablet")
     readings = [tablet.save("reading", {"n": number})["id"] for number in range(20)]
-    added = rig.attempt("cluster", "restore", rig.cluster, found, "--yes")
+    others = prepare()
+    added = rig.attempt("cluster", "restore", rig.cluster, *others, found, "--yes")
+    if others and added.code != 0:
+        rig.instep("cluster", "restore", rig.cluster, *others, "--yes")
     rig.instep("cluster", "status", rig.cluster)
     rig.attempt("cluster", "open", rig.cluster)
     tablet.wake()
     tablet.sync()
     left = sum(map(tablet.has, readings))
     return left < 20, f"{left} of 20 readings are left, which are younger than `keep`, after {added}"
+
+
+@case(30)
+def restoring_a_folder_that_turns_up_deletes_all_that_was_saved_since(rig: Rig) -> Seen:
+    """A first rule and an expiry are younger than the backup and the copy of the cluster's folder. After the restore
+    readings are saved, and then an old node's folder is added. In the control nothing had expired."""
+    return _add_a_folder_with_a_lost_cutoff(rig, list)
+
+
+@case(40)
+def restoring_a_folder_into_a_space_that_has_closed_again_deletes_all_that_was_saved_since(rig: Rig) -> Seen:
+    """Likewise, but another restore has just closed the space."""
+
+    def close() -> list[Path]:
+        rig.instep("cluster", "restore", rig.cluster, rig.folder / "backup", "--yes")
+        return []
+
+    return _add_a_folder_with_a_lost_cutoff(rig, close)
+
+
+@case(40)
+def restoring_a_folder_beside_a_later_backup_deletes_all_that_was_saved_since(rig: Rig) -> Seen:
+    """Likewise, but the readings are backed up, and the cluster is lost once more."""
+
+    def lose() -> list[Path]:
+        rig.instep("cluster", "backup", rig.cluster, rig.folder / "backup")
+        _rebuild(rig)
+        return [rig.folder / "backup"]
+
+    return _add_a_folder_with_a_lost_cutoff(rig, lose)

@@ -23,4 +23,4 @@ pub use backing_up::{BackedUp, BackupOptions, back_up, back_up_and_prune};
 pub use error::{Error, Result};
 pub use journal::{Entry, Gap, Intent, Journal, Pending, Reach};
 pub use network::{Heard, Network};
-pub use restoring::{Plan, Restored, Source};
+pub use restoring::{Plan, Restored, Source, Version};

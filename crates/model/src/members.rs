@@ -32,6 +32,12 @@ pub(crate) fn tag_of(edit: ChangeId) -> EditTag {
     edit.0.as_chunks().0[0]
 }
 
+/// The edit with this `tag`.
+pub(crate) fn tagged(edits: &BTreeSet<ChangeId>, tag: EditTag) -> Option<ChangeId> {
+    let first = ChangeId(std::array::from_fn(|at| tag.get(at).copied().unwrap_or(0)));
+    edits.range(first..).next().copied().filter(|edit| tag_of(*edit) == tag)
+}
+
 fn rank((generation, role): &SetRole) -> impl Ord + use<> {
     (*generation, Reverse(*role))
 }
@@ -384,6 +390,11 @@ impl Members {
     /// Whether any grant or revocation has named `device`.
     pub fn has_named(&self, device: &DeviceId) -> bool {
         self.members.contains_key(device)
+    }
+
+    /// Those of the space's `edits` that decide the role of `device`.
+    pub fn standing_among(&self, device: &DeviceId, edits: &BTreeSet<ChangeId>) -> impl Iterator<Item = ChangeId> {
+        self.members.get(device).into_iter().flat_map(|it| &it.standing).filter_map(|(tag, _)| tagged(edits, *tag))
     }
 
     /// Whether any grant has named `device`.

@@ -102,6 +102,11 @@ impl Retention {
         rules?.into_iter().reduce(RetentionRule::safer)
     }
 
+    /// Those of the space's `edits` that decide the rule.
+    pub fn standing_among(&self, edits: &BTreeSet<ChangeId>) -> impl Iterator<Item = ChangeId> {
+        self.standing.iter().filter_map(|(tag, _)| crate::members::tagged(edits, *tag))
+    }
+
     /// The periods that end by this time are deleted.
     pub fn cutoff_ms(&self) -> Option<u64> {
         self.cutoff_ms

@@ -102,7 +102,7 @@ impl Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 27] = [
+    pub const OF_A_SPACE: [Self; 28] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,

@@ -120,6 +120,15 @@ impl Journal {
         Ok(journal)
     }
 
+    /// Removes these `files`, durably.
+    pub fn remove(folder: &Path, files: &[u64]) -> io::Result<()> {
+        for file in files {
+            remove_file(&Self::path(folder, *file))?;
+            durable::sync_name(&Self::path(folder, *file))?;
+        }
+        Ok(())
+    }
+
     /// Removes the cutoffs that later ones cover, so that the journal does not grow with time.
     pub fn prune(folder: &Path) -> io::Result<()> {
         for entries in Self::read(folder)?.entries.values() {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{ChangeId, DeviceId, Members, SpaceId};
+use instep_model::{ChangeId, DeviceId, Grant, Members, Role, SpaceId};
 
 use super::{ALL_SPACES, Filed, Gap, Intent, Journal};
 
@@ -73,6 +73,8 @@ impl Journal {
         for (device, Limits { revocation, grant }) in self.limits(space) {
             let Some(lost) = revocation.into_iter().chain(grant).find(|filed| filed.is_lost(edits)) else { continue };
             let counts = match reach {
+                // That limits nothing, and would only make an admin of a device that is no member.
+                _ if may_be_outdated(lost) && lost.entry.intent.grant() == Some(Grant::Role(Role::Admin)) => false,
                 Reach::Closed => true,
                 Reach::Open if lost.entry.space == ALL_SPACES => members.role(&device).is_some(),
                 Reach::Open => !may_be_outdated(lost),
@@ -85,9 +87,20 @@ impl Journal {
     }
 
     /// What a space's `members` say of roles, and the journal does not. The space must have lost none of its entries.
-    pub fn unrecorded_limits(&self, space: SpaceId, members: &Members) -> Vec<Intent> {
-        let mut all = self.limits(space);
-        all.retain(|device, _| members.has_named(device));
+    /// Each comes with those of its `edits` that have made it, and with `heads` that cover them all.
+    pub fn unrecorded_limits(
+        &self,
+        space: SpaceId,
+        members: &Members,
+        edits: &BTreeSet<ChangeId>,
+        heads: &[ChangeId],
+    ) -> Vec<(Intent, Vec<ChangeId>)> {
+        let (mut all, mut unrecorded) = (self.limits(space), Vec::new());
+        // An entry with no edits is never lost. So it keeps a restore from granting what the space has gone on without.
+        for (device, limits) in all.extract_if(.., |device, _| !members.has_named(device)) {
+            let outdated = limits.grant.filter(|filed| may_be_outdated(filed)).map(|filed| filed.entry.intent.grant());
+            unrecorded.extend(outdated.map(|grant| (Intent::limit(vec![device], grant.as_ref()), Vec::new())));
+        }
         for device in members.lowered() {
             all.entry(device).or_default();
         }
@@ -101,14 +114,21 @@ impl Journal {
                     limits.grant.is_some_and(|filed| filed.entry.intent.grant() == grant && !may_be_outdated(filed))
                 }
             };
-            if !is_recorded {
+            // The role may have been changed and changed back, with a backup in between.
+            let is_known =
+                |edit| limits.revocation.iter().chain(&limits.grant).any(|it| it.entry.changes.contains(&edit));
+            if !is_recorded || !members.standing_among(&device, edits).all(is_known) {
                 groups.entry(grant).or_default().push(device);
             }
         }
-        let intent = |(grant, devices)| match grant {
-            None => Intent::limit(devices, None),
-            Some(grant) => Intent::reinstate(devices, &grant),
-        };
-        groups.into_iter().map(intent).collect()
+        for (grant, devices) in groups {
+            let made_by = BTreeSet::from_iter(devices.iter().flat_map(|device| members.standing_among(device, edits)));
+            let intent = match grant {
+                None => Intent::limit(devices, None),
+                Some(grant) => Intent::reinstate(devices, &grant),
+            };
+            unrecorded.push((intent, made_by.into_iter().chain(heads.iter().copied()).collect()));
+        }
+        unrecorded
     }
 }

@@ -67,6 +67,23 @@ impl Journal {
         self.add(self.last_file + 1, entries);
     }
 
+    /// Goes on as if these `files` had been removed.
+    pub fn suppose_removed(&mut self, files: &[u64]) {
+        for entries in self.entries.values_mut() {
+            entries.retain(|filed| !files.contains(&filed.file));
+        }
+    }
+
+    /// The files of the cutoffs that a space with these `members` had lost when it was open at `alive_ms`. Devices may have
+    /// saved in their periods since, so they must never be repeated.
+    pub fn outlived_cutoffs(&self, space: SpaceId, members: &Members, alive_ms: u64) -> Vec<u64> {
+        let is_outlived = |Filed { entry, .. }: &&Filed| match &entry.intent {
+            Intent::CutOff { ty, end_ms } => entry.time_ms < alive_ms && !members.has_expired(&ty.in_period(*end_ms)),
+            _ => false,
+        };
+        self.of(space).iter().filter(is_outlived).map(|filed| filed.file).collect()
+    }
+
     /// The time of the latest entry, or `None` if the folder has no journal.
     pub fn latest_ms(&self) -> Option<u64> {
         self.entries.values().flatten().map(|filed| filed.entry.time_ms).max()
@@ -140,6 +157,13 @@ impl Journal {
         self.retention(space).any(|filed| filed.entry.intent == *intent)
     }
 
+    /// Whether the rule of a type among these `members` is the last that it has, and has come of no other edits than its own.
+    pub fn has_rule(&self, space: SpaceId, members: &Members, ty: &TypeName, edits: &BTreeSet<ChangeId>) -> bool {
+        let (retention, recorded) = (members.retention(ty), self.edits_of_rule(space, ty));
+        self.has_retention(space, &Intent::Retain { ty: ty.clone(), rule: retention.rule() })
+            && retention.standing_among(edits).all(|edit| recorded.contains(&edit))
+    }
+
     /// The edits that have set a type's rule, newest first.
     pub fn edits_of_rule(&self, space: SpaceId, ty: &TypeName) -> Vec<ChangeId> {
         let is_rule = |filed: &&Filed| matches!(&filed.entry.intent, Intent::Retain { ty: of, .. } if of == ty);
@@ -154,6 +178,11 @@ impl Journal {
     /// Whether it has the space as deleted.
     pub fn deletes(&self, space: SpaceId) -> bool {
         self.deletion(space).is_some()
+    }
+
+    /// When that was done.
+    pub fn deleted_ms(&self, space: SpaceId) -> Option<u64> {
+        self.deletion(space).map(|filed| filed.entry.time_ms)
     }
 
     fn erasures(&self, space: SpaceId) -> BTreeMap<TreeId, (&Root, &Filed)> {

@@ -4,6 +4,7 @@ mod lane;
 mod source;
 mod unfinished;
 mod upload;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,7 @@ use instep_wire::{PayloadKey, Record};
 pub use source::Source;
 use unfinished::Unfinished;
 use upload::Upload;
+pub use versions::Version;
 
 use crate::{Error, Network, Result, archive::decode, dead::Dead};
 
@@ -24,6 +26,8 @@ pub struct Plan {
     /// The large payloads that a backup had yet to fetch, and that no other source has. Their batches are left out, with those that
     /// follow from them. Empty it to have those saved without their payloads.
     pub unfetched: BTreeSet<PayloadKey>,
+    /// Each space as each source has it.
+    pub versions: BTreeMap<SpaceId, Vec<Version>>,
     purges: Vec<Block>,
     damage: BTreeSet<String>,
 }
@@ -57,16 +61,30 @@ impl Plan {
     pub fn read(sources: Vec<Source>, admin: DeviceId) -> Result<Self> {
         let (mut spaces, mut blocks) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let mut damage = BTreeSet::new();
+        let mut versions = BTreeMap::<_, Vec<_>>::new();
         for source in &sources {
+            let mut own = BTreeMap::new();
             let is_wanted = |space, tier| {
                 spaces.entry(space).or_default();
                 tier != Tier::Objects
             };
-            let keep = |block| {
+            let keep = |block: Block| {
+                if block.tier == Tier::Members {
+                    let version =
+                        own.entry(block.space).or_insert_with(|| Version::new(&source.name, block.space, admin));
+                    for edit in &decode(&block)?.records {
+                        version.apply(edit);
+                    }
+                }
                 blocks.push(block);
                 Ok(())
             };
             damage.extend(source.read(is_wanted, keep)?);
+            let times = source.alive_ms(own.keys().copied())?;
+            for (space, version) in own {
+                let alive_ms = times.get(&space).copied().unwrap_or(0);
+                versions.entry(space).or_default().push(Version { alive_ms, ..version });
+            }
         }
         let (edits, purges): (Vec<_>, _) = blocks.into_iter().partition(|block| block.tier == Tier::Members);
         let mut seen = BTreeSet::new();
@@ -80,7 +98,7 @@ impl Plan {
         }
         let mut unfetched = BTreeSet::from_iter(sources.iter().flat_map(Source::unfetched_payloads));
         unfetched.retain(|key| sources.iter().all(|source| source.files().lacks(key)));
-        Ok(Self { sources, spaces, unfetched, purges, damage })
+        Ok(Self { sources, spaces, unfetched, versions, purges, damage })
     }
 
     /// How many purges a space has in the sources, repeats included.

@@ -1,6 +1,9 @@
 //! The two kinds of folder that a restore reads.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use instep_disk::Disk;
 use instep_model::{ChangeId, DeviceId, SpaceId};
@@ -15,7 +18,7 @@ use crate::{Archive, Error, Result};
 
 /// A backup, or the folder of a stopped node.
 pub struct Source {
-    name: String,
+    pub(super) name: String,
     kind: Kind,
 }
 
@@ -32,7 +35,7 @@ impl Source {
             (Some(archive.catalog.admin), Kind::Backup { archive, until_ms: u64::MAX })
         } else if NodeFolder::has_store(&*disk) {
             let folder = Box::new(NodeFolder::open(disk)?);
-            (folder.admin, Kind::Node(folder))
+            (folder.place.as_ref().map(|(_, map)| map.admin), Kind::Node(folder))
         } else {
             return Err(Error::NoSource);
         };
@@ -45,6 +48,30 @@ impl Source {
         let Kind::Backup { archive, until_ms } = &mut self.kind else { return None };
         *until_ms = time_ms;
         Some(time_ms >= archive.catalog.undoable_from_ms)
+    }
+
+    /// See [`Version::alive_ms`](super::Version::alive_ms). A node's folder tells only when its cluster was last opened.
+    pub(super) fn alive_ms(&self, spaces: impl Iterator<Item = SpaceId>) -> Result<BTreeMap<SpaceId, u64>> {
+        let mut times = BTreeMap::new();
+        match &self.kind {
+            Kind::Backup { archive, until_ms } => {
+                let packs = archive.catalog.packs.iter().filter(|pack| pack.run.time_ms <= *until_ms);
+                archive.read(
+                    packs,
+                    |pack, block| {
+                        times.insert(block.space, pack.run.time_ms);
+                        false
+                    },
+                    |_| Ok(()),
+                )?;
+            }
+            Kind::Node(folder) => {
+                if let Some((node, map)) = &folder.place {
+                    times.extend(spaces.filter(|it| map.owners(it).contains(node)).map(|it| (it, map.era() * 1000)));
+                }
+            }
+        }
+        Ok(times)
     }
 
     pub(super) fn files(&self) -> &Files {

@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use instep_disk::{Disk, ForgivingDisk};
-use instep_model::{ChangeId, DeviceId, SpaceId};
+use instep_model::{ChangeId, SpaceId};
 use instep_payload::Files;
 use instep_store::{Entry, Limits, Record, Store};
 
@@ -27,8 +27,8 @@ pub struct NodeFolder {
     is_cut_short: bool,
     /// Its large payloads.
     pub files: Files,
-    /// The admin key of its cluster, unless it has lost its ledger.
-    pub admin: Option<DeviceId>,
+    /// Its number and its map, unless it has lost its ledger.
+    pub place: Option<(instep_model::NodeIndex, instep_model::ClusterMap)>,
 }
 
 impl NodeFolder {
@@ -55,7 +55,7 @@ impl NodeFolder {
         drop(store);
         let store = open()?;
         let files = Files::open(disk).map_err(instep_store::Error::from)?;
-        Ok(Self { store, is_cut_short, files, admin: ledger.map(|ledger| ledger.layout.map.admin) })
+        Ok(Self { store, is_cut_short, files, place: ledger.map(|ledger| (ledger.me(), ledger.layout.map)) })
     }
 
     /// The puts that began named objects, and that the node did not know to be saved. Their names may have gone to others.

@@ -23,6 +23,7 @@ mod safeguards;
 pub mod space_move;
 mod status;
 mod stranded;
+mod timelines;
 mod unfinished;
 mod up;
 mod watching;

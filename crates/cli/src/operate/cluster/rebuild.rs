@@ -62,6 +62,9 @@ pub async fn run(Rebuild { folder, nodes, separate, yes }: Rebuild) -> Result<()
     for index in old {
         Retirement::Lost.note(&folder, index)?;
     }
+    if separate {
+        unfinished::forget(&folder)?;
+    }
     unfinished::await_a_restore(&folder)?;
     write_cluster(&folder.cluster_file(), &map)?;
     for node in &map.nodes {

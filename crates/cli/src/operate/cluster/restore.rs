@@ -17,6 +17,7 @@ use instep_wire::Record;
 
 use super::listing::Listing;
 use super::open::{settled, started};
+use super::timelines::Timelines;
 use super::unfinished::Undertaking;
 use super::{Folder, admin_client};
 use crate::exit::bad_input;
@@ -92,12 +93,9 @@ pub async fn run(restore: Restore) -> Result<()> {
         }
         journal.suppose(undoings.clone());
     }
-    ensure_no_open_space_is_deleted(&journal, &survey, &present)?;
-    for (&space, Membership { members, .. }) in &present {
-        if members.name().is_some() && !survey.closure().closes(&space) {
-            ensure_no_new_object_expires(&client, space, members, &plan.spaces[&space]).await?;
-        }
-    }
+    let timelines = Timelines::read(&folder, &survey, &plan, &present)?;
+    timelines.ensure_nothing_newer_is_deleted(&client, &journal).await?;
+    let outlived = timelines.take_outlived_cutoffs(&mut journal);
     show_plan(&folder, &client, &plan, &journal, present).await?;
     let spaces = BTreeSet::from_iter(plan.spaces.keys().copied());
     ensure!(
@@ -118,14 +116,18 @@ pub async fn run(restore: Restore) -> Result<()> {
         sources: restore.sources.iter().map(canonical).collect::<Result<_>>()?,
         chosen: plan.spaces.iter().map(|(id, edits)| (*id, label(*id, &members_from(*id, edits, &client)))).collect(),
         left_out: left_out(&others, &client, &journal),
+        alive_ms: timelines.alive_ms(),
     };
+    timelines.close_and_look_again(&client, &survey, &journal).await?;
     undertaking.begin(&folder, &client, &survey).await?;
     Journal::record(&folder.0, &undoings).context("nothing was restored: cannot write the journal")?;
+    Journal::remove(&folder.0, &outlived).context("nothing was restored: cannot write the journal")?;
     let restored = with_connections(&client, move |network| {
         let bar = spinner("restoring");
         Ok(plan.restore(network, &mut |changes| bar.set_message(count(changes, "change")))?)
     });
-    let restored = restored.await.context("the restore has stopped, and can be run again")?;
+    let mut restored = restored.await.context("the restore has stopped, and can be run again")?;
+    restored.damage.extend(timelines.shut_out());
     journal::replay(&folder, &client, &spaces).await?;
     let survey = settled(&client).await;
     undertaking.end(&folder, &client, &Survey::take(&client, Depth::Spaces).await).await?;
@@ -195,7 +197,7 @@ fn members_from(space: SpaceId, edits: &[Record], client: &Client) -> Members {
     members
 }
 
-fn label(space: SpaceId, members: &Members) -> String {
+pub(super) fn label(space: SpaceId, members: &Members) -> String {
     members.name().map_or(space.to_string(), |name| format!("{name:?}"))
 }
 
@@ -250,49 +252,6 @@ async fn ensure_nothing_is_later(
 fn undoing(journal: &Journal, space: SpaceId, until_ms: u64) -> Option<Entry> {
     let name = journal.names_of(space).next()?.into();
     Some(Entry { space, name, time_ms: clock_ms(), intent: Intent::RestoredTo { until_ms }, changes: Vec::new() })
-}
-
-/// Devices may have saved in such a space since the journal's entry.
-fn ensure_no_open_space_is_deleted(
-    journal: &Journal,
-    survey: &Survey,
-    present: &BTreeMap<SpaceId, Membership>,
-) -> Result<()> {
-    let closure = survey.closure();
-    for (&space, Membership { members, .. }) in present {
-        let is_open = members.name().is_some() && !closure.closes(&space);
-        ensure!(
-            !is_open || !journal.deletes(space),
-            "nothing was restored: {} is open to devices, but the journal has the deletion of the space; see `instep \
-             cluster status`",
-            label(space, members)
-        );
-    }
-    Ok(())
-}
-
-/// Devices may have saved in an open space since a source's cutoff was signed. So that is judged as if a device brought it back.
-async fn ensure_no_new_object_expires(
-    client: &Client,
-    space: SpaceId,
-    present: &Members,
-    edits: &[Record],
-) -> Result<()> {
-    for (ty, restored) in members_from(space, edits, client).retentions() {
-        let retention = present.retention(ty);
-        let Some(end_ms) = restored.cutoff_ms().filter(|end_ms| Some(*end_ms) > retention.cutoff_ms()) else {
-            continue;
-        };
-        let periods = client.periods(space).await?.of(ty);
-        let is_harmless = periods.range(..=end_ms).next().is_none();
-        ensure!(
-            is_harmless,
-            "nothing was restored: an expiry in the sources would delete objects of type {ty:?} that {} has, and that may \
-             be new. Restore into a cluster from `instep cluster rebuild --separate`, export there, and import here",
-            label(space, present)
-        );
-    }
-    Ok(())
 }
 
 /// Shows what each space would gain, from the sources and from the journal.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use instep_disk::durable;
-use instep_model::{OWNERS, SpaceId};
+use instep_model::{NodeInfo, OWNERS, SpaceId};
 use instep_net::{Client, ClusterFolder, fresh_random};
 use instep_node::{AdminRequest, LossId, RestoreMark};
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,8 @@ pub struct Undertaking {
     pub chosen: BTreeMap<SpaceId, String>,
     /// The other spaces in its sources that the cluster should have.
     pub left_out: BTreeMap<SpaceId, String>,
+    /// What [`alive_ms`] is to say of the chosen ones.
+    pub alive_ms: BTreeMap<SpaceId, u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -50,6 +52,9 @@ struct SpaceProgress {
     /// The sources from which a restore has begun, and has not ended.
     begun_from: BTreeSet<String>,
     is_restored: bool,
+    /// The cluster's era, and what [`alive_ms`] says during that.
+    #[serde(default)]
+    alive_ms: Option<(u64, u64)>,
 }
 
 impl Undertaking {
@@ -57,6 +62,7 @@ impl Undertaking {
     pub async fn begin(&self, folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<()> {
         await_a_restore(folder)?;
         let restore = fresh_random();
+        let era = survey.require_newest()?.era();
         let begin = |progress: &mut Progress| {
             progress.marked.insert(restore);
             for (id, label) in self.chosen.iter().chain(&self.left_out) {
@@ -64,6 +70,7 @@ impl Undertaking {
                 space.label.clone_from(label);
                 if self.chosen.contains_key(id) {
                     space.begun_from.extend(self.sources.iter().cloned());
+                    space.alive_ms = self.alive_ms.get(id).map(|alive_ms| (era, *alive_ms));
                 }
             }
         };
@@ -120,15 +127,22 @@ impl Progress {
 
 /// One node is enough, since it tells the others.
 async fn mark_on_nodes(client: &Client, survey: &Survey, marks: impl IntoIterator<Item = RestoreMark>) -> Result<()> {
-    let request = AdminRequest::Restore {
-        close: marks.into_iter().map(RestoreMark::as_space).collect(),
-        lacking: Vec::new(),
-        unconfirmed: Vec::new(),
-    };
-    let nodes = survey.require_newest()?.nodes.iter().filter(|node| survey.answer(node.index).is_some());
-    let outcomes = join_all(nodes.take(OWNERS).map(|node| tell(client, node, &request))).await;
-    ensure!(outcomes.iter().any(Result::is_ok), "no node answers; run this again");
+    let marks = marks.into_iter().map(RestoreMark::as_space).collect();
+    let told = close_on(client, survey, survey.require_newest()?.nodes.iter(), marks).await;
+    ensure!(told > 0, "no node answers; run this again");
     Ok(())
+}
+
+/// Has up to three of the `nodes` close spaces, and says how many have.
+pub async fn close_on(
+    client: &Client,
+    survey: &Survey,
+    nodes: impl Iterator<Item = &NodeInfo>,
+    close: Vec<SpaceId>,
+) -> usize {
+    let request = AdminRequest::Restore { close, lacking: Vec::new(), unconfirmed: Vec::new() };
+    let nodes = nodes.filter(|node| survey.answer(node.index).is_some());
+    join_all(nodes.take(OWNERS).map(|node| tell(client, node, &request))).await.into_iter().flatten().count()
 }
 
 /// Notes that the cluster needs a restore, of spaces that are not known yet.
@@ -136,6 +150,19 @@ pub fn await_a_restore(folder: &ClusterFolder) -> Result<()> {
     let path = mark(folder);
     let written = durable::draft_of(&path).and_then(|draft| durable::keep(draft, &path));
     written.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Gives the [`alive_ms`](instep_backup::Version::alive_ms) of a space that the cluster has.
+pub fn alive_ms(folder: &ClusterFolder, survey: &Survey) -> Result<impl Fn(SpaceId) -> u64> {
+    let progress = notes::read::<Progress>(&folder.0.join(PROGRESS))?;
+    let (closure, era) = (survey.closure(), survey.require_newest()?.era());
+    // Folders that were put back may be of any time since the last opening. If no node has lost data, the space has all of it.
+    let unnoted_ms = if closure.nodes().is_empty() { u64::MAX } else { era * 1000 };
+    Ok(move |space| match progress.spaces.get(&space).and_then(|space| space.alive_ms) {
+        _ if !closure.closes(&space) => u64::MAX,
+        Some((noted_in, alive_ms)) if noted_in == era => alive_ms,
+        _ => unnoted_ms,
+    })
 }
 
 /// What is left to restore, in words.
@@ -154,7 +181,7 @@ pub fn left_to_do(folder: &ClusterFolder, survey: &Survey) -> Result<Option<Stri
     Ok((!left.is_empty()).then(|| left.join("; ")))
 }
 
-/// Call it once the cluster is open.
+/// Call it once the cluster is open, or the folder has become a separate cluster's.
 pub fn forget(folder: &ClusterFolder) -> Result<()> {
     remove(&mark(folder))?;
     remove(&folder.0.join(PROGRESS))

@@ -56,6 +56,8 @@ impl Findings {
 struct Visit {
     gaps: Vec<Gap>,
     copies: Vec<Entry>,
+    /// The files of the cutoffs that it has lost.
+    outlived: Vec<u64>,
     /// The state in which its members and the journal agree, if they do.
     agreed: Option<State>,
 }
@@ -114,13 +116,15 @@ impl<'a> Audit<'a> {
     /// Also says whether its copies were kept. Any new entry drops them, even one of its own repeats.
     async fn mend_once(&self) -> Result<(Findings, bool)> {
         let (findings, visits) = self.visit_all(async |space| self.mend_space(space).await).await;
-        let (mut copies, mut agreed) = (Vec::new(), BTreeMap::new());
+        let (mut copies, mut outlived, mut agreed) = (Vec::new(), Vec::new(), BTreeMap::new());
         for (space, visit) in visits {
             copies.extend(visit.copies);
+            outlived.extend(visit.outlived);
             agreed.extend(visit.agreed.map(|state| (space, state)));
         }
         copies.extend(self.copies_of_deletions().await);
         let is_copied = self.journal.record_copies(&self.folder.0, &copies)?;
+        Journal::remove(&self.folder.0, &outlived)?;
         if self.journal.latest_ms().is_none() && is_copied && self.has_all_spaces && findings.failures.is_empty() {
             Journal::begin(&self.folder.0, clock_ms())?;
         }
@@ -167,11 +171,12 @@ impl<'a> Audit<'a> {
         if self.agreed.get(&space) != Some(&state) {
             let (members, edits) = self.client.members_and_edits(space).await?;
             // A lost cutoff needs no repeat, since `cluster expire` signs whatever is due.
+            visit.outlived = self.journal.outlived_cutoffs(space, &members, u64::MAX);
             let lacking = self.journal.lacking(space, &members, &edits, Reach::Open).into_iter();
             visit.gaps.extend(lacking.filter(|gap| !matches!(gap.intent, Intent::CutOff { .. })));
-            visit.copies = self.copies_of_edits(space, &members, &visit.gaps).await?;
+            visit.copies = self.copies_of_edits(space, &members, &edits, &visit.gaps).await?;
         }
-        if visit.gaps.is_empty() && visit.copies.is_empty() {
+        if visit.gaps.is_empty() && visit.copies.is_empty() && visit.outlived.is_empty() {
             visit.agreed = Some(state);
         }
         Ok(visit)
@@ -188,31 +193,28 @@ impl<'a> Audit<'a> {
     }
 
     /// The roles and rules that the journal lacks. No copy may take the place of one of the `gaps`.
-    async fn copies_of_edits(&self, space: SpaceId, members: &Members, gaps: &[Gap]) -> Result<Vec<Entry>> {
+    async fn copies_of_edits(
+        &self,
+        space: SpaceId,
+        members: &Members,
+        edits: &BTreeSet<ChangeId>,
+        gaps: &[Gap],
+    ) -> Result<Vec<Entry>> {
+        // A cluster that has these heads has all the edits that are copied.
+        let (_, heads) = self.client.membership(space, &[]).await?;
         let mut intents = Vec::new();
         if !gaps.iter().any(|gap| gap.intent.is_limit()) {
-            intents = self.journal.unrecorded_limits(space, members);
+            intents = self.journal.unrecorded_limits(space, members, edits, &heads);
         }
         for (ty, retention) in members.retentions() {
             let is_lost = gaps.iter().any(|gap| matches!(&gap.intent, Intent::Retain { ty: lost, .. } if lost == ty));
-            let rule = Intent::Retain { ty: ty.clone(), rule: retention.rule() };
-            if !is_lost && !self.journal.has_retention(space, &rule) {
-                intents.push(rule);
+            if !is_lost && !self.journal.has_rule(space, members, ty, edits) {
+                let made_by = retention.standing_among(edits).chain(heads.iter().copied()).collect();
+                intents.push((Intent::Retain { ty: ty.clone(), rule: retention.rule() }, made_by));
             }
         }
-        if intents.is_empty() {
-            return Ok(Vec::new());
-        }
-        // A cluster that has these heads has all the edits that are copied.
-        let (_, heads) = self.client.membership(space, &[]).await?;
         let name = members.name().unwrap_or_default();
-        let copy = |intent| Entry {
-            space,
-            name: name.into(),
-            time_ms: clock_ms(),
-            intent,
-            changes: heads.iter().copied().collect(),
-        };
+        let copy = |(intent, changes)| Entry { space, name: name.into(), time_ms: clock_ms(), intent, changes };
         Ok(intents.into_iter().map(copy).collect())
     }
 
