@@ -33,6 +33,9 @@ impl Local {
             self.outbox.disturb_type(period);
             self.has_moved = true;
         }
+        if !periods.is_empty() {
+            self.remove_expired_proofs(core)?;
+        }
         if !periods.is_empty() && Table::Keys.scan(&core.store, self.id).next().is_some() {
             Table::Expired.put(&mut core.store, self.id, &[], &())?;
             self.next_expired_key = Some(Vec::new());

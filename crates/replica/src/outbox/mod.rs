@@ -20,6 +20,7 @@ mod on_demand;
 mod orphans;
 mod overlaid;
 mod overlay;
+mod proofs;
 mod purges;
 mod queue;
 mod queued;

@@ -11,10 +11,10 @@ use crate::{
     core::Core,
     links::Links,
     outage::Outage,
-    outbox::{Evidence, Outbox, Reason, Seq, read_encoded},
+    outbox::{Evidence, Outbox, Reason, Seq, read_encoded, read_proofs},
     route::Route,
     status::Monitor,
-    upload::{Facts, Io, Outcome, Uploader, read_proofs, store_proofs},
+    upload::{Facts, Io, Outcome, Uploader},
 };
 
 struct SpaceIo<'a> {
@@ -135,25 +135,6 @@ impl Space {
         self.uploader.restart(self.local.for_upload().0);
     }
 
-    /// Stores the proofs that have come with verdicts, unless saving needs the disk's room more.
-    fn keep_proofs(
-        &self,
-        core: &mut Core,
-        conn: ConnId,
-        verdicts: &[(ChangeId, Verdict)],
-        signatures: &SaveSignatures,
-    ) -> Result<()> {
-        let node = core.links.open.get(&conn).and_then(|link| core.config.map.node(link.node));
-        let Some(node) = node.filter(|_| !core.room.is_tight() && !core.is_blocked()) else { return Ok(()) };
-        let outbox = self.local.outbox();
-        let changes_of = |last| {
-            let (seq, _) = outbox.find(&last)?;
-            outbox.members(outbox.last_of(seq)).map(|seq| Some(outbox.changes.get(&seq)?.id)).collect()
-        };
-        let saved = verdicts.iter().filter(|(_, verdict)| *verdict == Verdict::Saved).map(|(last, _)| *last);
-        store_proofs(&mut core.store, self.id(), &signatures.proofs(node.id, saved, changes_of))
-    }
-
     pub fn take_verdicts(
         &mut self,
         core: &mut Core,
@@ -163,7 +144,10 @@ impl Space {
     ) {
         self.stream.hear_verdicts(verdicts);
         self.guarded(core, |space, core| {
-            space.keep_proofs(core, conn, verdicts, signatures)?;
+            let saved = || verdicts.iter().filter(|(_, verdict)| *verdict == Verdict::Saved).map(|(last, _)| *last);
+            if let Some(node) = core.links.open.get(&conn).and_then(|link| Some(core.config.map.node(link.node)?.id)) {
+                space.local.keep_proofs(core, node, saved(), signatures)?;
+            }
             let facts = space.upload_facts(core);
             let mut answers = Uploader::begin_verdicts(space.local.for_upload().0, conn, facts, verdicts);
             for &(id, verdict) in verdicts {

@@ -28,7 +28,7 @@ pub(crate) trait Io {
 
     /// A queued change's record, as it is offered.
     fn record(&self, seq: Seq) -> Result<Vec<u8>>;
-    /// See [`read_proofs`](super::read_proofs).
+    /// See [`read_proofs`](crate::outbox::read_proofs).
     fn proofs(&self, from: u64) -> impl Iterator<Item = Result<(u64, SaveProof)>>;
     /// This device's standing, by the membership that it holds.
     fn standing(&self) -> Standing;

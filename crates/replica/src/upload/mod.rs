@@ -45,7 +45,6 @@ use self::{
 };
 pub(crate) use self::{
     io::{Facts, Io},
-    save_proofs::{read_proofs, store_proofs},
     verdicts::Outcome,
 };
 use crate::{

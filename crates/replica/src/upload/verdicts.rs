@@ -79,6 +79,10 @@ impl Uploader {
     ) -> Result<Outcome> {
         self.follow(outbox);
         let conn = answers.conn;
+        // A node of an earlier release takes a new kind of edit only from its co-owners. One that was saved is not invalid.
+        let is_too_new =
+            verdict == Verdict::Refused(Refusal::Invalid) && outbox.lost_member_edits().any(|it| it == last);
+        let verdict = if is_too_new { Verdict::Unavailable } else { verdict };
         if verdict == Verdict::ParentMissing && self.is_orphaned(outbox, answers, last, io.now()) {
             return Ok(Outcome::Refused(vec![last], Reason::ParentLost));
         }
