@@ -362,6 +362,13 @@ pub enum AdminRequest {
         /// The admins whose grants are meant.
         authors: Vec<DeviceId>,
     },
+    /// Tells of a run of the backup, for the sake of devices that keep what it lacks. Answered by [`AdminReply::Status`].
+    BackupRun {
+        /// The time that names it.
+        time_ms: u64,
+        /// Whether it has succeeded. Otherwise it is about to begin.
+        is_complete: bool,
+    },
 }
 
 /// The answer, in `ToDevice::Admin`.

@@ -82,6 +82,10 @@ pub(crate) enum Table {
     LastErasure = b'L',
     /// No name, and the extent of the proofs that changes were saved; or a big-endian number, and that `SaveProof`.
     SaveProofs = b'S',
+    /// No name and no value. The space's cluster is backed up.
+    BackedUp = b'K',
+    /// A big-endian number; a saved write to an on-demand type that no backup is known to have.
+    Backstop = b'~',
     /// No name. Only 0.8.0 has written it, and it is only ever removed.
     Born = b'y',
 }
@@ -102,7 +106,7 @@ impl Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 28] = [
+    pub const OF_A_SPACE: [Self; 30] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -130,6 +134,8 @@ impl Table {
         Self::Erased,
         Self::LastErasure,
         Self::SaveProofs,
+        Self::BackedUp,
+        Self::Backstop,
         Self::Born,
     ];
 

@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use instep_backup::{Archive, BackedUp, BackupOptions, Plan, Pruned, Restored, Result, Source};
+use instep_backup::{Archive, BackedUp, BackupOptions, Network, Plan, Pruned, Restored, Result, Source};
 use instep_disk::SimDisk;
 use instep_model::{ChangeId, ClusterMap};
+use instep_node::AdminRequest;
+use instep_wire::{ToNode, encode};
 
 use crate::{
     Crash, Host, World,
@@ -42,6 +44,16 @@ pub fn back_up(stage: &mut dyn Stage, dest: &SimDisk, options: &BackupOptions) -
         }
     }
     Ok(done)
+}
+
+/// Tells all nodes of a run of the backup, as the command does before it and after it.
+pub fn tell_of_run(world: &mut World, time_ms: u64, is_complete: bool) {
+    let nodes = world.map().nodes.clone();
+    let mut command = Command::start(world);
+    for node in nodes {
+        command.send(node.index, ToNode::Admin(encode(&AdminRequest::BackupRun { time_ms, is_complete })));
+        _ = command.receive(Duration::from_secs(1));
+    }
 }
 
 /// Makes one run and prunes the backup, as the command does.

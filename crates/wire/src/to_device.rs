@@ -131,6 +131,9 @@ pub enum ToDevice {
         /// The node's, of those that are saved.
         #[serde(with = "crate::added")]
         signatures: crate::SaveSignatures,
+        /// How far the backups have got, if the node knows of any.
+        #[serde(with = "crate::added")]
+        backups: Option<BackupRuns>,
     },
     /// The node's map, sent before it turns a device away from a space that it does not own. Check the signature, and
     /// keep it if its version is higher.
@@ -266,6 +269,15 @@ impl ToDevice {
             _ => None,
         }
     }
+}
+
+/// The latest runs of a cluster's backup, each named by its time. A run has all that was saved while an earlier one was the latest.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupRuns {
+    /// The last to begin.
+    pub begun_ms: u64,
+    /// The last to succeed, or 0.
+    pub completed_ms: u64,
 }
 
 /// What a pause keeps back.

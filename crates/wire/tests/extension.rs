@@ -84,7 +84,7 @@ fn a_later_verdict_or_end_of_a_stream_counts_as_unavailable_and_leaves_its_neigh
     let (space, id) = (SpaceId::default(), ChangeId::default());
     let number_of = |message: &ToDevice| encode(message)[0];
     let verdicts = vec![(id, Verdict::Unavailable), (id, Verdict::Saved), (id, Verdict::NoRoom)];
-    let expected = ToDevice::Verdicts { space, verdicts, signatures: Default::default() };
+    let expected = ToDevice::Verdicts { space, verdicts, signatures: Default::default(), backups: None };
     let (unknown, extended): (&[u8], &[u8]) = (&[99, 1, 2, 3], &[0, 1, 42]);
     let sent = (number_of(&expected), space, 3u8, (id, unknown), (id, extended), (id, Verdict::NoRoom));
     assert_eq!(read(&encode(&sent)), Ok(Some(expected)));

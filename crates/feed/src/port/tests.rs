@@ -20,7 +20,12 @@ fn feed(channel: Channel, bytes: usize) -> ToDevice {
 }
 
 fn verdicts() -> ToDevice {
-    ToDevice::Verdicts { space: SpaceId::default(), verdicts: Vec::new(), signatures: Default::default() }
+    ToDevice::Verdicts {
+        space: SpaceId::default(),
+        verdicts: Vec::new(),
+        signatures: Default::default(),
+        backups: None,
+    }
 }
 
 /// Publishes a piece of so many bytes for each audience.

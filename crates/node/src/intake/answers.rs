@@ -1,7 +1,7 @@
 //! The answers to offers, on their way to the devices, and how many changes have had each kind.
 
 use instep_model::{ChangeId, SecretKey, SpaceId};
-use instep_wire::{ConnId, Offered, SaveSignatures, Verdict};
+use instep_wire::{BackupRuns, ConnId, Offered, SaveSignatures, Verdict};
 
 use super::{last_id, uploads::Parked, verdicts::Ruling};
 use crate::replication::{Clearance, Rebuff, Replies};
@@ -11,6 +11,8 @@ pub(crate) struct Answers {
     pub replies: Replies,
     /// The node's, which signs what is saved.
     pub key: Option<SecretKey>,
+    /// As in the ledger.
+    pub backups: Option<BackupRuns>,
     pub offered: u64,
     pub saved: u64,
     pub refused: u64,
@@ -55,7 +57,7 @@ impl Answers {
         let saved = rulings.iter().filter(|it| it.verdict == Verdict::Saved).map(|it| (&it.earlier[..], it.last));
         let signatures = self.key.as_ref().map(|key| SaveSignatures::sign(key, cleared.space(), saved));
         let verdicts = rulings.iter().map(|ruling| (ruling.last, ruling.verdict)).collect();
-        self.replies.vouch(cleared, conn, verdicts, signatures.unwrap_or_default());
+        self.replies.vouch(cleared, conn, verdicts, signatures.unwrap_or_default(), self.backups);
     }
 
     fn count(&mut self, verdict: Verdict, changes: u32) {

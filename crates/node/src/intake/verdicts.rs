@@ -46,6 +46,7 @@ impl Decided {
 impl Intake {
     /// Gives the verdicts that have come true. The sessions must have been told of every visible change.
     pub fn conclude(&mut self, log: &Log, ledger: &Ledger, replication: &Replication) {
+        self.answers.backups = ledger.backups;
         let mut all = std::mem::take(&mut self.decided);
         all.retain(|space, queue| {
             let Some(cleared) = Clearance::of(replication, ledger, *space) else {

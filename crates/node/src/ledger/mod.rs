@@ -113,6 +113,8 @@ pub(crate) struct Ledger {
     pub lost_payloads: BTreeMap<SpaceId, u64>,
     /// The claims to names whose puts may be in another log, and not in the fsynced part of this one.
     pub claims: BTreeMap<ClaimId, Arc<Claim>>,
+    /// What `cluster backup` has told of its runs.
+    pub backups: Option<instep_wire::BackupRuns>,
 }
 
 impl Ledger {
@@ -152,6 +154,7 @@ impl Ledger {
             floors: BTreeMap::new(),
             lost_payloads: BTreeMap::new(),
             claims: BTreeMap::new(),
+            backups: None,
         }
     }
 

@@ -80,6 +80,7 @@ sections! {
         60 => ending,
         62 => claims,
         71 => highest_node,
+        75 => backups,
     }
     unstored {
         old_keepers,

@@ -9,8 +9,8 @@ use instep_model::{ChangeId, ClusterMap, SpaceId};
 use instep_rules::Contest;
 use instep_store::{Result, Store};
 use instep_wire::{
-    BatchName, ConnId, Now, PayloadKey, PayloadMessage, Refusal, RequestId, SaveSignatures, ShortName, ToDevice,
-    Verdict,
+    BackupRuns, BatchName, ConnId, Now, PayloadKey, PayloadMessage, Refusal, RequestId, SaveSignatures, ShortName,
+    ToDevice, Verdict,
 };
 
 use super::Replication;
@@ -115,8 +115,9 @@ impl Replies {
         conn: ConnId,
         verdicts: Vec<(ChangeId, Verdict)>,
         signatures: SaveSignatures,
+        backups: Option<BackupRuns>,
     ) {
-        self.verdicts(conn, cleared.space, verdicts, signatures);
+        self.verdicts(conn, cleared.space, verdicts, signatures, backups);
     }
 
     /// Turns away the batches that end with these changes.
@@ -126,6 +127,7 @@ impl Replies {
             space,
             lasts.into_iter().map(|last| (last, why.into())).collect(),
             SaveSignatures::default(),
+            None,
         );
     }
 
@@ -135,9 +137,10 @@ impl Replies {
         space: SpaceId,
         verdicts: Vec<(ChangeId, Verdict)>,
         signatures: SaveSignatures,
+        backups: Option<BackupRuns>,
     ) {
         if !verdicts.is_empty() {
-            self.0.push((conn, ToDevice::Verdicts { space, verdicts, signatures }));
+            self.0.push((conn, ToDevice::Verdicts { space, verdicts, signatures, backups }));
         }
     }
 

@@ -340,6 +340,18 @@ impl Saver {
                 .withdraw(&mut self.ledger, &mut self.ready, &self.replication, map)
                 .map(|()| status(self)),
             Ok(AdminRequest::Backup(_) | AdminRequest::Restore { .. }) => unreachable!("these are taken as they come"),
+            Ok(AdminRequest::BackupRun { time_ms, is_complete }) => {
+                let runs = self.ledger.backups.get_or_insert_default();
+                if is_complete {
+                    runs.completed_ms = time_ms;
+                    runs.begun_ms = runs.begun_ms.max(time_ms);
+                } else {
+                    runs.begun_ms = time_ms;
+                    runs.completed_ms = runs.completed_ms.min(time_ms);
+                }
+                self.ready.persist_ledger();
+                Ok(status(self))
+            }
             Ok(AdminRequest::GiveUp(node)) => {
                 let ledger = &mut self.ledger;
                 if ledger.may_be_given_up(node) && ledger.pledges.given_up.insert(node) {

@@ -9,7 +9,8 @@ use instep_store::{Damage, Stub};
 use instep_wire::{OwnChange, PayloadKey, Record};
 
 use super::{
-    Marks, Outbox, Reason, RefusedList, Seq, Unconfirmed, purges::AwaitedPurges, read_record, reclaim::Reclaim,
+    Marks, Outbox, Reason, RefusedList, Seq, Unconfirmed, backstop::Backstop, purges::AwaitedPurges, read_record,
+    reclaim::Reclaim,
 };
 use crate::{
     Commit, Error, Event, Result,
@@ -30,6 +31,7 @@ pub(crate) struct Local {
     /// The changes that leave the outbox as saved in the open commit, and whether each was known to be saved before.
     pub(super) retired: Vec<(Seq, ChangeId, bool)>,
     pub(super) reclaim: Reclaim,
+    pub(super) backstop: Backstop,
     /// Where the search for the keys of expired objects goes on.
     pub(super) next_expired_key: Option<Vec<u8>>,
     /// The trees with queued or refused changes of which the open commit has heard that they are erased.
@@ -57,6 +59,7 @@ impl Local {
             unconfirmed: Vec::new(),
             retired: Vec::new(),
             reclaim: Reclaim::default(),
+            backstop: Backstop::default(),
             next_expired_key: None,
             maybe_erased: BTreeSet::new(),
             purges: AwaitedPurges::default(),
@@ -71,6 +74,7 @@ impl Local {
     pub fn load(&mut self, core: &mut Core) -> Result<()> {
         self.trees.load(core)?;
         self.load_outbox(core)?;
+        self.load_backstop(core)?;
         self.load_dropped_payloads(core)?;
         self.load_expired(core)?;
         core.room.note_outbox(self.id, self.outbox.claim, false);
@@ -219,6 +223,7 @@ impl Local {
                 }
             }
             Gain::Entry { tree, known } => {
+                self.review_kept(core, tree, &known)?;
                 self.outbox.note_entry(tree);
                 let has_refused = self.refused.has_tree(tree);
                 if (has_refused || self.outbox.trees.contains_key(&tree)) && known.has_purge_of(tree) {

@@ -4,6 +4,7 @@
 //!
 //! [`Local`] lays them over the space's trees, and is all that the parts above see of either.
 
+mod backstop;
 mod batches;
 mod buried;
 mod confirming;
@@ -59,6 +60,7 @@ pub use long_write::{LongWrite, Stored};
 pub(crate) use marks::Marks;
 pub(crate) use orphans::Descent;
 pub(crate) use overlay::{Edited, News, Overlay, TypeOverlay};
+pub(crate) use proofs::read_proofs;
 pub(crate) use queue::Notice;
 pub(crate) use queued::Queued;
 pub(crate) use reclaim::remove_payload;

@@ -92,6 +92,7 @@ impl Local {
     }
 
     pub fn reclaim_payloads(&mut self, core: &mut Core) {
+        self.release_kept(core);
         if !self.must_reload {
             self.trees.remove_erased_payloads(core);
         }
@@ -127,6 +128,7 @@ impl Local {
     fn needs_payload(&self, core: &Core, key: &PayloadKey) -> Result<bool> {
         Ok(self.outbox.with_payload(key).next().is_some()
             || self.refused.payloads.contains_key(key)
+            || self.backstop.has_payload(key)
             || self.trees.downloads().stash().is_downloading(key.tree)
             || self.trees.holder_of(core, key)?.is_some())
     }
@@ -167,7 +169,8 @@ impl Local {
         let queued = edited.iter().flat_map(|tree| self.outbox.of_tree(*tree));
         let queued = queued.filter(|(seq, _)| !frees_saved || self.outbox.unsaved.contains(seq));
         let queued = queued.filter_map(|(_, it)| it.large.as_deref());
-        let local = BTreeSet::from_iter(queued.chain(self.refused.payloads.keys()).cloned());
+        let local =
+            BTreeSet::from_iter(queued.chain(self.refused.payloads.keys()).chain(self.backstop.payloads()).cloned());
         let (types, interrupted) = (std::mem::take(&mut reclaim.due), Arc::new(AtomicBool::new(false)));
         let (space, sweep, job_types, stop) = (self.id, core.files.sweep(), types.clone(), interrupted.clone());
         let is_dead = |ty: &&TypeName| self.trees.has_expired(ty) && local.iter().all(|key| key.ty != **ty);

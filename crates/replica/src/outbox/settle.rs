@@ -374,6 +374,7 @@ impl Local {
         let (tree, held_before, mut dropped) = (stub.id, stub.held.last, Vec::new());
         let is_released = self.trees.pins().is_for_writes(tree) && covered.len() == self.outbox.trees[&tree].seqs.len();
         for &seq in covered {
+            self.keep_until_backed_up(core, ty, seq)?;
             self.retired.push((seq, self.outbox.changes[&seq].id, !self.outbox.unsaved.contains(&seq)));
             self.mark_saved(core, seq);
             let Queued { id, overlaid, large, bytes, .. } = &self.outbox.changes[&seq];
@@ -459,8 +460,13 @@ impl Local {
             }
             self.take_back(core, seq)?;
         }
+        self.queue_lost(core, ty, &records)
+    }
+
+    /// Queues changes of one tree that the cluster may have lost, parents first.
+    pub(super) fn queue_lost(&mut self, core: &mut Core, ty: &TypeName, records: &[Record]) -> Result<()> {
         let lane = if ty.is_members() { Lane::LostMembers } else { Lane::Lost };
-        let (mut binder, together) = (Binder::default(), self.first_batch_len(core, &records));
+        let (mut binder, together) = (Binder::default(), self.first_batch_len(core, records));
         for (at, record) in records.iter().enumerate() {
             let seq = self.outbox.take_seq(lane);
             self.requeue(core, seq, record)?;

@@ -67,11 +67,11 @@ impl Replica {
             None | Some(Ok(None)) => return,
         };
         match message {
-            ToDevice::Verdicts { space, verdicts, signatures } => {
+            ToDevice::Verdicts { space, verdicts, signatures, backups } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
                 self.agenda.stir(space.id());
                 space.monitor_mut().count_received(bytes);
-                space.take_verdicts(&mut self.core, conn, &verdicts, &signatures);
+                space.take_verdicts(&mut self.core, conn, &verdicts, &signatures, backups);
             }
             ToDevice::Sounding(_) => {
                 self.core.links.sounded(now);

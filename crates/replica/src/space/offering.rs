@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use instep_model::{ChangeId, Members, NodeIndex, SpaceId, TypeName};
-use instep_wire::{BatchName, ConnId, Now, PayloadKey, RequestId, SaveProof, SaveSignatures, Standing, Verdict};
+use instep_wire::{
+    BackupRuns, BatchName, ConnId, Now, PayloadKey, RequestId, SaveProof, SaveSignatures, Standing, Verdict,
+};
 
 use super::Space;
 use crate::{
@@ -141,12 +143,16 @@ impl Space {
         conn: ConnId,
         verdicts: &[(ChangeId, Verdict)],
         signatures: &SaveSignatures,
+        backups: Option<BackupRuns>,
     ) {
         self.stream.hear_verdicts(verdicts);
         self.guarded(core, |space, core| {
             let saved = || verdicts.iter().filter(|(_, verdict)| *verdict == Verdict::Saved).map(|(last, _)| *last);
             if let Some(node) = core.links.open.get(&conn).and_then(|link| Some(core.config.map.node(link.node)?.id)) {
                 space.local.keep_proofs(core, node, saved(), signatures)?;
+            }
+            if saved().next().is_some() {
+                space.local.hear_of_backups(core, backups)?;
             }
             let facts = space.upload_facts(core);
             let mut answers = Uploader::begin_verdicts(space.local.for_upload().0, conn, facts, verdicts);

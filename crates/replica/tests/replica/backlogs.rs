@@ -183,6 +183,7 @@ fn the_verdict_on_a_long_batch_is_taken_in_slices() {
         space,
         verdicts: vec![(last, Verdict::Saved)],
         signatures: Default::default(),
+        backups: None,
     });
     world.call(crew, |replica, now| {
         let unsaved = |replica: &instep_replica::Replica| replica.status(space, now).unwrap().unsaved;

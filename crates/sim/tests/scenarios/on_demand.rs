@@ -2,7 +2,7 @@
 
 use instep_model::{Role, TreeId};
 use instep_replica::{Error, State, Target};
-use instep_sim::{Crash, Options, Tablet, World, ms, secs};
+use instep_sim::{Crash, Options, Tablet, World, ms, secs, tell_of_run};
 
 use crate::{cluster, fill};
 
@@ -160,4 +160,59 @@ fn photos_that_have_filled_the_disk_make_room_for_the_missed_heads() {
     world.reconnect(tablet);
     world.wait_until("it is in step", secs(300), |world| world.status(tablet).in_step);
     assert!(taken > 100 && world.status(tablet).counts.skipped == taken + 30_000);
+}
+
+/// The only tablet of a cluster that is backed up, and a photo that it has saved since.
+fn photographer(seed: u64) -> (World, Tablet, Vec<instep_disk::SimDisk>, instep_replica::Written) {
+    let (mut world, space, _) = cluster(Options::small(seed));
+    let tablet = world.join(space, &["order"]);
+    world.select_with_on_demand(tablet, &["order"], &["photo"]);
+    world.sync(tablet);
+    tell_of_run(&mut world, 1, true);
+    let backups = world.back_up_cluster();
+    let photo = world.try_create(tablet, "photo", Some(PHOTO_BYTES)).unwrap();
+    world.edit(tablet, photo.object);
+    world.settle();
+    world.run_for(secs(10));
+    assert!(state(&world, tablet, photo.object) == State::Skipped && has_payloads(&world, tablet));
+    (world, tablet, backups, photo)
+}
+
+#[test]
+fn a_photo_that_no_backup_has_comes_back_from_its_author_after_each_restore() {
+    let (mut world, tablet, backups, photo) = photographer(9);
+    let heads = world.heads(tablet, photo.object);
+    for _ in 0..2 {
+        world.crash(tablet, Crash::PowerLoss);
+        world.start(tablet);
+        world.run_for(secs(10));
+        world.restore_cluster(&backups);
+        world.settle();
+        world.run_for(secs(10));
+        assert!(world.has_two_copies(photo.change) && world.has_two_copies(heads[0]));
+        assert_eq!(state(&world, tablet, photo.object), State::Skipped);
+    }
+}
+
+#[test]
+fn such_a_photo_leaves_the_disk_once_it_is_backed_up_erased_narrowed_away_or_in_the_way() {
+    let endings: [fn(&mut World, Tablet, TreeId); 4] = [
+        |world, tablet, _| {
+            tell_of_run(world, 2, true);
+            world.create(tablet, "order");
+        },
+        |world, _, photo| _ = world.erase(photo),
+        |world, tablet, _| world.select(tablet, &["order"]),
+        |world, tablet, _| world.set_free_bytes(tablet, Some(30 << 20)),
+    ];
+    for end in endings {
+        let (mut world, tablet, _, photo) = photographer(10);
+        tell_of_run(&mut world, 2, false);
+        fill(&mut world, tablet, "order", 1, None);
+        world.run_for(secs(10));
+        assert!(has_payloads(&world, tablet), "a run that has only begun has freed it");
+        end(&mut world, tablet, photo.object);
+        world.wait_until("the photo's disk is free", secs(30), |world| !has_payloads(world, tablet));
+        world.settle();
+    }
 }

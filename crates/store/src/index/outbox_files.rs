@@ -29,7 +29,7 @@ const DIR: &str = "store/outbox";
 /// What stands for each copy among the numbers of the types. A commit names only the first.
 pub const COPY_NUMBERS: [u64; 2] = [u64::MAX - 1, u64::MAX - 2];
 /// The caller's keys that begin with one of these have their values here.
-const KEY_STARTS: [u8; 2] = *b"or";
+const KEY_STARTS: [u8; 3] = *b"or~";
 /// File `N` has the offsets from `N` times this on. It closes long before it is that long, so no record spans two.
 const STRIDE_BYTES: u64 = 2 << 20;
 const FILE_BYTES: u64 = 512 << 10;

@@ -9,12 +9,14 @@ use clap::Args;
 use indicatif::HumanBytes;
 use instep_backup::{BackedUp, BackupOptions, back_up_and_prune};
 use instep_disk::RealDisk;
+use instep_net::Client;
+use instep_node::AdminRequest;
 use instep_survey::ClusterClock;
 use serde_json::json;
 
 use super::{Folder, admin_client};
 use crate::operate::connections::with_connections;
-use crate::operate::survey::{Depth, Survey};
+use crate::operate::survey::{Depth, Survey, ask_each};
 use crate::output::{Format, count, note, spinner};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -42,6 +44,8 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
     let map = survey.in_force().context("no node answers")?;
     client.go_by(map);
     let clock = ClusterClock::read(&client).await.context("nothing was backed up")?;
+    let run_ms = clock.now_ms();
+    tell_of_run(&client, &survey, run_ms, false).await;
     let spaces = survey.spaces();
     let (ids, path) = (Vec::from_iter(spaces.iter().map(|space| space.id)), dest.clone());
     let working = with_connections(&client, move |network| {
@@ -74,11 +78,19 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
     }
     failures.extend(survey.unheard_co_owners().map(|why| format!("\n  {why}")));
     ensure!(failures.is_empty(), "the backup is incomplete, after {}:{failures}", totals(&done));
+    tell_of_run(&client, &survey, run_ms, true).await;
     let result = json!({
         "spaces": spaces.len(), "changes": done.changes, "payloads": done.payloads, "payload_bytes": done.payload_bytes,
         "lost_payloads": done.lost_payloads,
     });
     format.print(&result, format_args!("backed up {}: {}", count(spaces.len() as u64, "space"), totals(&done)))
+}
+
+/// Devices keep their on-demand writes until a run has them. A node that misses this hears of the next run.
+async fn tell_of_run(client: &Client, survey: &Survey, time_ms: u64, is_complete: bool) {
+    let map = client.map();
+    let answering = map.nodes.iter().filter(|node| survey.answer(node.index).is_some());
+    ask_each(client, answering, &AdminRequest::BackupRun { time_ms, is_complete }).await;
 }
 
 fn totals(done: &BackedUp) -> String {

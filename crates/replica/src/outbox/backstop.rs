@@ -1,0 +1,238 @@
+//! The device's saved writes to on-demand types, from when they leave the outbox until a backup has them.
+//!
+//! Often no other device holds such an object, so a restore would lose it. Nothing reads these copies: their objects are
+//! skipped, and they give way as soon as the disk is needed. They go back to the outbox if the cluster loses them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use instep_model::{ChangeId, Heads, TreeId, TypeName, codec::Reader};
+use instep_wire::{BackupRuns, PayloadKey, Record};
+use serde::{Deserialize, Serialize};
+
+use super::{Local, Seq, encode_record, read_record, reclaim::store_dropped_payload};
+use crate::{
+    Error, Result,
+    core::{Core, Purpose},
+    meta::{self, Table, undamaged},
+};
+
+/// The oldest of a space go once all have more bytes of records than this, or of large payloads.
+const RECORD_BYTES: u64 = 16 << 20;
+const PAYLOAD_BYTES: u64 = 8 << 30;
+/// How many one commit lets go.
+const SLICE: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    era: u64,
+    run_ms: Option<u64>,
+    record: Bytes,
+}
+
+#[derive(Debug)]
+struct Kept {
+    id: ChangeId,
+    tree: TreeId,
+    ty: TypeName,
+    large: Option<PayloadKey>,
+    bytes: u64,
+    /// The era in which the cluster had it.
+    era: u64,
+    /// Any later run of the backup than this has it. `None` until a node has named one.
+    run_ms: Option<u64>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Backstop {
+    is_backed_up: bool,
+    /// What came with the last verdict.
+    runs: Option<BackupRuns>,
+    /// By number, so parents first.
+    kept: BTreeMap<u64, Kept>,
+    by_tree: BTreeSet<(TreeId, u64)>,
+    by_type: BTreeMap<TypeName, BTreeSet<u64>>,
+    record_bytes: u64,
+    payload_bytes: u64,
+}
+
+impl Backstop {
+    pub fn payloads(&self) -> impl Iterator<Item = &PayloadKey> {
+        self.kept.values().filter_map(|kept| kept.large.as_ref())
+    }
+
+    pub fn has_payload(&self, key: &PayloadKey) -> bool {
+        self.of_tree(key.tree).any(|number| self.kept[&number].large.as_ref() == Some(key))
+    }
+
+    fn of_tree(&self, tree: TreeId) -> impl Iterator<Item = u64> {
+        self.by_tree.range((tree, 0)..=(tree, u64::MAX)).map(|(_, number)| *number)
+    }
+
+    fn insert(&mut self, number: u64, stored: &Stored, record: &Record, large: Option<PayloadKey>) {
+        let (id, tree, bytes) = (record.change.id(), record.change.tree(), stored.record.len() as u64);
+        self.by_tree.insert((tree, number));
+        self.by_type.entry(record.ty.clone()).or_default().insert(number);
+        self.record_bytes += bytes;
+        self.payload_bytes += large.as_ref().map_or(0, |key| key.len);
+        let Stored { era, run_ms, .. } = *stored;
+        self.kept.insert(number, Kept { id, tree, ty: record.ty.clone(), large, bytes, era, run_ms });
+    }
+
+    fn remove(&mut self, number: u64) -> Option<Kept> {
+        let kept = self.kept.remove(&number)?;
+        self.by_tree.remove(&(kept.tree, number));
+        if self.by_type.get_mut(&kept.ty).is_some_and(|numbers| numbers.remove(&number) && numbers.is_empty()) {
+            self.by_type.remove(&kept.ty);
+        }
+        self.record_bytes -= kept.bytes;
+        self.payload_bytes -= kept.large.as_ref().map_or(0, |key| key.len);
+        Some(kept)
+    }
+}
+
+fn has_room(core: &Core) -> bool {
+    !core.room.is_tight() && core.room.bulk_bytes() > 0
+}
+
+impl Local {
+    pub(super) fn load_backstop(&mut self, core: &Core) -> Result<()> {
+        let is_backed_up = undamaged(Table::BackedUp.get(&core.store, self.id, &[]))?.is_some();
+        self.backstop = Backstop { is_backed_up, ..Backstop::default() };
+        for entry in Table::Backstop.scan(&core.store, self.id) {
+            let (name, value) = entry?;
+            if let (Ok(name), Ok((stored, record))) = (name.try_into(), self.decode_kept(&value)) {
+                self.backstop.insert(u64::from_be_bytes(name), &stored, &record, record.large_payload(self.id));
+            }
+        }
+        Ok(())
+    }
+
+    fn decode_kept(&self, value: &[u8]) -> Result<(Stored, Record)> {
+        let stored: Stored = meta::decode(value)?;
+        let record = Record::decode(&mut Reader::sharing(&stored.record), self.id).map_err(|_| Error::Damaged)?;
+        Ok((stored, record))
+    }
+
+    /// Takes in what a node has said of the backups, with its verdict that changes are saved.
+    pub fn hear_of_backups(&mut self, core: &mut Core, runs: Option<BackupRuns>) -> Result<()> {
+        let backstop = &mut self.backstop;
+        backstop.runs = runs;
+        let Some(runs) = runs else { return Ok(()) };
+        for kept in backstop.kept.values_mut().rev().take_while(|kept| kept.run_ms.is_none()) {
+            kept.run_ms = Some(runs.begun_ms);
+        }
+        if backstop.is_backed_up || !has_room(core) {
+            return Ok(());
+        }
+        backstop.is_backed_up = true;
+        Table::BackedUp.put(&mut core.store, self.id, &[], &())
+    }
+
+    /// Keeps a queued change that is about to leave as saved, if it is such a write.
+    pub(super) fn keep_until_backed_up(&mut self, core: &mut Core, ty: &TypeName, seq: Seq) -> Result<()> {
+        let (backstop, queued) = (&mut self.backstop, &self.outbox.changes[&seq]);
+        let is_purge = || queued.id == queued.tree.erased_head();
+        if !backstop.is_backed_up || !self.trees.is_on_demand(ty) || queued.is_fetched || is_purge() || !has_room(core)
+        {
+            return Ok(());
+        }
+        let record = read_record(&core.store, self.id, seq)?;
+        // Those without a run stay the last, where the next verdict finds them.
+        let follows_dated = backstop.kept.last_key_value().is_none_or(|(_, last)| last.run_ms.is_some());
+        let run_ms =
+            backstop.runs.filter(|_| follows_dated && !self.outbox.unsaved.contains(&seq)).map(|runs| runs.begun_ms);
+        let stored = Stored { era: core.config.map.era(), run_ms, record: encode_record(&record).into() };
+        let number = backstop.kept.last_key_value().map_or(0, |(last, _)| last + 1);
+        backstop.insert(number, &stored, &record, record.large_payload(self.id));
+        Table::Backstop.put(&mut core.store, self.id, &number.to_be_bytes(), &stored)
+    }
+
+    /// Follows a tree's `known` heads, which are empty if the cluster lacks it.
+    pub(super) fn review_kept(&mut self, core: &mut Core, tree: TreeId, known: &Heads) -> Result<()> {
+        let numbers = Vec::from_iter(self.backstop.of_tree(tree));
+        let Some(last) = numbers.last().map(|number| &self.backstop.kept[number]) else { return Ok(()) };
+        let ty = last.ty.clone();
+        if known.has_purge_of(tree) {
+            core.store.wipe_outbox();
+            self.trees.erase_payloads(core, &ty, tree)?;
+        } else {
+            // Within an era heads only move on. Across one, only an offer shows whether they have.
+            let may_be_lost = known.is_empty() || last.era != core.config.map.era() && !known.has(&last.id);
+            let stub = || undamaged(core.store.stub(self.id, &ty, tree)).map(Option::flatten);
+            // Held content is rescued, and that leads here again.
+            if !may_be_lost || self.is_dead(&ty) || stub()?.is_some_and(|stub| stub.held.last.is_some()) {
+                return Ok(());
+            }
+            self.offer_kept_again(core, &ty, &numbers)?;
+        }
+        self.remove_kept(core, &numbers)?;
+        self.forget_kept(&numbers);
+        Ok(())
+    }
+
+    fn offer_kept_again(&mut self, core: &mut Core, ty: &TypeName, numbers: &[u64]) -> Result<()> {
+        let (mut records, mut ids) = (Vec::new(), BTreeSet::new());
+        for number in numbers {
+            let id = self.backstop.kept[number].id;
+            if ids.insert(id) && self.outbox.find(&id).is_none() && !self.refused.changes.contains_key(&id) {
+                let value = Table::Backstop.get(&core.store, self.id, &number.to_be_bytes());
+                records.extend(undamaged(value.and_then(|it| self.decode_kept(&it)))?.map(|(_, record)| record));
+            }
+        }
+        self.queue_lost(core, ty, &records)
+    }
+
+    fn is_dead(&self, ty: &TypeName) -> bool {
+        self.trees.members().is_deleted() || self.trees.has_expired(ty)
+    }
+
+    /// Lets a slice go of those that are dead, backed up, narrowed away or in the way. Nothing may be uncommitted.
+    pub(super) fn release_kept(&mut self, core: &mut Core) {
+        if self.backstop.kept.is_empty() || self.must_reload || core.is_backlogged() {
+            return;
+        }
+        let is_unwanted = |ty| self.is_dead(ty) || !self.trees.is_on_demand(ty) && !self.trees.selects(ty);
+        let unwanted = self.backstop.by_type.iter().filter(|(ty, _)| is_unwanted(ty)).flat_map(|(_, numbers)| numbers);
+        let mut numbers = Vec::from_iter(unwanted.copied().take(SLICE));
+        let has_dead = numbers.iter().any(|number| self.is_dead(&self.backstop.kept[number].ty));
+        let Backstop { runs, ref kept, mut record_bytes, mut payload_bytes, .. } = self.backstop;
+        for (number, kept) in kept.iter().take(SLICE) {
+            let is_backed_up = runs.zip(kept.run_ms).is_some_and(|(runs, run_ms)| run_ms < runs.completed_ms);
+            if !is_backed_up && has_room(core) && record_bytes <= RECORD_BYTES && payload_bytes <= PAYLOAD_BYTES {
+                break;
+            }
+            record_bytes -= kept.bytes;
+            payload_bytes -= kept.large.as_ref().map_or(0, |key| key.len);
+            numbers.push(*number);
+        }
+        let remove = |core: &mut Core| {
+            core.txn.set_purpose(Purpose::Clearing);
+            if has_dead {
+                core.store.wipe_outbox();
+            }
+            self.remove_kept(core, &numbers)
+        };
+        // If the disk fails, a later turn tries again.
+        if !numbers.is_empty() && core.transact(remove).is_ok() {
+            self.forget_kept(&numbers);
+            core.clock.again();
+        }
+    }
+
+    fn remove_kept(&self, core: &mut Core, numbers: &[u64]) -> Result<()> {
+        for number in numbers {
+            let Kept { ty, large, .. } = &self.backstop.kept[number];
+            core.store.note_strays(self.id, ty);
+            store_dropped_payload(&mut core.store, large.as_ref())?;
+            Table::Backstop.remove(&mut core.store, self.id, &number.to_be_bytes())?;
+        }
+        Ok(())
+    }
+
+    fn forget_kept(&mut self, numbers: &[u64]) {
+        for number in numbers {
+            self.reclaim.note_payload(self.backstop.remove(*number).and_then(|kept| kept.large).as_ref());
+        }
+    }
+}
