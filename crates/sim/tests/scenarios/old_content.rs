@@ -34,6 +34,8 @@ struct Night {
     objects: Vec<TreeId>,
     /// Each reader's, when it left.
     traffic: Vec<Traffic>,
+    /// Those that the first owner has made for tablets that happened to join there.
+    earlier_walks: u64,
 }
 
 impl Night {
@@ -55,9 +57,10 @@ impl Night {
         }
         objects.extend(fill(&mut world, writer, "order", OBJECTS / 2, None));
         let traffic = readers.iter().map(|reader| world.traffic(*reader)).collect();
-        let mut night = Self { world, owners, writer, readers, objects, traffic };
+        let mut night = Self { world, owners, writer, readers, objects, traffic, earlier_walks: 0 };
         night.edit_all(EDITS);
         night.world.run_for(secs(2));
+        night.earlier_walks = night.runs().walks;
         night
     }
 
@@ -92,7 +95,8 @@ impl Night {
     }
 
     fn runs(&self) -> instep_node::StoredRuns {
-        self.world.node(self.owners[0]).feed_stats().totals.stored
+        let runs = self.world.node(self.owners[0]).feed_stats().totals.stored;
+        instep_node::StoredRuns { walks: runs.walks - self.earlier_walks, ..runs }
     }
 
     /// The first reader has caught up, so long ago that its runs are only on the disk.

@@ -111,7 +111,7 @@ impl Progress {
         let closure = survey.closure();
         let deleted = BTreeSet::from_iter(survey.spaces().iter().filter(|space| space.deleted).map(|space| space.id));
         let mut left = Vec::new();
-        for (id, SpaceProgress { label, begun_from, is_restored }) in &self.spaces {
+        for (id, SpaceProgress { label, begun_from, is_restored, .. }) in &self.spaces {
             if deleted.contains(id) {
                 continue;
             }
