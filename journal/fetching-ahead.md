@@ -48,7 +48,7 @@ each of those heads is held or queued, in a commit that has succeeded. The devic
 
 ## What it means for a `sync`
 
-A fetched change can be a part of a batch. So a `sync` ends only with none in the outbox, which can cost it one more round. Once a waiting `sync` has its heads, no further answer is stored, so fetches cannot starve it.
+A fetched change can be a part of a batch. So a `sync` ends only with none in the outbox, which can cost it one more round. While a `sync` has paused the feed, no answer is stored that goes beyond the index, so fetches cannot starve it. [That is narrower](bugs/fetch-waits-for-other-objects.md) than it was at first.
 
 ## Traps
 

@@ -1,6 +1,6 @@
 //! Answering on another thread, from the part of a node's index that an ask is about.
 
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use instep_model::{Heads, Prefix, Root, SpaceId, TreeId, TypeName};
@@ -9,26 +9,51 @@ use instep_wire::Malformed;
 
 use crate::{Error, Index, Rooted, StoredRange, StoredType, answer, ask::Ask};
 
+/// A type's entries as they were at one moment.
+#[derive(Debug)]
+pub struct Snapshot {
+    stubs: StoredRange,
+    roots: RootRange,
+}
+
+impl Snapshot {
+    /// Reads nothing from the disk.
+    pub fn of(index: StoredType<'_>) -> Self {
+        Self::of_range(index, (Prefix::MIN, Prefix::MAX))
+    }
+
+    fn of_range(index: StoredType<'_>, range: (Prefix, Prefix)) -> Self {
+        Self { stubs: index.range(range), roots: index.store.root_range(index.space, index.ty, range) }
+    }
+}
+
 /// An ask, and all that its answer needs of the index as it was at one moment.
 #[derive(Debug)]
 pub struct Question {
     ask: Bytes,
     is_listing: bool,
-    stubs: StoredRange,
-    roots: RootRange,
+    index: Arc<Snapshot>,
 }
 
 impl Question {
     /// Reads nothing from the disk.
     pub fn new(index: StoredType<'_>, ask: Bytes) -> Result<Self, Malformed> {
+        Self::with_index(ask, |range| Arc::new(Snapshot::of_range(index, range)))
+    }
+
+    /// One about an earlier moment.
+    pub fn about(index: Arc<Snapshot>, ask: Bytes) -> Result<Self, Malformed> {
+        Self::with_index(ask, |_| index)
+    }
+
+    fn with_index(ask: Bytes, index: impl FnOnce((Prefix, Prefix)) -> Arc<Snapshot>) -> Result<Self, Malformed> {
         let (spans, is_listing) = match Ask::decode(&ask)? {
             Ask::Sums { buckets, .. } | Ask::Missing { buckets, .. } => (buckets.spans(), false),
             Ask::List(spans) => (spans, true),
         };
         let ends = spans.first().zip(spans.last());
         let range = ends.map(|(first, last)| (Prefix(first.first), Prefix(last.last))).unwrap_or_default();
-        let roots = index.store.root_range(index.space, index.ty, range);
-        Ok(Self { ask, is_listing, stubs: index.range(range), roots })
+        Ok(Self { ask, is_listing, index: index(range) })
     }
 
     /// Whether the answer is likely to fill a frame.
@@ -38,11 +63,11 @@ impl Question {
 
     /// What [`answer()`] would have given at that moment.
     pub fn answer(&self) -> Result<Bytes, Error> {
-        answer(self, &self.ask)
+        answer(&*self.index, &self.ask)
     }
 }
 
-impl Index for Question {
+impl Index for Snapshot {
     fn space(&self) -> SpaceId {
         self.stubs.space()
     }
@@ -60,7 +85,7 @@ impl Index for Question {
     }
 }
 
-impl Rooted for Question {
+impl Rooted for Snapshot {
     fn scan_with_roots(
         &self,
         from: Prefix,

@@ -17,7 +17,7 @@ mod ranges;
 mod reading;
 
 pub use answer::answer;
-pub use apart::Question;
+pub use apart::{Question, Snapshot};
 pub use comparison::{AskId, Comparison};
 pub use index::{Index, Rooted, StoredRange, StoredType};
 pub use reading::{Awaited, Repairs, Sequel};

@@ -74,7 +74,7 @@ pub enum Error {
     #[error("some events were missed")]
     EventsMissed,
     /// The folder is open in another process, or elsewhere in this one.
-    #[error("{} is in use by another process", .0.display())]
+    #[error("{} is in use, by this process or another", .0.display())]
     Locked(PathBuf),
     /// The folder was not made by [`Device::init`](crate::Device::init).
     #[error("{} is not a device folder", .0.display())]

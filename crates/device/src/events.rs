@@ -84,7 +84,7 @@ pub enum Event {
         /// The sync.
         sync: SyncId,
     },
-    /// A sync cannot finish, because the cluster does not let this device read the space.
+    /// A sync cannot finish, because the cluster does not let this device read the space, or has lost a large payload that it needs.
     SyncDenied {
         /// The sync.
         sync: SyncId,

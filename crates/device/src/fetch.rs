@@ -4,17 +4,20 @@
 //! after a read barrier. Offline, the device gives what it holds and says that it is unchecked.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
-use instep_model::{SpaceId, TreeId};
-use instep_replica::{Barrier, Now, Passage};
+use instep_model::{Heads, SpaceId, TreeId};
+use instep_replica::{Barrier, Entry, Now, Passage};
 
 use crate::{
     Error, Object, Result, Space, State,
     driver::{Core, Driver, Topic, Wait},
 };
+
+/// An object that has changed again during a call is mostly soon present. It is waited for until the call has lasted this long.
+const PRESENCE: Duration = Duration::from_secs(2);
 
 /// What one look at the device has found.
 enum Look<T> {
@@ -32,6 +35,8 @@ pub struct Inquiry {
     object: TreeId,
     /// `None` if the folder is open for reading only.
     barrier: Option<Barrier>,
+    /// The object's heads when it was first seen to have passed that. A busy object may never be present.
+    goal: Arc<OnceLock<Heads>>,
     began: Instant,
     timeout: Duration,
 }
@@ -47,7 +52,7 @@ impl Inquiry {
             Err(Error::ReadOnly) => None,
             asked => Some(asked?),
         };
-        Ok(Self { driver, space, object, barrier, began, timeout })
+        Ok(Self { driver, space, object, barrier, goal: Arc::default(), began, timeout })
     }
 
     /// Waits until the object's heads are as recent as the call, and says whether they are. They are not if no node can
@@ -61,7 +66,7 @@ impl Inquiry {
 
     /// Waits until the index has the object, or fails once it is known not to exist.
     pub fn find(&self, slice: Duration) -> Result<()> {
-        self.wait(slice, |core, _| match self.state(core)? {
+        self.wait(slice, |core, _| match self.entry(core)? {
             Some(_) => Ok(Look::Done(())),
             None => Ok(Look::Waiting(core.waiters.begin(Topic::Changed(self.object)))),
         })
@@ -82,38 +87,47 @@ impl Inquiry {
         // Even a present object can have payloads that wait to be sent. If it is not kept, the wait below says why.
         self.driver.update(|core, now| Ok(core.replica.want(self.space, self.object, now)?)).ok();
         loop {
-            let is_checked = self.wait_present(slice.saturating_sub(began.elapsed()))?;
+            let (is_checked, held_heads) = self.wait_held(slice.saturating_sub(began.elapsed()))?;
             // Reading takes several steps, so the object may have moved on, or been dropped.
             let read = space.get(self.object)?;
-            if read.entry.state == State::Present {
+            if read.entry.state == State::Present || is_checked && read.entry.held_heads == held_heads {
                 return Ok(Object { unchecked: !is_checked, ..read });
             }
         }
     }
 
-    fn wait_present(&self, slice: Duration) -> Result<bool> {
+    /// Waits until the goal is held, or the object is present. Gives whether that is checked, and its held heads.
+    fn wait_held(&self, slice: Duration) -> Result<(bool, Heads)> {
         self.wait(slice, |core, now| {
-            match self.state(core)? {
-                Some(State::Present) => {
+            match self.entry(core)? {
+                Some(Entry { state: State::Present, held_heads, .. }) => {
                     if let Some(is_checked) = self.is_checked(core)? {
-                        return Ok(Look::Done(is_checked));
+                        return Ok(Look::Done((is_checked, held_heads)));
                     }
                 }
-                Some(State::Skipped) => {
+                Some(Entry { state: State::Skipped, .. }) => {
                     return Err(Error::NotHeld("the object was unpinned or deselected while being fetched".into()));
                 }
-                Some(State::Pending) if self.barrier.is_none() => return Err(Error::ReadOnly),
-                Some(State::Pending) => core.replica.want(self.space, self.object, now)?,
+                Some(_) if self.barrier.is_none() => return Err(Error::ReadOnly),
+                Some(Entry { heads, held_heads, .. }) => {
+                    if self.is_checked(core)? == Some(true)
+                        && core.replica.holds(self.space, self.object, self.goal.get_or_init(|| heads))?
+                        && self.began.elapsed() >= PRESENCE.min(self.timeout)
+                    {
+                        return Ok(Look::Done((true, held_heads)));
+                    }
+                    core.replica.want(self.space, self.object, now)?;
+                }
                 None => {}
             }
             Ok(Look::Waiting(core.waiters.begin(Topic::Changed(self.object))))
         })
     }
 
-    /// The object's state, or `None` while the index lacks it and may yet get it.
-    fn state(&self, core: &Core) -> Result<Option<State>> {
+    /// The object's entry, or `None` while the index lacks it and may yet get it.
+    fn entry(&self, core: &Core) -> Result<Option<Entry>> {
         let absent = match core.replica.entry(self.space, self.object).map_err(Error::from) {
-            Ok(entry) => return Ok(Some(entry.state)),
+            Ok(entry) => return Ok(Some(entry)),
             Err(absent @ (Error::NotFound(_) | Error::NotHeld(_))) => absent,
             Err(error) => return Err(error),
         };
@@ -153,7 +167,7 @@ impl Inquiry {
                 Look::Done(found) => return Ok(found),
                 Look::Waiting(wait) => wait,
             };
-            match self.driver.finish(wait, left) {
+            match self.driver.finish(wait, left.min(PRESENCE)) {
                 Err(Error::TimedOut) if !left.is_zero() => {}
                 Ok(()) if left.is_zero() => return Err(Error::TimedOut),
                 outcome => outcome?,

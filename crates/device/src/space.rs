@@ -105,7 +105,8 @@ impl Space {
         self.driver.set(Some(self.id), |replica, now| replica.pin(self.id, object, false, now))
     }
 
-    /// Gets an object ahead of all other content, and waits until it is present with all that was saved before the call.
+    /// Gets an object ahead of all other content, and waits until it has all that was saved before the call. One that keeps
+    /// changing can come as pending.
     /// One of a skipped type is pinned, also after a time-out.
     ///
     /// If no node can be reached, an object that is present comes as it is held, with [`Object::unchecked`] set. One that

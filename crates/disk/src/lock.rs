@@ -22,9 +22,10 @@ pub enum Access {
 pub fn take(file: fs::File, root: &Path, access: Access) -> io::Result<Lock> {
     match sys::try_lock(&file, access) {
         Ok(()) => Ok(Lock { _guard: Box::new(Locked::new(file)) }),
-        Err(error) if error.kind() == ErrorKind::WouldBlock => {
-            Err(io::Error::new(ErrorKind::WouldBlock, format!("{} is in use by another process", root.display())))
-        }
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Err(io::Error::new(
+            ErrorKind::WouldBlock,
+            format!("{} is in use, by this process or another", root.display()),
+        )),
         Err(error) => Err(naming(root, error)),
     }
 }

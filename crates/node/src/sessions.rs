@@ -11,13 +11,13 @@ use std::{
 use bytes::Bytes;
 use instep_feed::{Recorder, Source, Standing};
 use instep_model::{DeviceId, Members, Role, SpaceId, TypeName};
-use instep_payload::Files;
 use instep_store::{Offset, Store};
 use instep_wire::{BootId, ConnId, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
 
 use crate::{
     ledger::Ledger,
     log::{Log, Membership},
+    payloads::Payloads,
     protocol::Round,
     replication::{Clearance, Replication},
 };
@@ -145,7 +145,7 @@ pub(crate) struct Served<'a> {
     pub now: Now,
     pub replication: &'a mut Replication,
     pub barriers: &'a mut Barriers,
-    pub files: &'a Files,
+    pub payloads: &'a Payloads,
     pub recorder: &'a mut Recorder,
     /// Whether the node needs a turn.
     pub stirred: &'a mut bool,
@@ -250,9 +250,13 @@ impl Source for Served<'_> {
         self.ledger.boots.extents().collect()
     }
 
+    fn has_lost(&self, key: &PayloadKey) -> bool {
+        self.payloads.has_lost(key) && clearance(self.replication, self.ledger, key.space).is_ok()
+    }
+
     fn payload_part(&mut self, key: &PayloadKey, part: PayloadPart) -> Option<Bytes> {
         clearance(self.replication, self.ledger, key.space).ok()?;
-        match self.files.serve(0, key, part) {
+        match self.payloads.files.serve(0, key, part) {
             PayloadMessage::Part { bytes, .. } => Some(bytes),
             _ => None,
         }

@@ -71,7 +71,7 @@ pub enum Error {
     #[error("the disk is full")]
     StorageFull,
     /// Another process has the device's folder open.
-    #[error("the device's folder is in use by another process")]
+    #[error("the device's folder is in use, by this process or another")]
     Locked,
     /// The disk failed in another way.
     #[error("storage failed: {0}")]

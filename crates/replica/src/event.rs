@@ -139,4 +139,13 @@ pub enum Event {
         /// Why, for a person to read.
         reason: String,
     },
+    /// A sync waits only for large payloads that the cluster has lost. It goes on waiting unless it is cancelled.
+    SyncStuck {
+        /// Its space.
+        space: SpaceId,
+        /// The sync.
+        token: SyncToken,
+        /// The object of one of those.
+        object: TreeId,
+    },
 }

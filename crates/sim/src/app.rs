@@ -44,6 +44,8 @@ pub(crate) struct App {
     told: Option<BTreeSet<TreeId>>,
     /// Calls of `sync` that have not ended.
     syncs: BTreeMap<SyncToken, SyncCall>,
+    /// The object that a sync has last been told to be stuck on.
+    stuck_on: Option<TreeId>,
     pub(crate) fetches: Vec<FetchCall>,
     /// How many changes were saved at the latest `sync` that has ended. No crash may take their heads away.
     pub(crate) synced: usize,
@@ -289,6 +291,11 @@ impl World {
         !self.apps[&tablet].syncs.contains_key(&token)
     }
 
+    /// The object whose lost payload has last held up a `sync` of the tablet's.
+    pub fn sync_stuck_on(&self, tablet: Tablet) -> Option<TreeId> {
+        self.apps[&tablet].stuck_on
+    }
+
     /// Calls `sync`, and returns how long it took to end, if that was within `limit`.
     pub fn try_sync(&mut self, tablet: Tablet, limit: std::time::Duration) -> Option<std::time::Duration> {
         let token = self.start_sync(tablet).expect("the tablet has joined");
@@ -418,6 +425,9 @@ impl World {
                     self.check_batches_on(tablet);
                     self.apps.entry(tablet).and_modify(|app| app.synced = app.synced.max(saved));
                 }
+            }
+            Event::SyncStuck { space, object, .. } => {
+                self.apps.entry(Tablet { host, space }).and_modify(|app| app.stuck_on = Some(object));
             }
             Event::Barrier { space } => self.check_fetches(Tablet { host, space }),
             Event::Refused { space, change, .. } => {

@@ -20,7 +20,7 @@ pub enum Error {
     #[error("stored data is damaged: {0}")]
     Damaged(&'static str),
     /// Another process has the folder open.
-    #[error("the folder is in use by another process")]
+    #[error("the folder is in use, by this process or another")]
     Locked,
     /// The folder is not a store that this version can open in this role.
     #[error("cannot open this folder: {0}")]

@@ -250,6 +250,13 @@ pub enum ToDevice {
         /// The answer.
         finding: crate::Finding,
     },
+    /// Goes with the answer that a large payload is missing, if all owners have said that they lack it.
+    PayloadLost {
+        /// The subscription.
+        channel: Channel,
+        /// The payload's object.
+        tree: instep_model::TreeId,
+    },
 }
 
 impl ToDevice {
@@ -264,6 +271,7 @@ impl ToDevice {
             | Self::Beat { channel, .. }
             | Self::Withheld { channel, .. }
             | Self::Lacked { channel, .. }
+            | Self::PayloadLost { channel, .. }
             | Self::Located { channel, .. }
             | Self::Ended { channel, .. } => Some(*channel),
             _ => None,

@@ -134,7 +134,12 @@ impl Core {
                 }
                 Output::Send { conn, frame } => self.links.send(conn, frame),
                 Output::Close { conn } => self.links.close(conn),
-                Output::Event(event) => self.waiters.tell(event, &self.replica, now),
+                Output::Event(event) => {
+                    if let instep_replica::Event::SyncStuck { space, token, .. } = event {
+                        self.replica.cancel_sync(space, token);
+                    }
+                    self.waiters.tell(event, &self.replica, now);
+                }
                 Output::Job(job) => return Some(job),
             }
         }

@@ -160,6 +160,13 @@ impl Waiters {
                 }
             }
             Told::Left { space } => self.end(Topic::Left(space), || Ok(())),
+            Told::SyncStuck { space, token, object } => {
+                let reason = format!(
+                    "no node has a large payload of object {object}: start a device that holds it, or have an admin erase the object"
+                );
+                self.publish(space, Event::SyncDenied { sync: SyncId(token.0), reason: reason.clone() });
+                self.end(Topic::Synced(space, SyncId(token.0)), || Err(Error::NotHeld(reason.clone())));
+            }
             Told::SyncDenied { space, token, reason } => {
                 self.publish(space, Event::SyncDenied { sync: SyncId(token.0), reason: reason.clone() });
                 self.end(Topic::Synced(space, SyncId(token.0)), || Err(Error::NotPermitted(reason.clone())));

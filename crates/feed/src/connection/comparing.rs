@@ -10,6 +10,7 @@ use crate::{
     failure::Failure,
     jobs::Jobs,
     requests::{Answering, Desk, Request, Stage, Want},
+    session::Instant,
 };
 
 impl Connection {
@@ -29,6 +30,7 @@ impl Connection {
         channel: Channel,
         desk: &mut Desk,
         (store, space, ty): (&Store, SpaceId, &TypeName),
+        instant: &Instant,
         now: Now,
     ) -> Result<(), Failure> {
         self.compared_at = Some(now);
@@ -37,7 +39,10 @@ impl Connection {
             && let Request { id: request, want: Want::Fetch(asked, Fetch::Compare(ask)), .. } = &self.requests[at]
             && asked == ty
         {
-            let question = Question::new(StoredType { store, space, ty }, ask.clone());
+            let question = match instant {
+                Instant::Present => Question::new(StoredType { store, space, ty }, ask.clone()),
+                Instant::Kept(index) => Question::about(index.clone(), ask.clone()),
+            };
             let question = question.map_err(|error| Failure::protocol(error.0))?;
             let (is_listing, step) = (question.is_listing(), desk.totals.comparison_steps);
             desk.answering

@@ -175,10 +175,10 @@ impl Connection {
                 return Ok(self.take_request(desk, at).map(|request| soon(request.id)));
             }
             // A comparison is about one instant.
-            let (before, is_there) = session.frame_before_answer(turn, ty)?;
-            if is_there {
+            let (before, instant) = session.frame_before_answer(turn, ty)?;
+            if let Some(instant) = instant {
                 let store = visit.origin()?.node.store(space)?;
-                self.begin_answers(channel, desk, (store, space, &ty.clone()), now)?;
+                self.begin_answers(channel, desk, (store, space, &ty.clone()), &instant, now)?;
             }
             return Ok(before);
         }
@@ -196,6 +196,11 @@ impl Connection {
             return Ok(Some(answer));
         }
         let origin = visit.origin()?;
+        if let Want::Payload(key, _) = &self.requests[at].want
+            && origin.node.has_lost(key)
+        {
+            self.push(&ToDevice::PayloadLost { channel, tree: key.tree });
+        }
         match self.take_request(desk, at).ok_or(End::Unavailable)? {
             Request { id: request, want: Want::Fetch(ty, Fetch::Pull { trees, urgent }), .. }
                 if origin.relays.get(space).is_none() =>

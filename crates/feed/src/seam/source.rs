@@ -55,6 +55,11 @@ pub trait Source {
         None
     }
 
+    /// Whether the node has found that no owner has a large payload.
+    fn has_lost(&self, _key: &PayloadKey) -> bool {
+        false
+    }
+
     /// A device's role, by the visible changes, if the node may answer in `space`.
     fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End>;
 

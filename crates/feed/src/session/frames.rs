@@ -4,7 +4,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use instep_model::TypeName;
 use instep_wire::{End, Goal, Now, Stamp, ToDevice};
 
 use super::state::{ECHO, QUIET, Session, stopped_at};
@@ -44,25 +43,6 @@ impl Session {
         }
         let goal = turn.visit.origin()?.take_cut(turn.space, turn.now)?;
         self.frame(turn, (MEMBERS, &goal, Aim::Content), turn.config.frame_bytes)
-    }
-
-    /// The next frame that takes a type to this very instant, so that an answer about the same instant can follow. Also
-    /// says whether the type is there with that frame.
-    pub fn frame_before_answer(
-        &mut self,
-        turn: &mut Turn<'_, '_>,
-        ty: &TypeName,
-    ) -> Result<(Option<ToDevice>, bool), Failure> {
-        let Some(place) = turn.space.place(ty) else { return Ok((None, true)) };
-        let has_news = |this: &Self, space: &Space| {
-            this.tracks[place].has_news(&space.types[place], instep_store::Offset::MAX, Aim::Heads)
-        };
-        if !has_news(self, turn.space) {
-            return Ok((None, true));
-        }
-        let goal = turn.visit.origin()?.take_cut(turn.space, turn.now)?;
-        let frame = self.frame(turn, (place, &goal, Aim::Heads), turn.config.frame_bytes)?;
-        Ok((frame, !has_news(self, turn.space)))
     }
 
     /// The next frame of the selected types outside a round, if any is due.
@@ -268,19 +248,21 @@ impl Session {
     pub(super) fn frame(
         &mut self,
         turn: &mut Turn<'_, '_>,
-        step: (usize, &Arc<Mark>, Aim),
+        (place, goal, aim): (usize, &Arc<Mark>, Aim),
         piece_bytes: usize,
     ) -> Framed {
-        let (place, track) = (step.0, &mut self.tracks[step.0]);
+        let earlier = self.kept_cut(place).filter(|kept| kept.offset < goal.offset);
+        let (goal, track) = (earlier.as_ref().unwrap_or(goal), &mut self.tracks[place]);
         if place != MEMBERS {
-            self.furthest = self.furthest.max(step.1.offset);
+            self.furthest = self.furthest.max(goal.offset);
         }
-        match track.frame(turn, step, piece_bytes) {
+        match track.frame(turn, (place, goal, aim), piece_bytes) {
             Ok(mut fed) => {
                 if track.trailing.is_some() {
                     self.content_owed_since.get_or_insert(turn.now);
                 }
                 fed.bring_codebook(&mut self.tracks, place);
+                self.stand_still_at_kept_cut(turn.space, place, turn.now);
                 *(if self.behind { &mut self.late_bytes } else { &mut self.live_bytes }) += fed.batch.len();
                 Ok(Some(fed.message(self.channel, &turn.space.types[place].ty)))
             }

@@ -4,6 +4,7 @@
 //! fast the space changes, and one that takes long simply delays the next. A catch-up is the first round. Between rounds, and
 //! during those that are short or that nobody waits for, the selected types go on to the newest cut at each flush.
 
+mod comparing;
 mod doubt;
 mod frames;
 mod grouping;
@@ -16,6 +17,7 @@ mod sighting;
 mod starting;
 mod state;
 
+pub(crate) use comparing::Instant;
 pub(crate) use doubt::Doubts;
 pub use sighting::Sighting;
 pub(crate) use state::{Session, Subscription};

@@ -25,7 +25,9 @@ impl Session {
         let members = space.types.get(MEMBERS).filter(|_| self.layout == space.layout())?;
         let is_idle = self.is_flowing() && self.round.is_none() && self.flushing.is_none() && self.barriers.is_empty();
         let is_in_step = self.is_routine() && self.next_round.1 && !self.behind && self.content_owed_since.is_none();
-        let is_free = self.paused_at.is_none() && self.echo_until.max(self.rests_until).is_none_or(|time| now >= time);
+        let is_free = self.paused_at.is_none()
+            && self.compared.is_none()
+            && self.echo_until.max(self.rests_until).is_none_or(|time| now >= time);
         let has_members = || !self.tracks[MEMBERS].has_news(members, members.changed, Aim::Content);
         (is_idle && is_in_step && is_free && self.admitted_at == members.changed && has_members()).then(|| Rider {
             channel: self.channel,

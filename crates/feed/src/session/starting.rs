@@ -197,6 +197,9 @@ impl Session {
         let newest = space.cuts.newest()?.offset;
         let (cursors, opening) = self.opening.take()?;
         self.add_tracks(space, |history| if opening.is_replica { 0 } else { history.changed.min(newest) });
+        for track in &mut self.tracks {
+            track.is_joining = cursors.is_empty();
+        }
         for (ty, cursor) in cursors {
             let Some(place) = space.place(&ty) else { continue };
             let end = space.types[place].changed.min(newest);

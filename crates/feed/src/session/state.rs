@@ -9,7 +9,7 @@ use instep_wire::{
     limits::{FAILED_RELAYS, SHORTEST_BEAT},
 };
 
-use super::{doubt::Doubt, grouping::Agreed, sighting::Sighted};
+use super::{comparing::Compared, doubt::Doubt, grouping::Agreed, sighting::Sighted};
 use crate::{
     config::Config,
     history::History,
@@ -94,6 +94,7 @@ pub(crate) struct Session {
     /// The latest cut that a frame has been made for, in any type but the membership.
     pub(super) furthest: Offset,
     pub(super) round: Option<Round>,
+    pub(super) compared: Option<Compared>,
     /// When the next round is due, and whether it is a regular beat after a round that ended in time.
     pub(super) next_round: (Now, bool),
     /// Whether the last round that a `sync` waited for was overtaken, so that the next must not be.
@@ -172,6 +173,7 @@ impl Session {
             flushed: 0,
             furthest: 0,
             round: None,
+            compared: None,
             next_round: (Now::ZERO, false),
             owes_level_round: false,
             is_thin: false,
@@ -242,6 +244,7 @@ impl Session {
         self.tracks.resize_with(space.types.len(), Track::default);
         for place in space.places_changed_since(std::mem::replace(&mut self.layout, space.layout())) {
             let history = &space.types[place];
+            self.compared.take_if(|compared| compared.place == place);
             self.tracks[place] = match space.is_vacant(place) {
                 true => Track::at(0, &Default::default(), false),
                 false => Track::new(cursor(history), self.selection.contains(&history.ty)),
@@ -270,6 +273,7 @@ impl Session {
     pub fn flush(&mut self, space: &mut Space, config: &Config, now: Now) {
         assert!(self.ring.is_none(), "a ring flushes for its seats");
         space.note_followed(now);
+        self.end_standstill_by(now);
         let Some(newest) = space.cuts.newest().cloned() else { return };
         let has_news = newest.offset > self.flushed;
         if let Some(round) = &mut self.round {
@@ -310,12 +314,12 @@ impl Session {
 
     /// Whether it is in a round that goes on as fast as it gets turns, whatever the time.
     pub fn is_under_way(&self, now: Now) -> bool {
-        self.round.as_ref().is_some_and(|round| !round.is_paced() && round.is_due(now))
+        !self.stands_still() && self.round.as_ref().is_some_and(|round| !round.is_paced() && round.is_due(now))
     }
 
     /// When a flush is next needed if nothing changes.
     pub fn next_flush(&self, now: Now) -> Now {
-        if self.round.is_some() || self.content_owed_since.or(self.paused_at).is_some() {
+        if self.round.is_some() || self.stands_still() || self.content_owed_since.or(self.paused_at).is_some() {
             now
         } else {
             self.next_round.0
@@ -324,12 +328,12 @@ impl Session {
 
     /// Whether the selected types have changes that go ahead of all else.
     pub fn has_selected_due(&self) -> bool {
-        self.flushing.is_some() && self.is_flowing() && !self.behind && self.content_owed_since.is_none()
+        self.has_content_due() && !self.behind && self.content_owed_since.is_none()
     }
 
     /// Whether they have changes that share the link with the round.
     pub fn has_content_due(&self) -> bool {
-        self.flushing.is_some() && self.is_flowing()
+        self.flushing.is_some() && self.is_flowing() && !self.stands_still()
     }
 
     /// Whether its heads have waited long, in a space whose writes have stopped. Digests are then promised to agree, and the
@@ -346,6 +350,6 @@ impl Session {
 
     pub fn has_round_due(&self, now: Now) -> bool {
         let is_next_due = self.withheld.0.is_some() || now >= self.next_round.0 && !self.is_routine();
-        self.is_flowing() && self.round.as_ref().map_or(is_next_due, |round| round.is_due(now))
+        self.is_flowing() && !self.stands_still() && self.round.as_ref().map_or(is_next_due, |round| round.is_due(now))
     }
 }

@@ -47,8 +47,7 @@ impl Track {
             turn.runs.foresee(Key { from, to, form, ..key });
         }
         let mut run = self.run(turn, &key)?;
-        if key.form == Form::Content(None) && turn.reader.is_some_and(|reader| run.writers.has(reader, key.piece_bytes))
-        {
+        if key.form == Form::Content(None) && self.may_name_changes(turn, &run, &key) {
             key.form = Form::Content(turn.reader);
             run = self.run(turn, &key)?;
         }
@@ -58,6 +57,11 @@ impl Track {
         let is_last = !turn.space.types[place].has_changed(through.max(from), to);
         let cut = (!is_last).then(|| turn.cut_after(piece)).transpose()?;
         Ok((batch, self.pass_content(cut.map(|cut| (through, cut)), goal)))
+    }
+
+    /// Whether the reader has written so much of a run that its own changes are better only named.
+    fn may_name_changes(&self, turn: &Turn<'_, '_>, run: &Run, key: &Key) -> bool {
+        !self.is_joining && turn.reader.is_some_and(|reader| run.writers.has(reader, key.piece_bytes))
     }
 
     /// The key for all the content that is still to come, by its places in the owner's log.
@@ -121,7 +125,7 @@ impl Track {
         loop {
             let run = self.run(turn, &key)?;
             let through = piece_after(&run, rest.from).through;
-            let is_writer = turn.reader.is_some_and(|reader| run.writers.has(reader, key.piece_bytes));
+            let is_writer = self.may_name_changes(turn, &run, &key);
             let better = match key.form {
                 _ if through <= rest.from => open.clone(),
                 _ if through > rest.to => rest.clone(),

@@ -83,6 +83,8 @@ pub(crate) struct Track {
     pub(super) stated: bool,
     /// Whether the device holds the cursor: it brought it, or has been sent a frame.
     pub shared: bool,
+    /// Whether the device has come with nothing of the space, and so lacks even its own changes, until the first cut is reached.
+    pub is_joining: bool,
     /// The name of the codebook that the type's batches have last had.
     pub codebook: Option<[u8; 4]>,
     pub(super) span: Option<Span>,
@@ -204,6 +206,7 @@ impl Track {
     pub(super) fn reach(&mut self, goal: &Mark) {
         self.heads = self.heads.max(goal.offset);
         self.stated = true;
+        self.is_joining = false;
         (self.partial, self.cursor.partial, self.span, self.run) = Default::default();
         self.cursor.heads.advance(&goal.cut);
     }

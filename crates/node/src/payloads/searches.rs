@@ -130,6 +130,12 @@ impl Payloads {
         }
     }
 
+    /// Whether the last search for a payload has found it lost.
+    pub fn has_lost(&self, key: &PayloadKey) -> bool {
+        let start = self.missing.get(key).and_then(|missing| missing.starts.first());
+        start.is_some_and(|start| self.lacks.finding(key.space, *start) == Some(Finding::Lost))
+    }
+
     /// Logs the new losses that have stood.
     pub(super) fn report_losses(&mut self, now: Now) {
         if self.newly_lost == 0 || now < self.warn_at {

@@ -129,7 +129,7 @@ impl Saver {
             now,
             replication,
             barriers,
-            files: &payloads.files,
+            payloads,
             recorder: &mut serving.recorder,
             stirred,
             strangers: &mut strangers.refused,

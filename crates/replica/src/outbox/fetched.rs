@@ -53,6 +53,15 @@ impl Local {
         heads
     }
 
+    /// Whether a tree's readable history has all these changes.
+    pub fn holds(&self, core: &Core, tree: TreeId, changes: &Heads) -> Result<bool> {
+        let (ty, stub) = self.locate(core, tree)?;
+        let is_at_hand = |id: &ChangeId| self.outbox.find(id).is_some_and(|(_, queued)| queued.overlaid);
+        let sought = Vec::from_iter(changes.iter().copied().filter(|id| !is_at_hand(id)));
+        let missing = undamaged(core.store.missing(self.id, &ty, tree, &stub.unwrap_or_default().held, &sought))?;
+        Ok(missing.is_some_and(|missing| missing.is_empty()))
+    }
+
     /// Has the fetched changes wait for a barrier of a new subscription. Only if the index lacks one after that has a restore
     /// lost it, and only then is it offered: the device may have no right to write.
     pub fn expect_fetched(&mut self) {

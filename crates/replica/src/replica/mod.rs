@@ -237,6 +237,11 @@ impl Replica {
         Ok(self.space(space)?.passage(&self.core, barrier, object))
     }
 
+    /// Whether an object's held history has all these changes, whatever has followed them.
+    pub fn holds(&self, space: SpaceId, object: TreeId, changes: &instep_model::Heads) -> Result<bool> {
+        self.space(space)?.local().holds(&self.core, object, changes)
+    }
+
     /// Asks for [`crate::Event::ContentSynced`] and [`crate::Event::Synced`]. It outlasts reconnections, and ends while
     /// writes go on.
     pub fn sync(&mut self, space: SpaceId, now: Now) -> Result<SyncToken> {

@@ -270,9 +270,8 @@ impl Space {
 
     pub fn pin(&mut self, core: &mut Core, tree: TreeId) -> Result<Commit> {
         let (commit, pinned) = self.local.pin(core, tree)?;
-        if let Some(ty) = pinned {
+        if pinned.is_some() {
             self.syncs.note_pin(core, tree);
-            self.syncs.owe_again(&ty);
             self.pass_news(core);
         }
         Ok(commit)
@@ -280,8 +279,7 @@ impl Space {
 
     pub fn unpin(&mut self, core: &mut Core, tree: TreeId) -> Result<Commit> {
         let (commit, dropped) = self.local.unpin(core, tree)?;
-        if let Some(ty) = dropped {
-            self.syncs.owe_again(&ty);
+        if dropped.is_some() {
             self.settle(core);
         }
         Ok(commit)
@@ -399,6 +397,7 @@ impl Space {
                 self.syncs.take_finding(core, &mut self.local, request, finding);
                 receipt.needs_turn = true;
             }
+            ToDevice::PayloadLost { tree, .. } => self.syncs.note_loss(core, &self.local, &self.stream, tree),
             ToDevice::Withheld { .. } | ToDevice::Lacked { .. } => {}
             message => {
                 if self.stream.receive(message, bytes, core.clock.now) {

@@ -88,7 +88,7 @@ impl Stream {
 
     /// Acts on a message whose steps have all been applied.
     fn finish(&mut self, core: &mut Core, local: &mut Local, Arrival { message, at, .. }: Arrival) -> Result<()> {
-        self.subscription().inbox.places = Default::default();
+        self.subscription().inbox.places.end_frame();
         match (&mut self.phase, message) {
             (_, ToDevice::Ended { why, .. }) => self.ended(core, local, why)?,
             (Phase::Opening(_), ToDevice::Started { types, .. }) => self.start(core, local, types),
@@ -160,7 +160,13 @@ fn apply(
                 core.store.prime(found);
             }
             let Subscription { line, inbox, .. } = &mut batch.following.subscription;
-            match inbox.places.clear_doubts(core, (batch.local, line), &ty, steps.as_slice(), setback)? {
+            match inbox.places.clear_doubts(
+                core,
+                (batch.local, line),
+                &ty,
+                (steps.as_slice(), &inbox.arrivals),
+                setback,
+            )? {
                 Next::Apply => {}
                 Next::WaitForNode => return Ok(Applied::Some),
                 Next::PassOver => {

@@ -1,10 +1,11 @@
 //! A frame of heads whose trees have brief names: one search of the index finds all its trees, in a job.
 
-use instep_model::{ChangeId, Heads, Prefix};
-use instep_store::{Foreseen, HeadsRun, HeadsWriter, StubRange};
+use bytes::Bytes;
+use instep_model::{ChangeId, Heads, Prefix, SpaceId, TypeName};
+use instep_store::{Foreseen, HeadsRun, HeadsWriter, StubRange, device::Store};
 use instep_wire::{BriefStubs, Told, TreeRef};
 
-use super::steps::Step;
+use super::steps::{Step, Steps};
 
 /// What such a job needs of the store.
 #[derive(Debug)]
@@ -46,6 +47,16 @@ impl Search {
         foreseen.extend(heads.iter().map(|&(place, _)| found.foresee(prefixes[place], Some(place))));
         (foreseen, run)
     }
+}
+
+/// What a batch of heads will probably come to, once its turn comes.
+pub(super) fn preview(store: &Store, space: SpaceId, ty: &TypeName, batch: &Bytes) -> Vec<Step> {
+    let Steps::Read(mut read) = Steps::read(space, ty.clone(), batch, None) else { return Vec::new() };
+    if let Some(brief) = &read.brief {
+        let own = store.stub_range(space, ty, range(brief, &read.steps));
+        Search { own, writer: None }.run(brief, &mut read.steps);
+    }
+    read.steps
 }
 
 /// Each head with the place of its tree among `prefixes`, of which some fit no name.

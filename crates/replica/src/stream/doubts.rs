@@ -19,18 +19,21 @@ use std::{
 
 use foldhash::{HashMap, HashSet};
 use instep_model::{ChangeId, Heads, TreeId, TypeName};
+use instep_rules::OpenOffers;
 use instep_store::{StoredChange, Stub};
-use instep_wire::{ToNode, Told, TreeRef, limits::LOCATED_CHANGES};
+use instep_wire::{ToDevice, ToNode, Told, TreeRef, limits::LOCATED_CHANGES};
 
-use super::{Line, steps::Step};
+use super::{Line, brief::preview, inbox::Arrival, steps::Step};
 use crate::{
     Result,
     core::Core,
-    outbox::{Descent, Local},
+    outbox::{Descent, Lane, Local, Seq},
 };
 
 /// One wait asks for this many of a batch's trees at most.
 const TREES_AHEAD: usize = 1024;
+/// It also asks for the frames behind, as far as they have this many bytes. Otherwise each would take a round trip.
+const BYTES_AHEAD: usize = 1 << 20;
 /// A tree's queued changes are saved parents first, so few are asked about beyond those that turn out to be covered.
 const FEW_QUEUED: usize = 16;
 
@@ -55,11 +58,16 @@ pub(super) enum Next {
     PassOver,
 }
 
-/// What the node has been asked about the batch that is being applied. A change that it lacks may come later, so the
-/// answers say nothing of later batches.
+/// What the node has been asked about the frames that were in the inbox at its first question. A change that it lacks may come
+/// later, so the answers say nothing of later frames.
 #[derive(Debug, Default)]
 pub(super) struct Places {
+    /// How many of those frames are left, and the number of the first write that was made after them.
+    frames: usize,
+    later_writes: Option<Seq>,
     asked: VecDeque<ChangeId>,
+    /// The same, as a set.
+    open: HashSet<ChangeId>,
     answered: HashMap<ChangeId, Option<u64>>,
 }
 
@@ -84,13 +92,21 @@ impl Places {
         !self.asked.is_empty()
     }
 
-    /// Gets the outbox ready for the first of `steps`.
+    /// Takes in that a frame has been applied.
+    pub fn end_frame(&mut self) {
+        self.frames = self.frames.saturating_sub(1);
+        if self.frames == 0 {
+            *self = Self::default();
+        }
+    }
+
+    /// Gets the outbox ready for the first of `steps`, which the `later` frames follow.
     pub fn clear_doubts(
         &mut self,
         core: &mut Core,
         (local, line): (&mut Local, &mut Line),
         ty: &TypeName,
-        steps: &[Step],
+        (steps, later): (&[Step], &VecDeque<Arrival>),
         setback: Setback,
     ) -> Result<Next> {
         let Some((stub, heads)) = doubtful_move(core, local, ty, &steps[0], setback)? else { return Ok(Next::Apply) };
@@ -100,6 +116,11 @@ impl Places {
         let finding = self.weigh(core, local, ty, &stub, &heads, setback);
         if !finding.unplaced.is_empty() {
             self.ask(core, (local, line), ty, steps, setback)?;
+            if self.frames == 0 {
+                self.frames = 1 + later.len();
+                self.later_writes = Some(local.outbox().next_seq(Lane::Local));
+                self.ask_ahead(core, (local, line), later)?;
+            }
             return Ok(Next::WaitForNode);
         }
         let tree = stub.id;
@@ -131,7 +152,7 @@ impl Places {
             local.refused().in_doubt(stub.id, core.config.map.era()).filter(|id| !self.answered.contains_key(id));
         finding.unplaced.extend(refused.take(LOCATED_CHANGES));
         let place_of = |id: ChangeId, finding: &mut Finding| {
-            let place = self.answered.get(&id);
+            let place = self.answered.get(&id).or(self.is_later_write(local, id).then_some(&None));
             finding.unplaced.extend(place.is_none().then_some(id));
             place.copied().flatten()
         };
@@ -218,6 +239,36 @@ impl Places {
         finding
     }
 
+    /// Whether this process has made an edit after the frames had come, so that they cannot cover it.
+    fn is_later_write(&self, local: &Local, id: ChangeId) -> bool {
+        let queued = local.outbox().find(&id).zip(self.later_writes);
+        queued.is_some_and(|((seq, queued), first)| {
+            seq >= first && queued.open_offers != OpenOffers::UNKNOWN && !queued.parents.has(&queued.tree.as_change())
+        })
+    }
+
+    /// Asks for the places that the `later` frames will need for trees with queued changes.
+    fn ask_ahead(
+        &mut self,
+        core: &mut Core,
+        (local, line): (&Local, &mut Line),
+        later: &VecDeque<Arrival>,
+    ) -> Result<()> {
+        let mut bytes = 0;
+        for arrival in later {
+            if let ToDevice::Feed { ty, batch, cursor, state, .. } = &arrival.message
+                && local.outbox().types.contains_key(ty)
+                && (!local.trees().selects(ty) || cursor.content.is_some() && state.is_some())
+                && !local.trees().has_expired(ty)
+                && bytes < BYTES_AHEAD
+            {
+                bytes += batch.len();
+                self.ask(core, (local, line), ty, &preview(&core.store, local.id(), ty, batch), Setback::None)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Asks for all the places that the next of `steps` need.
     fn ask(
         &mut self,
@@ -232,7 +283,7 @@ impl Places {
         for next in moves.take(TREES_AHEAD) {
             let (stub, heads) = next?;
             let unplaced = self.weigh(core, local, ty, &stub, &heads, setback).unplaced;
-            wanted.extend(unplaced.into_iter().map(|id| (stub.id, id)));
+            wanted.extend(unplaced.into_iter().filter(|id| self.open.insert(*id)).map(|id| (stub.id, id)));
         }
         for part in Vec::from_iter(wanted).chunks(LOCATED_CHANGES) {
             self.asked.extend(part.iter().map(|(_, id)| id));
@@ -249,6 +300,7 @@ impl Places {
             return Ok(false);
         }
         for (id, place) in self.asked.drain(..places.len()).zip(places) {
+            self.open.remove(&id);
             self.answered.insert(id, place);
             if place.is_none() && local.refused().changes.contains_key(&id) {
                 local.check_refusal(core, id, false)?;

@@ -55,6 +55,11 @@ impl Followed {
         self.token
     }
 
+    /// Whether nothing is fetched for now, because the feed has more to bring.
+    pub fn is_flowing(&self) -> bool {
+        self.content_flowing
+    }
+
     /// The trees that are known to be on their way, or about to be asked for.
     pub fn coming(&self) -> impl Iterator<Item = TreeId> {
         self.filler.trees()

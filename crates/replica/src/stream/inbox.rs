@@ -58,7 +58,7 @@ pub(super) struct Arrival {
 
 #[derive(Debug, Default)]
 pub(crate) struct Inbox {
-    arrivals: VecDeque<Arrival>,
+    pub(super) arrivals: VecDeque<Arrival>,
     bytes: usize,
     pub(super) places: Places,
     recent: RecentIds,

@@ -63,6 +63,11 @@ impl Barriers {
         self.wanted >= token
     }
 
+    /// The highest token that all types have passed.
+    pub fn passed(&self) -> u64 {
+        self.passed
+    }
+
     /// The time of the last call, unless it has passed.
     pub fn last_call(&self) -> Option<Now> {
         (self.passed < self.wanted).then_some(self.wanted_at)

@@ -58,6 +58,12 @@ impl LastStep {
         self.pause.get_or_insert(Pause { barrier: None, look: None, is_long: false });
     }
 
+    /// Begins a pause that lasts whatever it keeps back, since the link is known to be slower than the space.
+    pub fn hold(&mut self) {
+        self.highs = HIGHS;
+        self.begin();
+    }
+
     pub fn is_long(&self) -> bool {
         self.pause.as_ref().is_some_and(|pause| pause.is_long)
     }

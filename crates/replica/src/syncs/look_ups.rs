@@ -1,4 +1,4 @@
-//! Asking the node at once for the objects that the app names or has pinned, while the stream is behind.
+//! Asking the node at once for the objects that the app names or has pinned, while the stream is behind, or a barrier is late.
 //!
 //! The call's own barrier runs beside this. So a look-up can be dropped at any point, which costs only time.
 
@@ -35,6 +35,8 @@ const PATIENCE_LAGS: u32 = 4;
 const REPEATS: u32 = 2;
 /// The pause between two tries to store an answer.
 const RETRY: Duration = Duration::from_millis(50);
+/// A barrier is late once it has taken this long, and a few round trips.
+const LATE_BARRIER: Duration = Duration::from_secs(1);
 /// A return that takes longer than this, and a few round trips, has the pinned objects looked up.
 const SHORT_RETURN: Duration = Duration::from_millis(100);
 /// At most so many, which cost a node about as much as a minute's absence. A thin link has room for few beside its heads.
@@ -44,9 +46,26 @@ const THIN_RETURN_PINS: usize = 8;
 /// Numbers the app's calls.
 pub(super) type Call = u64;
 
+/// Up to whose heads an answer may take its object.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reach {
+    Index,
+    Node,
+}
+
+/// The calls for one object that have yet to pass.
+#[derive(Debug)]
+struct Awaited {
+    since: Now,
+    /// The last, and the token of its barrier.
+    call: Call,
+    token: u64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct LookUps {
     last_call: Call,
+    awaited: BTreeMap<TreeId, Awaited>,
     /// Objects for which nothing has been asked since their last call.
     fetched: VecDeque<TreeId>,
     pinned: VecDeque<TreeId>,
@@ -96,6 +115,8 @@ struct Storing {
     fetched: Fetched,
     payloads: Vec<PayloadKey>,
     retry_at: Now,
+    /// Whether it waits because its heads are out of [`Reach`].
+    is_held_up: bool,
 }
 
 /// How far a step has taken a look-up.
@@ -107,12 +128,27 @@ enum Step {
 
 impl LookUps {
     /// Takes in that the app waits for a barrier, and for which object if it has named one.
-    pub fn note_fetch(&mut self, tree: Option<TreeId>) -> Call {
-        if let Some(tree) = tree {
+    pub fn note_fetch(&mut self, tree: Option<TreeId>, token: u64, now: Now) -> Call {
+        self.last_call += 1;
+        if let Some(tree) = tree.filter(|tree| self.awaited.len() < REMEMBERED || self.awaited.contains_key(tree)) {
+            let since = self.awaited.get(&tree).map_or(now, |earlier| earlier.since);
+            self.awaited.insert(tree, Awaited { since, call: self.last_call, token });
             enqueue(&mut self.fetched, tree);
         }
-        self.last_call += 1;
         self.last_call
+    }
+
+    pub fn is_any_fetch_late(&self, core: &mut Core) -> bool {
+        let first = self.awaited.values().map(|awaited| awaited.since).min();
+        first.is_some_and(|since| core.clock.due(since + LATE_BARRIER + PATIENCE_LAGS * core.links.round_trip()))
+    }
+
+    /// Whether only the feed can bring an object that a call waits for.
+    pub fn is_any_fetch_held_up(&self) -> bool {
+        self.awaited.keys().any(|tree| match self.under_way.get(tree) {
+            Some(look_up) => matches!(look_up.stage, Stage::Storing(Storing { is_held_up: true, .. })),
+            None => !self.fetched.contains(tree),
+        })
     }
 
     pub fn note_pin(&mut self, tree: TreeId) {
@@ -127,7 +163,7 @@ impl LookUps {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.fetched.is_empty() && self.pinned.is_empty() && self.under_way.is_empty() && self.subscribed_at.is_none()
+        self.awaited.is_empty() && self.pinned.is_empty() && self.under_way.is_empty() && self.subscribed_at.is_none()
     }
 
     pub fn has_passed(&self, tree: TreeId, call: Call) -> bool {
@@ -148,21 +184,28 @@ impl LookUps {
         true
     }
 
-    /// Gives up all look-ups.
-    pub fn clear(&mut self, core: &mut Core, local: &mut Local) {
-        self.fetched.clear();
-        self.pinned.clear();
+    /// Gives up the look-ups for calls whose barriers the index has passed, up to this `token`.
+    pub fn forget_passed(&mut self, core: &mut Core, local: &mut Local, token: u64) {
+        for (tree, _) in Vec::from_iter(self.awaited.extract_if(.., |_, awaited| awaited.token <= token)) {
+            self.end(core, local, tree, Step::Dropped);
+        }
+        self.fetched.retain(|tree| self.awaited.contains_key(tree));
+    }
+
+    /// Gives up those that no call waits for.
+    pub fn forget_pins(&mut self, core: &mut Core, local: &mut Local) {
+        self.pinned.retain(|tree| self.awaited.contains_key(tree));
         self.subscribed_at = None;
-        while let Some((&tree, _)) = self.under_way.first_key_value() {
+        for tree in Vec::from_iter(self.under_way.keys().copied().filter(|tree| !self.awaited.contains_key(tree))) {
             self.end(core, local, tree, Step::Dropped);
         }
     }
 
     /// Stores what can be stored, and asks for what is next.
-    pub fn advance(&mut self, core: &mut Core, local: &mut Local, stream: &mut Stream) -> Result<()> {
+    pub fn advance(&mut self, core: &mut Core, local: &mut Local, stream: &mut Stream, reach: Reach) -> Result<()> {
         let Some(channel) = stream.channel() else { return Ok(()) };
         for tree in Vec::from_iter(self.under_way.keys().copied()) {
-            let step = self.store(core, local, stream, tree)?;
+            let step = self.store(core, local, stream, tree, reach)?;
             self.end(core, local, tree, step);
         }
         self.queue_pins(core, local.trees());
@@ -233,12 +276,24 @@ impl LookUps {
         self.end(core, local, tree, step);
     }
 
-    fn store(&mut self, core: &mut Core, local: &mut Local, stream: &Stream, tree: TreeId) -> Result<Step> {
+    fn store(
+        &mut self,
+        core: &mut Core,
+        local: &mut Local,
+        stream: &Stream,
+        tree: TreeId,
+        reach: Reach,
+    ) -> Result<Step> {
         let Some(UnderWay { stage, .. }) = self.under_way.get_mut(&tree) else { return Ok(Step::GoesOn) };
         if let Stage::Checking(ticket) = stage {
             match ticket.take() {
                 Some(Some(fetched)) => {
-                    *stage = Stage::Storing(Storing { fetched, payloads: Vec::new(), retry_at: Now::ZERO })
+                    *stage = Stage::Storing(Storing {
+                        fetched,
+                        payloads: Vec::new(),
+                        retry_at: Now::ZERO,
+                        is_held_up: false,
+                    })
                 }
                 Some(None) => return Ok(Step::Dropped),
                 None => core.clock.wake(core.clock.now + RETRY),
@@ -248,8 +303,11 @@ impl LookUps {
         if !core.clock.due(storing.retry_at) {
             return Ok(Step::GoesOn);
         }
+        storing.is_held_up = reach == Reach::Index
+            && !matches!(local.locate(core, tree), Ok((_, Some(stub))) if stub.known == storing.fetched.heads);
+        let may_download = self.awaited.contains_key(&tree) || local.trees().downloads().may_download(tree);
         let uptake = match core.room.level() {
-            Level::Content if core.is_blocked() => Uptake::NotYet,
+            Level::Content if core.is_blocked() || storing.is_held_up => Uptake::NotYet,
             Level::Content => local.take_fetched(core, &storing.fetched)?,
             _ => Uptake::Unfit,
         };
@@ -257,7 +315,7 @@ impl LookUps {
             Uptake::Covered => return Ok(Step::Passed),
             Uptake::Unfit => return Ok(Step::Dropped),
             Uptake::NotYet => {}
-            Uptake::NeedsPayloads(_) if !local.trees().downloads().may_download(tree) => return Ok(Step::Dropped),
+            Uptake::NeedsPayloads(_) if !may_download => return Ok(Step::Dropped),
             Uptake::NeedsPayloads(keys) => storing.download(core, stream, keys),
         }
         storing.retry_at = core.clock.now + RETRY;
@@ -278,6 +336,9 @@ impl LookUps {
             }
             self.passed.insert(tree, call);
             self.passes += 1;
+            if self.awaited.get(&tree).is_some_and(|awaited| awaited.call <= call) {
+                self.awaited.remove(&tree);
+            }
         } else if let Stage::Storing(Storing { fetched, payloads, .. }) = stage
             && !local.trees().wants(&fetched.ty, tree)
         {

@@ -7,6 +7,7 @@ mod deletions;
 mod echoes;
 mod last_step;
 mod look_ups;
+mod losses;
 mod owed;
 mod save_checks;
 mod sent_look_up;
@@ -22,8 +23,9 @@ use self::{
     barriers::Barriers,
     echoes::Echoes,
     last_step::{LastStep, Look},
-    look_ups::LookUps,
-    owed::Owed,
+    look_ups::{LookUps, Reach},
+    losses::Losses,
+    owed::{Backlog, Owed, Trend},
 };
 pub(crate) use self::{deletions::Deletions, save_checks::SaveChecks};
 use crate::{
@@ -55,10 +57,11 @@ struct Waiter {
     writes: Seq,
     owed: BTreeMap<TypeName, Owed>,
     looked_at: Now,
+    trend: Trend,
     content_told: bool,
     /// Whether its own writes have been seen to be saved.
     has_saved: bool,
-    /// Whether it has had all that it was owed, and lacks only the rest of what has come since.
+    /// Whether only a pause can end it: it has had all that it was owed, or never will while the feed goes on.
     is_closing: bool,
     denied: bool,
 }
@@ -78,6 +81,7 @@ pub(crate) struct Syncs {
     barriers: Barriers,
     look_ups: LookUps,
     echoes: Echoes,
+    losses: Losses,
 }
 
 /// # For the application
@@ -92,6 +96,7 @@ impl Syncs {
             writes: local.outbox().next_seq(Lane::Local),
             owed: BTreeMap::new(),
             looked_at: core.clock.now,
+            trend: Trend::default(),
             content_told: false,
             is_closing: false,
             has_saved: local.outbox().changes.is_empty(),
@@ -123,7 +128,8 @@ impl Syncs {
     /// A barrier for single objects, which the next turn asks for.
     pub fn ask_barrier(&mut self, core: &mut Core, stream: &Stream, object: Option<TreeId>) -> Barrier {
         core.clock.again();
-        self.barriers.ask(stream.next_token(), self.look_ups.note_fetch(object), core.clock.now)
+        let (token, now) = (stream.next_token(), core.clock.now);
+        self.barriers.ask(token, self.look_ups.note_fetch(object, token, now), now)
     }
 
     /// Has an object that has just been pinned looked up, if the stream is behind.
@@ -247,6 +253,16 @@ impl Syncs {
         self.look_ups.note_payload(key)
     }
 
+    /// Takes in that the cluster has lost a large payload of `object`, and tells the syncs that wait only for such.
+    pub fn note_loss(&mut self, core: &mut Core, local: &Local, stream: &Stream, object: TreeId) {
+        let Some(following) = stream.following().filter(|_| self.losses.note(core, local, object)) else { return };
+        for (&token, waiter) in &self.waiters {
+            if waiter.has_saved && waiter.barrier.is_some_and(|barrier| following.covers(barrier)) {
+                core.tell(Event::SyncStuck { space: local.id(), token, object });
+            }
+        }
+    }
+
     /// Asks for the barriers that are needed, and ends the syncs that can end with the open commit.
     pub fn advance(
         &mut self,
@@ -277,19 +293,20 @@ impl Syncs {
         Ok(())
     }
 
-    /// What is fetched may be a part of a batch, so a sync waits until the feed has brought it. Nothing is fetched once one has
-    /// its heads, or it might never end.
+    /// What is fetched may be a part of a batch, so a sync waits until the feed has brought it. In a pause the feed does not, so
+    /// nothing is taken then that goes beyond the index.
     fn look_up(&mut self, core: &mut Core, local: &mut Local, stream: &mut Stream) -> Result<()> {
         if self.look_ups.is_idle() {
             return Ok(());
         }
-        let has_heads = |waiter: &Waiter| {
-            waiter.is_closing || stream.following().zip(waiter.barrier).is_some_and(|(it, token)| it.covers(token))
-        };
-        if !stream.is_behind(core) {
-            self.look_ups.clear(core, local);
-        } else if !self.aftermath.is_held() && !self.waiters.values().any(has_heads) {
-            self.look_ups.advance(core, local, stream)?;
+        self.look_ups.forget_passed(core, local, self.barriers.passed());
+        let is_behind = stream.is_behind(core);
+        if !is_behind {
+            self.look_ups.forget_pins(core, local);
+        }
+        if !self.aftermath.is_held() && (is_behind || self.look_ups.is_any_fetch_late(core)) {
+            let reach = if self.last_step.pause.is_some() { Reach::Index } else { Reach::Node };
+            self.look_ups.advance(core, local, stream, reach)?;
         }
         Ok(())
     }
@@ -306,7 +323,7 @@ impl Syncs {
 
     /// Decides whether the feed is paused, for the syncs that have had what they were owed.
     fn steer_last_step(&mut self, core: &mut Core, trees: &Trees, stream: &Stream, supply: Supply<'_>) {
-        let Self { waiters, last_step, .. } = self;
+        let Self { waiters, last_step, look_ups, .. } = self;
         if !waiters.values().any(|waiter| waiter.is_closing) {
             *last_step = LastStep::default();
             return;
@@ -318,7 +335,8 @@ impl Syncs {
         else {
             return;
         };
-        let is_in_the_way = supply.withheld.is_some_and(|withheld| is_in_the_way(withheld, trees));
+        let is_in_the_way =
+            look_ups.is_any_fetch_held_up() || supply.withheld.is_some_and(|withheld| is_in_the_way(withheld, trees));
         if !following.is_level() {
             // A comparison, or a change of node or of a relay's owner, has moved a type on.
             pause.barrier = None;
@@ -401,6 +419,7 @@ impl Syncs {
             waiter.looked_at = core.clock.now;
         }
         let (mut content, mut all) = (writes_saved, following.covers(barrier));
+        let mut backlog = Backlog::default();
         for (ty, followed) in following.types() {
             let owed = waiter.owed.entry(ty.clone()).or_default();
             let is_current = followed.has_matched() && (has_beat || followed.token() >= barrier || ty.is_members());
@@ -412,17 +431,31 @@ impl Syncs {
                     owed.strike_off(core, trees, ty, followed.coming())?;
                 }
             }
+            if matches!(owed, Owed::Unlisted) || followed.is_flowing() && !matches!(owed, Owed::Nothing) {
+                backlog.trees += trees.pending(core, ty);
+                backlog.is_flowing |= followed.is_flowing();
+            }
             all &= matches!(owed, Owed::Nothing);
             content &= matches!(owed, Owed::Nothing) || !trees.selects(ty);
         }
         if content && !std::mem::replace(&mut waiter.content_told, true) {
             core.txn.tell_durably(Event::ContentSynced { space, token });
         }
-        if !content || !all || outbox.has_fetched() || outbox.changes.range(..waiter.writes).next().is_some() {
+        if !writes_saved || outbox.changes.range(..waiter.writes).next().is_some() {
+            return Ok(false);
+        }
+        if !all {
+            if following.covers(barrier) && waiter.trend.is_endless(backlog, &mut core.clock) {
+                waiter.is_closing = true;
+                self.last_step.hold();
+                core.clock.again();
+            }
             return Ok(false);
         }
         // It ends only with all types at one cut, and all the content for that, and so never on a part of a batch.
-        let is_whole = following.is_level() && following.types().keys().all(|ty| trees.pending(core, ty) == 0);
+        let is_whole = following.is_level()
+            && !outbox.has_fetched()
+            && following.types().keys().all(|ty| trees.pending(core, ty) == 0);
         if !is_whole {
             waiter.is_closing = true;
             if self.last_step.pause.is_none() {

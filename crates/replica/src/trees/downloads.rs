@@ -202,7 +202,7 @@ impl Downloads {
 
     /// Keeps a change that lacks only its large payload, and fetches that.
     pub(super) fn await_payload(&mut self, core: &mut Core, change: Change, key: &PayloadKey) {
-        if self.is_held && self.wanted.contains_key(&key.tree) {
+        if self.wanted.contains_key(&key.tree) {
             self.make_room_for(core, key);
         }
         if self.stash.keep(&key.ty, change, Some(key)) {
@@ -211,7 +211,7 @@ impl Downloads {
         }
     }
 
-    /// Gives up trees whose payloads are held, since those never make room by themselves. They are pulled again later.
+    /// Gives up other trees, since the feed takes whatever room comes free, and held payloads make none. They are pulled again later.
     fn make_room_for(&mut self, core: &mut Core, key: &PayloadKey) {
         while !self.stash.has_room_for_payload(&key.ty) {
             let Some(tree) = self.stash.trees_of(&key.ty).find(|tree| !self.wanted.contains_key(tree)) else { return };

@@ -22,6 +22,7 @@ mod homes;
 mod large_data;
 mod links;
 mod maps;
+mod moving_goals;
 mod names;
 mod old_content;
 mod old_heads;

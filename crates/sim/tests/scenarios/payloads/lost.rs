@@ -197,3 +197,21 @@ fn a_device_that_waits_for_a_lost_payload_says_that_it_is_not_arriving() {
     assert_eq!(world.status(office).problem, None);
     world.settle();
 }
+
+#[test]
+fn a_sync_is_told_of_a_lost_payload_once_it_has_all_else() {
+    let (mut world, space, owners) = cluster(Options::large(6));
+    let camera = world.join(space, &["photo"]);
+    let lost = crate::fill(&mut world, camera, "photo", 3, Some(20_000));
+    world.select(camera, &["order"]);
+    world.settle();
+    restore_without_payloads(&mut world, owners);
+    crate::fill(&mut world, camera, "order", 1, Some(5 * MB));
+
+    let office = world.join(space, &["photo", "order"]);
+    world.set_link(office, crate::link(1.0, 50));
+    world.start_sync(office).unwrap();
+    world.wait_until("the sync is told", secs(90), |world| world.sync_stuck_on(office).is_some());
+    assert!(world.sync_stuck_on(office).is_some_and(|object| lost.contains(&object)));
+    assert_eq!(world.status(office).counts.present, 1);
+}

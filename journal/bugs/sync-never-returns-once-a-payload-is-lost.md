@@ -1,0 +1,17 @@
+# `sync` never returns once a large payload is lost
+
+**Found by** a model testing suspected bugs.
+
+**Symptom.** A photo's change was shown, and then its author and its only other copy were lost. Every `sync` of a device that selects photos timed out, and nothing named the object.
+
+**Cause.** A node's "missing" means both "not yet" and "never", so the device went on asking.
+
+**Fix.** An owner that has found a payload lost says so beside that answer. A `sync` then fails with `not_held` and names the object. It first gives devices 10 s to bring the payload back, and gets everything else, since a command closes the device when its `sync` fails.
+
+A time-out on the device would need no new message, but could not tell a loss from an owner that is down.
+
+**Cost.** One optional message. It takes both a new node and a new device. The object stays pending until it is erased.
+
+**Left.** A device learns of about 1,000 such objects in a type at a time, so with more than that a `sync` still waits.
+
+**Tests.** `payloads::lost::a_sync_is_told…` in the simulator, and `sync_never_returns_once_an_unsaved_photo_is_lost`.
