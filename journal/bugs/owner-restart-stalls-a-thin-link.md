@@ -11,3 +11,5 @@
 **Tests.** `reads::heads::a_restart_of_the_owners_raises_no_question…` and the one after it, in `crates/replica`.
 
 **Open.** After a real restore the questions are needed, and such a link stalls in the same way until it holds for as long as one frame's questions take. Answers cannot simply be kept, since the next session may be with a node that has another order. `reads::heads::after_a_restore_the_heads…` is expected to fail: 708 of 2,000 heads arrive in twelve sessions of 10 s, and all do without the new era.
+
+**Tried.** Applying heads as their answers come gave 700, and was taken out. In that test each session brings about 58 heads, and its 27 KB fill the downlink. So the answers seem to wait behind later frames, which the next cut throws away.

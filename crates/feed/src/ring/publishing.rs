@@ -199,7 +199,8 @@ impl Ring {
         if self.has_new_members(turn.space) {
             let goal = turn.visit.origin()?.take_cut(turn.space, turn.now)?;
             while self.add(turn, draft, Audience::Selecting { place: MEMBERS }, &goal, frame_bytes)?.is_some() {}
-            self.members = (turn.space.types[MEMBERS].changed, self.trail.end() + draft.pieces.len() as u64);
+            let sent_to = turn.space.types[MEMBERS].changed.min(goal.offset);
+            self.members = (sent_to, self.trail.end() + draft.pieces.len() as u64);
         }
         if let Some(goal) = self.flushing.clone() {
             // Types take turns, so that a burst in one does not hold up the others.
