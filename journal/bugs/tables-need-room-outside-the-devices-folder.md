@@ -10,3 +10,7 @@
 It also tells a quota from other failed writes. An earlier fix had taken all of those for a full disk, so that an I/O error read as `storage_full`.
 
 **Test.** The case `table_needs_room_outside_the_devices_folder`.
+
+**What failed.** The first form needed the folder's path to be UTF-8, as a model testing the fix showed in `sorting.py`.
+
+**Cost.** A sort that does not fit fills the device's disk for a moment, and a write can then fail with `storage_full`.

@@ -165,7 +165,7 @@ impl Writer {
             let search = quoted(&schema::search_table(ty));
             self.connection.execute(&format!("INSERT INTO {search} ({search}) VALUES ('rebuild')"), [])?;
         }
-        self.connection.execute("VACUUM INTO ?", [file.to_str()])?;
+        self.connection.execute("VACUUM INTO CAST(? AS TEXT)", [file.as_os_str().as_encoded_bytes()])?;
         Ok(File::options().write(true).open(file)?.sync_all()?)
     }
 

@@ -67,7 +67,7 @@ fn temporary_name() -> Option<CString> {
     static NEXT: AtomicU64 = AtomicU64::new(0);
     let folder = TEMPORARY_FOLDER.with_borrow(Clone::clone)?;
     let mut paths = std::iter::repeat_with(|| folder.join(format!("rows.temporary-{}", NEXT.fetch_add(1, Relaxed))));
-    CString::new(paths.find(|path| !path.exists())?.to_str()?).ok()
+    CString::new(paths.find(|path| !path.exists())?.into_os_string().into_encoded_bytes()).ok()
 }
 
 unsafe extern "C" fn open(
