@@ -51,8 +51,10 @@ Three losses were left, and each was a decision that one owner or one command co
 | a rule beside a cutoff on an absent owner | both are [claimed](../docs/internals/claims.md#cutoffs-rules-and-grants), and each waits for the other's claim | hearing all three before the save, which stops every lift beside a dead owner and still leaves a window. Claims as rivals by rank: one owner's own edits would wait for each other |
 | an edit on an absent owner | no cutoff unless all three answer, if an edit could hold it back | not confirming that edit later, since the feed shows it anyway. A claim for each period that an owner writes in, which would let most expiries go on but is on the path of every write |
 | a cutoff from a device | taken only as a repeat | taken if its periods are as they were at the opening, which no restarted node knows, and another owner may be changing |
-| grants behind a refused cutoff | `cluster open` signs them afresh, from the signed edits. One that was later lowered is signed as a cap, so that the work under it stays valid | losing them, which refuses that work, and would now be common |
+| grants behind a refused cutoff | `cluster open` signs a copy of each, which replaces its original and the copies of what that replaces | losing them, which refuses the work under them. Signing each device's resulting role: a tester had a tablet that missed a promotion return first, and the promotion then did not replace that role |
 | more shown edits than a node keeps | the device is never told to give them up, and the space closes once to tell the operator | closing it at each call, from which there is no way out |
+
+Under `--even-if-edited`, the seal was at first left out unless a period from before the rule had objects. A tester's tablet filled one during the run, and lost 10 of 11. Now it is left out only once those periods are gone.
 
 An offer's later edits make no claims while an earlier one waits. Otherwise a sender that goes from owner to owner would hold itself up for ever.
 

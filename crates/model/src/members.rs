@@ -3,6 +3,8 @@
 //! An edit replaces only the edits that its author has seen, and names them. Of those that nothing replaces, the least
 //! role counts. So a revocation outranks even a grant that a restored cluster has lost, and gets back later.
 
+mod copies;
+
 use std::{
     cmp::{Reverse, max_by_key},
     collections::{BTreeMap, BTreeSet},
@@ -40,6 +42,30 @@ pub(crate) fn tagged(edits: &BTreeSet<ChangeId>, tag: EditTag) -> Option<ChangeI
 
 fn rank((generation, role): &SetRole) -> impl Ord + use<> {
     (*generation, Reverse(*role))
+}
+
+/// Puts devices in groups by what has been seen of them, and those in edits of at most so many `bytes`.
+fn pack(devices: BTreeSet<(Seen, DeviceId)>, bytes: usize) -> Vec<Vec<(Seen, Vec<DeviceId>)>> {
+    let (mut edits, mut room) = (Vec::<Vec<(Seen, Vec<DeviceId>)>>::new(), 0);
+    for (seen, device) in devices {
+        // Each of a group's two lists begins with its length.
+        let (device_bytes, group_bytes) = (size_of::<DeviceId>(), size_of_val(&*seen.0) + size_of::<SetRole>() + 4);
+        match edits.last_mut().and_then(|groups| groups.last_mut()) {
+            Some((last, devices)) if *last == seen && room >= device_bytes => devices.push(device),
+            _ => {
+                if room < group_bytes + device_bytes {
+                    edits.push(Vec::new());
+                    room = bytes;
+                }
+                if let Some(groups) = edits.last_mut() {
+                    groups.push((seen.clone(), vec![device]));
+                }
+                room -= group_bytes;
+            }
+        }
+        room -= device_bytes;
+    }
+    edits
 }
 
 /// The payload of a change to a membership tree, whose kind is [`Kind::Opaque`].
@@ -139,6 +165,9 @@ pub struct Members {
     retention: BTreeMap<TypeName, Retention>,
     is_deleted: bool,
     needs_upgrade: bool,
+    /// A device, a lost edit of its role, and a copy of that. Only whoever has applied the edits knows these.
+    #[serde(skip)]
+    copies: BTreeSet<(DeviceId, EditTag, EditTag)>,
 }
 
 impl Members {
@@ -159,6 +188,7 @@ impl Members {
             retention: BTreeMap::new(),
             is_deleted: false,
             needs_upgrade: false,
+            copies: BTreeSet::new(),
         }
     }
 
@@ -243,6 +273,7 @@ impl Members {
         let tag = tag_of(change.id());
         for (seen, devices) in groups {
             for device in devices {
+                self.note_copy(device, tag, &seen);
                 self.name_member(device, role).assign(tag, role, &seen);
             }
         }
@@ -252,6 +283,7 @@ impl Members {
         self.type_rights.insert(tag, rights);
         for (seen, devices) in groups {
             for device in devices {
+                self.note_copy(device, tag, &seen);
                 let member = self.name_member(device, Some(Role::Reader));
                 member.by_type.insert(tag);
                 member.assign(tag, Some(Role::Writer), &seen);
@@ -280,26 +312,7 @@ impl Members {
     fn groups(&self, devices: &[DeviceId], bytes: usize) -> Vec<Vec<(Seen, Vec<DeviceId>)>> {
         let seen = |member: &Member| (member.standing.iter().map(|(tag, _)| *tag).take(REPLACED).collect(), member.set);
         let seen = |device| -> Seen { self.members.get(device).map(seen).unwrap_or_default() };
-        let (mut edits, mut room) = (Vec::<Vec<(Seen, Vec<DeviceId>)>>::new(), 0);
-        for (seen, device) in BTreeSet::from_iter(devices.iter().map(|device| (seen(device), *device))) {
-            // Each of a group's two lists begins with its length.
-            let (device_bytes, group_bytes) = (size_of::<DeviceId>(), size_of_val(&*seen.0) + size_of::<SetRole>() + 4);
-            match edits.last_mut().and_then(|groups| groups.last_mut()) {
-                Some((last, devices)) if *last == seen && room >= device_bytes => devices.push(device),
-                _ => {
-                    if room < group_bytes + device_bytes {
-                        edits.push(Vec::new());
-                        room = bytes;
-                    }
-                    if let Some(groups) = edits.last_mut() {
-                        groups.push((seen.clone(), vec![device]));
-                    }
-                    room -= group_bytes;
-                }
-            }
-            room -= device_bytes;
-        }
-        edits
+        pack(BTreeSet::from_iter(devices.iter().map(|device| (seen(device), *device))), bytes)
     }
 
     /// The state of retention and of these devices alone, which is enough to grant or revoke them, but takes no more changes.
@@ -435,18 +448,6 @@ impl Members {
     /// Whether `device` now has all that the `grant` gives.
     pub fn holds(&self, device: &DeviceId, grant: &Grant) -> bool {
         self.grant(device).is_some_and(|present| grant.within(&present).within(grant) == grant.within(grant))
-    }
-
-    /// Whether it has had each of those rights at some time.
-    pub fn has_held(&self, device: &DeviceId, grant: &Grant) -> bool {
-        let has_been =
-            |role| *device == self.admin || self.members.get(device).is_some_and(|it| it.highest_ever >= Some(role));
-        match grant {
-            Grant::Role(role) => has_been(*role),
-            Grant::Types(TypeRights { types, create_only }) => {
-                has_been(Role::Reader) && types.union(create_only).all(|ty| self.ever_allowed(device, ty))
-            }
-        }
     }
 
     /// What people call `device`, after the time at which it got that label.

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::{Digest, Extension, Retention, TypeName};
+use instep_model::{Digest, Extension, Retention, RetentionRule, TypeName};
 use serde::{Deserialize, Serialize};
 
 /// Each period that one type had at the last look, by its end.
@@ -84,8 +84,9 @@ impl PeriodWatch {
 impl Expiry {
     /// Whether a write that has not been seen could hold back any of what expires. Only all three owners together can rule that out.
     pub fn rests_on_quiet(&self, retention: &Retention) -> bool {
-        let heeds_edits = retention.rule().is_none_or(|rule| !rule.even_if_edited);
-        self.expiring.iter().any(|end_ms| heeds_edits || retention.is_undated(*end_ms))
+        // A period from before the rule may be empty now, and get a new object at any moment.
+        let goes_by_age = |rule: RetentionRule| rule.even_if_edited && retention.cutoff_ms() >= Some(rule.since_ms);
+        self.expiring.iter().any(|end_ms| !retention.rule().is_some_and(goes_by_age) || retention.is_undated(*end_ms))
     }
 
     /// The edit that deletes what expires. If nothing does, there is still one in each period, which tells the time.

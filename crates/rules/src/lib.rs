@@ -39,6 +39,6 @@ pub use pact::{Facts, Kept, Pact, Pledged, Word};
 pub use refusal::OpenOffers;
 pub use release::Boot;
 pub use renewal::NewObject;
-pub use safeguards::{Readmission, Safeguard};
+pub use safeguards::Safeguard;
 pub use sides::{Side, Sides};
 pub use voting::Vote;

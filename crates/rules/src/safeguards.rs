@@ -1,7 +1,5 @@
 //! What has to be signed afresh of the lost edits that follow a refused [`Cutoff`](crate::Cutoff), and so cannot be logged.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use instep_model::{Change, DeviceId, Grant, Members, RetentionRule, Role, TypeName};
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +20,7 @@ pub enum Safeguard {
         /// `None` for no limit.
         rule: Option<RetentionRule>,
     },
-    /// The encoded body of a stranded edit. All are given if a [`Readmission`] follows from them.
+    /// The encoded body of a stranded edit. All are given if any is [to be copied](Safeguard::to_copy).
     Edit(Vec<u8>),
     /// A device has shown more edits than the node could keep, so the others may be incomplete.
     Unread,
@@ -53,7 +51,7 @@ impl Safeguard {
                 lacking.push(Self::Keep { ty: ty.clone(), rule });
             }
         }
-        if Readmission::of(members, stranded) != Readmission::default() {
+        if !Self::to_copy(members, stranded).is_empty() {
             lacking.extend(stranded.iter().map(|edit| {
                 let mut body = Vec::new();
                 edit.encode(&mut body);
@@ -62,43 +60,27 @@ impl Safeguard {
         }
         lacking
     }
-}
 
-/// The grants without which the work that was saved under stranded ones would be refused.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct Readmission {
-    /// Those that devices had for a while. They are signed as caps, which raise no role but make that work valid.
-    pub former: BTreeMap<Grant, BTreeSet<DeviceId>>,
-    /// Those that are to stand. They are signed last, in place of all others.
-    pub present: BTreeMap<Grant, BTreeSet<DeviceId>>,
-}
+    /// The `stranded` edits of roles that need [a copy](Members::copy), in the order for that. Their authors must be admins
+    /// still, since the operator may have revoked one.
+    pub fn to_copy<'a>(members: &Members, stranded: &[&'a Change]) -> Vec<&'a Change> {
+        let mut edits = Self::by_admins(members, stranded.iter().map(|edit| (*edit, edit.author)).collect());
+        edits.retain(|edit| !members.copy(edit).is_empty());
+        Members::in_order_of_replacing(edits)
+    }
 
-impl Readmission {
-    /// What `members` lack of those `stranded` edits whose authors are admins still. The operator may have revoked one since.
-    pub fn of(members: &Members, stranded: &[&Change]) -> Self {
-        let (mut whole, mut left, mut grants) = (members.clone(), stranded.to_vec(), Vec::new());
-        // One of them may have made another's author an admin.
+    /// Of some edits, each with the device that stands for it: those of present admins, and of the admins that these make.
+    pub fn by_admins<'a>(members: &Members, mut edits: Vec<(&'a Change, DeviceId)>) -> Vec<&'a Change> {
+        let (mut whole, mut counted) = (members.clone(), Vec::new());
         loop {
-            let valid = Vec::from_iter(left.extract_if(.., |edit| whole.role(&edit.author) == Some(Role::Admin)));
-            if valid.is_empty() {
-                break;
+            let more = Vec::from_iter(edits.extract_if(.., |(_, voucher)| whole.role(voucher) == Some(Role::Admin)));
+            if more.is_empty() {
+                return counted;
             }
-            for edit in valid {
+            for (edit, _) in more {
                 whole.apply(edit);
-                grants.extend(members.grants_in(edit));
+                counted.push(edit);
             }
         }
-        let mut readmission = Self::default();
-        for (device, grant) in grants {
-            let last = whole.grant(&device);
-            let is_former = !members.has_held(&device, &grant) && !whole.holds(&device, &grant);
-            if is_former {
-                readmission.former.entry(grant).or_default().insert(device);
-            }
-            if let Some(last) = last.filter(|last| is_former || !members.holds(&device, last)) {
-                readmission.present.entry(last).or_default().insert(device);
-            }
-        }
-        readmission
     }
 }

@@ -129,8 +129,11 @@ fn a_type_that_fails_is_named_and_holds_up_no_other() {
         let record = Record { ty: root.ty, nonce: Some(root.nonce), change: change.unwrap() };
         block_on(client.offer(space, &[record])).unwrap();
         let rule = Retention::default().edit(&ty, Some(3_600_000), even_if_edited, 1);
-        block_on(client.extend_by_all(space, &[rule, Extension::Seal { ty, now_ms: clock_ms(), end_ms: 1000 }]))
-            .unwrap();
+        let earlier = Extension::Expire { ty: ty.clone(), now_ms: 4_000_000, cutoff_ms: Some(500) };
+        block_on(
+            client.extend_by_all(space, &[rule, earlier, Extension::Seal { ty, now_ms: clock_ms(), end_ms: 1000 }]),
+        )
+        .unwrap();
     }
     drop(third);
     shell.fails(1, "cluster expire c --yes", "type \"alarm\": writes to its old objects wait");

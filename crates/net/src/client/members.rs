@@ -123,6 +123,27 @@ impl Client {
         Ok(self.edit(space, Members::new(space, self.map().admin), heads, devices, grant).await?.changes)
     }
 
+    /// Signs [copies](Members::copy) of lost `edits`, applies them to `members`, and returns them once they are saved.
+    pub async fn copy_edits(
+        &self,
+        space: SpaceId,
+        members: &mut Members,
+        edits: &[&Change],
+    ) -> Result<Vec<ChangeId>, ClientError> {
+        let (_, heads) = self.membership(space, &[]).await?;
+        let (mut parents, mut records) = (Heads::from_iter(heads.iter().copied().take(PARENTS)), Vec::new());
+        for edit in edits {
+            for (kind, payload) in members.copy(edit) {
+                let change = Change::sign(&self.key, members.tree(), parents, clock_ms(), kind, payload)?;
+                members.apply(&change);
+                parents = Heads::one(change.id());
+                records.push(Record { ty: TypeName::members(), nonce: None, change });
+            }
+        }
+        self.offer(space, &records).await?;
+        Ok(records.iter().map(|record| record.change.id()).collect())
+    }
+
     /// Gives devices labels of at most [`LABEL_BYTES`], and returns once that is saved.
     pub async fn set_labels(&self, space: SpaceId, labels: &[(DeviceId, String)]) -> Result<(), ClientError> {
         let (_, heads) = self.membership(space, &[]).await?;

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use instep_model::{
-    Deletion, DeviceId, Extension, Kind, NeededRights, OWNERS, Right, Role, SpaceId, limits::TYPES_PER_SPACE,
+    Deletion, DeviceId, Extension, Kind, Members, NeededRights, OWNERS, Right, Role, SpaceId, limits::TYPES_PER_SPACE,
 };
-use instep_rules::Contest;
+use instep_rules::{Contest, Safeguard};
 use instep_store::Result;
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
@@ -307,7 +307,19 @@ impl Intake {
                     Some(false) => {}
                 }
             }
-            match (retention::refusal(log, space, record, origin, clock_ms)?, origin) {
+            // Logged as it is, it would leave the copy of an earlier edit in force. So it is stranded too, until it has its own.
+            let is_stranded = |members: &Members| {
+                members.follows_a_copied_edit(&record.change)
+                    && !Safeguard::to_copy(members, &[&record.change]).is_empty()
+            };
+            let refusal = match origin {
+                Origin::BroughtBack(_) if record.ty.is_members() && is_stranded(&log.members(space)?.logged) => {
+                    self.stranded.note(conn, space, record, Some(record.change.author));
+                    Some(Refusal::NotDue)
+                }
+                _ => retention::refusal(log, space, record, origin, clock_ms)?,
+            };
+            match (refusal, origin) {
                 (None, _) => {}
                 // This node's clock may be the wrong one, and the device would give up all its later edits.
                 (Some(Refusal::AheadOfClock), Origin::BroughtBack(_)) => return Ok(Outcome::Now(Verdict::Unavailable)),

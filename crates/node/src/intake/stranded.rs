@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use instep_model::{Change, ChangeId, DeviceId, Extension, Members, Role, SpaceId};
+use instep_model::{Change, ChangeId, DeviceId, Extension, Members, SpaceId};
 use instep_rules::Safeguard;
 use instep_wire::{ConnId, Record};
 
@@ -26,24 +26,6 @@ struct Shown {
     cut_short: BTreeSet<ConnId>,
     /// Whether the space has been closed to tell the operator of that.
     has_told_of_cut: bool,
-}
-
-impl Shown {
-    /// The edits that present admins stand for, and those of the devices that these make admins.
-    fn by_admins(&self, members: &Members) -> Vec<&Change> {
-        let (mut whole, mut left, mut counted) = (members.clone(), Vec::from_iter(self.edits.values()), Vec::new());
-        loop {
-            let counts = |(_, voucher): &mut &(Change, DeviceId)| whole.role(voucher) == Some(Role::Admin);
-            let more = Vec::from_iter(left.extract_if(.., counts).map(|(edit, _)| edit));
-            if more.is_empty() {
-                return counted;
-            }
-            for edit in more {
-                whole.apply(edit);
-                counted.push(edit);
-            }
-        }
-    }
 }
 
 #[derive(Default)]
@@ -89,7 +71,8 @@ impl Stranded {
     pub(super) fn review(&mut self, conn: ConnId, space: SpaceId, members: &Members) -> bool {
         let shown = self.shown.entry(space).or_default();
         shown.conns.insert(conn);
-        let mut lacking = Safeguard::lacking(members, &shown.by_admins(members));
+        let edits = shown.edits.values().map(|(edit, voucher)| (edit, *voucher)).collect();
+        let mut lacking = Safeguard::lacking(members, &Safeguard::by_admins(members, edits));
         if !shown.cut_short.is_empty() {
             // An edit that was not read may have ended any of those grants.
             lacking.retain(|safeguard| !matches!(safeguard, Safeguard::Edit(_)));

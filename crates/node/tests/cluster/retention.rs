@@ -1,11 +1,11 @@
 //! Which rules, cutoffs and periods an owner takes. Its clock starts at 1970 here.
 
 use instep_model::{
-    Change, Extension, Grant, Members, Payload, RetentionRule, Role, Root, SecretKey, SpaceId, TypeName,
+    Change, Extension, Heads, Members, Payload, RetentionRule, Role, Root, SecretKey, SpaceId, TypeName,
     limits::TYPES_PER_SPACE,
 };
 use instep_node::{AdminReply, AdminRequest};
-use instep_rules::{Readmission, Safeguard};
+use instep_rules::Safeguard;
 use instep_wire::{Record, Refusal, Verdict};
 
 use crate::{
@@ -167,30 +167,49 @@ fn a_revocation_and_a_lift_behind_a_refused_cutoff_close_the_space_until_they_ar
 }
 
 #[test]
-fn grants_behind_a_refused_cutoff_close_the_space_until_all_work_under_them_is_valid() {
-    let mut operator = Operator::new();
-    let space = operator.space;
-    operator.cluster.run(seconds(5));
-    let cutoff = edit_after(&operator.last_edit, &expire(2000, Some(1000)));
-    let roles = [(21, Some(Role::Writer)), (21, None), (20, Some(Role::Writer))];
-    let fresh = roles.map(|(device, role)| operator.cluster.client.set_role(space, &key(device), role));
-    let shown = fresh.clone().map(|edit| child(&admin(), &cutoff, edit.change.payload.clone()));
-    operator.cluster.offer_as(&key(20), 0, space, &shown);
-    assert_eq!(operator.offer_as(&key(20), &cutoff), Verdict::Unavailable);
+fn a_lost_promotion_takes_effect_although_the_grant_before_it_was_copied_first() {
+    for has_expired_again in [false, true] {
+        let mut operator = Operator::new();
+        let (space, crew) = (operator.space, key(20));
+        operator.cluster.run(seconds(5));
+        let cutoff = edit_after(&operator.last_edit, &expire(2000, Some(1000)));
+        let [mut lost, mut copied] = [(); 2].map(|()| Members::new(space, admin().id()));
+        let mut edits = vec![cutoff.clone()];
+        for role in [Role::Reader, Role::Writer] {
+            let edit = child(&admin(), &edits[edits.len() - 1], lost.edits(&[crew.id()], Some(role))[0].payload());
+            lost.apply(&edit.change);
+            edits.push(edit.clone());
+            let (first_lacking, last_verdict) = if has_expired_again && role == Role::Writer {
+                assert_eq!(
+                    [operator.offer(&keep(1000)), operator.offer(&expire(3000, Some(1000)))],
+                    [Verdict::Saved; 2]
+                );
+                operator.cluster.save(0, space, &edits[..2]);
+                (&edit, Verdict::Saved)
+            } else {
+                operator.cluster.offer_as(&crew, 0, space, &edits[1..]);
+                (&cutoff, GIVE_IT_UP)
+            };
+            assert_eq!(operator.offer_as(&crew, first_lacking), Verdict::Unavailable);
 
-    let members = Members::new(space, admin().id());
-    let edits = Vec::from_iter(operator.safeguards().into_iter().filter_map(|safeguard| match safeguard {
-        Safeguard::Edit(body) => members.signed_edit(&body),
-        _ => None,
-    }));
-    let as_writer = |device| [(Grant::Role(Role::Writer), [key(device).id()].into())].into();
-    let expected = Readmission { former: as_writer(21), present: as_writer(20) };
-    assert_eq!(Readmission::of(&members, &Vec::from_iter(&edits)), expected);
-    for edit in &fresh {
-        assert_eq!(operator.offer_as(&admin(), edit), Verdict::Saved);
+            let shown = Vec::from_iter(operator.safeguards().into_iter().filter_map(|safeguard| match safeguard {
+                Safeguard::Edit(body) => copied.signed_edit(&body),
+                _ => None,
+            }));
+            assert_eq!(Safeguard::to_copy(&copied, &Vec::from_iter(&shown)), [&edit.change]);
+            for (kind, payload) in copied.copy(&edit.change) {
+                let parents = Heads::one(operator.last_edit.change.id());
+                let change = Change::sign(&admin(), copied.tree(), parents, 0, kind, payload).unwrap();
+                copied.apply(&change);
+                assert_eq!(operator.offer_as(&admin(), &Record { change, ..edit.clone() }), Verdict::Saved);
+            }
+            operator.cluster.open();
+            assert_eq!(operator.offer_as(&crew, first_lacking), last_verdict);
+            assert_eq!(copied.role(&crew.id()), Some(role));
+        }
+        let order = operator.cluster.client.create(&crew, space, 10);
+        assert_eq!(operator.offer_as(&crew, &order), Verdict::Saved);
     }
-    operator.cluster.open();
-    assert_eq!(operator.offer_as(&key(20), &cutoff), GIVE_IT_UP);
 }
 
 #[test]
@@ -198,12 +217,13 @@ fn a_grant_that_an_admin_has_only_shown_is_not_signed_afresh_once_that_is_revoke
     let mut operator = Operator::new();
     let space = operator.space;
     operator.cluster.run(seconds(5));
-    let roles = [(9, Some(Role::Admin)), (9, None), (20, Some(Role::Writer))];
-    let [promotion, revocation, grant] =
+    let roles = [(9, Some(Role::Admin)), (9, None)];
+    let [promotion, revocation] =
         roles.map(|(device, role)| operator.cluster.client.set_role(space, &key(device), role));
     let cutoff = edit_after(&promotion, &expire(2000, Some(1000)));
     assert_eq!(operator.offer_as(&admin(), &promotion), Verdict::Saved);
-    operator.offer_as(&key(9), &child(&key(9), &cutoff, grant.change.payload.clone()));
+    let grant = Members::new(space, admin().id()).edits(&[key(20).id()], Some(Role::Writer));
+    operator.offer_as(&key(9), &child(&key(9), &cutoff, grant[0].payload()));
     assert_eq!(operator.offer_as(&admin(), &revocation), Verdict::Saved);
     assert_eq!((operator.offer_as(&key(9), &cutoff), operator.safeguards()), (GIVE_IT_UP, Vec::new()));
 }

@@ -1,13 +1,13 @@
 //! Signing afresh the grants, revocations and longer keeps that devices cannot bring back, since they follow a refused cutoff.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use instep_backup::Intent;
-use instep_model::SpaceId;
+use instep_model::{Change, Members, SpaceId};
 use instep_net::{Client, ClusterFolder};
 use instep_node::{AdminReply, AdminRequest};
-use instep_rules::{Readmission, Safeguard};
+use instep_rules::Safeguard;
 
 use crate::operate::journal::JournalFolder;
 use crate::operate::survey::{ClusterClock, Survey, ask_each};
@@ -26,17 +26,18 @@ pub async fn sign_afresh(folder: &ClusterFolder, client: &Client, survey: &Surve
 }
 
 async fn sign_in(space: SpaceId, safeguards: Vec<Safeguard>, client: &Client, journal: &JournalFolder) -> Result<()> {
-    let members = match client.members(space).await {
+    let mut members = match client.members(space).await {
         Err(instep_net::ClientError::Deleted(_)) => return Ok(()),
         members => members?,
     };
-    let name = members.name().unwrap_or_default();
+    let name = &members.name().unwrap_or_default().to_owned();
     let edits = Vec::from_iter(safeguards.iter().filter_map(|safeguard| match safeguard {
         Safeguard::Edit(body) => members.signed_edit(body),
         _ => None,
     }));
     let edits = Vec::from_iter(&edits);
-    // An earlier run may have signed the grants, which the node's limits would then cut down.
+    copy_roles(space, &mut members, &edits, client, journal).await?;
+    // The node's limits are from before those copies, and would cut them down.
     let safeguards = if edits.is_empty() { safeguards } else { Safeguard::lacking(&members, &edits) };
     let mut limits = BTreeMap::<_, Vec<_>>::new();
     // The operator may have gone further while the space was closed.
@@ -67,16 +68,32 @@ async fn sign_in(space: SpaceId, safeguards: Vec<Safeguard>, client: &Client, jo
         note(format_args!("from a device: {verb} {} in {name:?} again", count(devices.len() as u64, "device")));
         journal.record(space, name, Intent::limit(devices, grant.as_ref()), changes)?;
     }
-    // The revocations have gone first, since a cap lets in a device that no edit names.
-    let Readmission { former, present } = Readmission::of(&members, &edits);
-    for (grant, devices) in former {
-        client.cap(space, &Vec::from_iter(devices), Some(&grant)).await?;
+    Ok(())
+}
+
+async fn copy_roles(
+    space: SpaceId,
+    members: &mut Members,
+    stranded: &[&Change],
+    client: &Client,
+    journal: &JournalFolder,
+) -> Result<()> {
+    let edits = Safeguard::to_copy(members, stranded);
+    let devices = BTreeSet::from_iter(edits.iter().flat_map(|edit| members.lacking(edit)));
+    let changes = client.copy_edits(space, members, &edits).await?;
+    let (name, mut by_grant) = (members.name().unwrap_or_default(), BTreeMap::<_, Vec<_>>::new());
+    for device in devices {
+        by_grant.entry(members.grant(&device)).or_default().push(device);
     }
-    for (grant, devices) in present {
-        let devices = Vec::from_iter(devices);
-        let changes = client.reinstate(space, &devices, &grant).await?.changes;
-        note(format_args!("from a device: made {} {grant} in {name:?} again", count(devices.len() as u64, "device")));
-        journal.record(space, name, Intent::reinstate(devices, &grant), changes)?;
+    for (grant, devices) in by_grant {
+        let whom = count(devices.len() as u64, "device");
+        let (done, intent) = match &grant {
+            Some(grant) => (format!("made {whom} {grant}"), Intent::reinstate(devices, grant)),
+            None => (format!("revoked {whom}"), Intent::limit(devices, None)),
+        };
+        note(format_args!("from a device: {done} in {name:?} again"));
+        // The last descends from all the others.
+        journal.record(space, name, intent, Vec::from_iter(changes.last().copied()))?;
     }
     Ok(())
 }

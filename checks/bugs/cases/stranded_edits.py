@@ -1,0 +1,72 @@
+"""Edits of the members that follow a cutoff which a restore has lost."""
+
+import shutil
+
+from cases.seals import _due_reading, _expire, _rebuild_and_restore
+from catalogue import Seen, case
+from processes import Device
+from rig import Rig
+from waits import need, say, waited
+
+
+def _back_up_and_expire(rig: Rig, tablet: Device) -> None:
+    _due_reading(rig, tablet, 4)
+    rig.instep("cluster", "backup", rig.cluster, rig.folder / "backup")
+    shutil.copytree(rig.cluster, rig.folder / "copy")
+    need(rig.is_control or "expired 1" in _expire(rig).out, "the reading expires")
+
+
+def _restore_with_the_old_folder(rig: Rig) -> None:
+    shutil.rmtree(rig.cluster)
+    (rig.folder / "copy").rename(rig.cluster)
+    _rebuild_and_restore(rig)
+
+
+def _come_back(rig: Rig, device: Device) -> None:
+    """The operator opens the cluster whenever it is closed."""
+
+    def open_and_sync() -> bool:
+        rig.attempt("cluster", "status", rig.cluster)
+        say(device.name, rig.attempt("cluster", "open", rig.cluster))
+        device.wake()
+        return device.syncs(3)
+
+    device.start()
+    waited(open_and_sync, 30)
+
+
+def _promotion(rig: Rig, is_stale_one_first: bool) -> tuple[int, str]:
+    """Gives how many of the crew's 5 orders are back, and its line among the members."""
+    rig.start()
+    stale = rig.device("stale")
+    _back_up_and_expire(rig, stale)
+    crew = rig.device("crew", role="reader")
+    stale.sync()
+    stale.stop()
+    rig.grant(rig.space, crew)
+    crew.sync()
+    orders = [crew.save("order", {"n": number})["id"] for number in range(5)]
+    crew.sync()
+    crew.stop()
+    _restore_with_the_old_folder(rig)
+    for device in (stale, crew) if is_stale_one_first else (crew, stale):
+        _come_back(rig, device)
+    newcomer = rig.device("newcomer")
+    waited(lambda: all(map(newcomer.has, orders)), 10)
+    say("the crew has", crew.status()["refused"], "refused changes")
+    members = rig.instep("space", "members", "yard", *rig.admin).splitlines()
+    return sum(map(newcomer.has, orders)), "".join(line for line in members if crew.id in line)
+
+
+@case(60)
+def saved_work_is_refused_if_a_tablet_that_missed_a_promotion_returns_first(rig: Rig) -> Seen:
+    """After an expiry a crew is enrolled as a reader, and then made a writer. In the control nothing has expired."""
+    back, member = _promotion(rig, is_stale_one_first=True)
+    return back < 5, f"{back} of 5 saved orders are back; the crew is now: {member}"
+
+
+@case(60)
+def tablet_that_missed_a_promotion_undoes_it(rig: Rig) -> Seen:
+    """The same, but that tablet returns last."""
+    back, member = _promotion(rig, is_stale_one_first=False)
+    return "writer" not in member, f"{back} of 5 saved orders are back; the crew is now: {member}"
