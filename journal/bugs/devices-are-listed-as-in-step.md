@@ -10,6 +10,7 @@
 
 **Wrong guess.** That a device widens until 3 s after its last page was *made*. At 256 kbit/s one page takes longer than that to send.
 
-**Left.** For the round trip between a new selection and its first request, a device still counts as in step. A space that a device has left holds its time back.
+**Left.** For the round trip between a new selection and its first request, a device still counts as in step. A space that a device has left holds its time back until it is revoked there, as a model testing the fix showed.
+Passing over spaces that have not seen it lately would call a device in step that cannot reach their owners. Nodes cannot tell the two apart, since a device may leave while offline, so the list keeps the time that is certain.
 
 **Test.** The cases `watching/…as_in_step`, `…dead_tablet_as_seen…` and `…still_listed…`.

@@ -11,11 +11,12 @@ The status counted only the copies that the ledger lists, and these were still i
 
 **Fix.** The status counts those too. Dropping them later would take a proof that the present owners have all of the copy, and a former owner need not even have a link to them.
 
-**Again.** A model testing suspected bugs showed an erased photo, an expired one and a deleted space staying there, after one clean stop during a move. The node's driver now asks the present owners for their status every 15 s, as the status page does,
-which 0.9.0 answers too. Once all three are current under the same map, the node drops its copy. If the space closes first, the copy may be the last, so it is listed and kept like a backup's.
+**Again.** A model testing suspected bugs showed an erased photo, an expired one and a deleted space staying there, after one clean stop during a move. The node's driver now asks the present owners for their status every 15 s, as the status page does.
+Once all three are current under the same map, the node drops its copy. If the space closes first, the copy may be the last, so it is listed and kept like a backup's.
 The first version forgot a node that is down from before such a loss until after the opening, which would have dropped the only copy. It now keeps all.
+A model testing the fix then showed the same for a node that was paused, and heard the owners before its peers. So each owner also names the losses that it knows of, and counts only if the node knows them all. That takes upgraded owners.
 Fetching the deletions themselves would also work beside a dead owner, but takes a log that follows a space without owning it.
 
 **Left.** The copy stays while an owner is away or lacks a payload. Quarantined logs and removed nodes keep theirs on purpose, since they may have the only copy of other changes.
 
-**Test.** `a_former_owner_that_was_away_keeps_and_counts_its_copy…`, two in `recovery::moved_spaces`, and the cases `suspected/a_former_owner_keeps_…`.
+**Test.** `a_former_owner_that_was_away_keeps_and_counts_its_copy…`, two in `recovery::moved_spaces`, and the cases `suspected/a_former_owner_keeps_…` and `last_copies/…`.

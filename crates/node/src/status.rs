@@ -369,6 +369,8 @@ pub enum AdminRequest {
         /// Whether it has succeeded. Otherwise it is about to begin.
         is_complete: bool,
     },
+    /// Answered by [`AdminReply::PastLosses`].
+    PastLosses,
 }
 
 /// The answer, in `ToDevice::Admin`.
@@ -395,6 +397,8 @@ pub enum AdminReply {
     HighestNode(NodeIndex),
     /// The devices for which an owner may have logged a grant that is not saved, as of the node's last quorum check.
     GrantsInDoubt(std::collections::BTreeSet<DeviceId>),
+    /// The losses that the node knows to have been opened, and the starts on empty disks that it knows of.
+    PastLosses(std::collections::BTreeSet<LossId>),
 }
 
 impl AdminRequest {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use instep_net::Client;
-use instep_survey::{Answer, Survey};
+use instep_node::{AdminReply, AdminRequest, OwnersWord};
+use instep_survey::{Answer, Survey, ask};
 
 use crate::inbox::Lane;
 use crate::links::Inboxes;
@@ -19,8 +20,15 @@ pub(crate) async fn keep_asking(client: Client, inboxes: Inboxes) {
         let look = serving::Input::Inspect(Box::new(move |node| drop(tell.send(node.saver.owners_to_ask()))));
         inboxes.serving.post(Lane::Devices, look);
         let survey = Survey::take_of(&client, told.await.unwrap_or_default()).await;
-        let answers = survey.nodes.into_values().filter_map(|(_, answer)| answer.ok());
-        let words = Vec::from_iter(answers.map(|Answer { status, spaces }| (status, spaces)));
+        let mut words = Vec::new();
+        for (node, answer) in survey.nodes.into_values() {
+            // A node of 0.9.0 refuses, and the copy then stays.
+            if let Ok(Answer { status, spaces }) = answer
+                && let Ok(AdminReply::PastLosses(past_losses)) = ask(&client, &node, &AdminRequest::PastLosses).await
+            {
+                words.push(OwnersWord { status, spaces, past_losses });
+            }
+        }
         if !words.is_empty() {
             inboxes.saving.post(Lane::Devices, saving::Input::OwnersWords(words));
         }

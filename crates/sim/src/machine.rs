@@ -378,8 +378,8 @@ impl World {
     pub fn tell_of_owners(&mut self, node: Host) {
         let asked = self.node(node).report().saver.owners_to_ask();
         let mut words =
-            Vec::from_iter(self.nodes.iter().filter_map(|it| self.try_node(*it)).map(|it| (it.status(), it.spaces())));
-        words.retain(|(status, _)| asked.iter().any(|owner| owner.index == status.index));
+            Vec::from_iter(self.nodes.iter().filter_map(|it| self.try_node(*it)).map(|it| it.report().word()));
+        words.retain(|word| asked.iter().any(|owner| owner.index == word.status.index));
         self.machines[node.0].call_process(|process| {
             if let Process::Node(node) = process {
                 node.hear_owners(&words);

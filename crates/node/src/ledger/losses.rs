@@ -237,6 +237,11 @@ impl Losses {
         other.opened.iter().copied().rfind(|loss| !seen.contains(loss))
     }
 
+    /// The losses that have been opened, and the empty starts.
+    pub fn past(&self) -> BTreeSet<LossId> {
+        self.opened.iter().chain(&self.empty_starts).copied().collect()
+    }
+
     /// Whether the other knows of a loss that has closed spaces and been opened, and this node has heard of neither.
     pub fn has_slept_through_a_loss(&self, other: &Self) -> bool {
         let known = BTreeSet::from_iter(self.opened.iter().copied().chain(self.closure.losses()));

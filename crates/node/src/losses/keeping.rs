@@ -21,8 +21,11 @@ fn unowned_spaces(log: &Log, ledger: &Ledger) -> Vec<SpaceId> {
 /// Call it before a peer's losses are merged. Nobody remembers which spaces an opened loss was for, so a former owner
 /// that has slept through one keeps all its old copies. A backup finds that out by [`Losses::missed`].
 pub(crate) fn keep_after_unseen_loss(log: &Log, ledger: &mut Ledger, theirs: &Losses) {
-    if ledger.losses.own.is_none() && ledger.losses.has_slept_through_a_loss(theirs) {
-        let spaces = unowned_spaces(log, ledger);
+    let has_slept = ledger.losses.has_slept_through_a_loss(theirs);
+    if ledger.losses.own.is_none() && (has_slept || !ledger.losses.closure().is_empty()) {
+        let mut spaces = unowned_spaces(log, ledger);
+        // After a pause, a closure and its opening can both come between two beats.
+        spaces.retain(|space| has_slept || ledger.is_closed(*space));
         ledger.kept_spaces.extend(spaces.into_iter().map(|space| (space, true)));
     }
 }

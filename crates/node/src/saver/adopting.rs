@@ -56,7 +56,7 @@ impl Saver {
     }
 
     /// The owners of the spaces whose old copies the node keeps only until it knows that they have them. Drivers ask each for
-    /// its status and spaces now and then, for [`Saver::hear_owners`].
+    /// its word now and then, for [`Saver::hear_owners`].
     pub fn owners_to_ask(&self) -> Vec<NodeInfo> {
         let spaces = former::awaiting_word(&self.log, &self.ledger);
         let owners = BTreeSet::from_iter(spaces.into_iter().flat_map(|space| self.ledger.place(space).owners()));

@@ -19,6 +19,7 @@ use crate::{
     map::{Lane, Placement},
     replication::Clearance,
     status::{AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Wait, WaitCause},
+    transition::former::OwnersWord,
 };
 
 const LONGEST_SEAL_MS: u64 = 10_000;
@@ -194,6 +195,11 @@ impl Report<'_> {
         }
     }
 
+    /// All that a former owner asks of it.
+    pub fn word(&self) -> OwnersWord {
+        OwnersWord { status: self.status(), spaces: self.spaces(), past_losses: self.saver.ledger.losses.past() }
+    }
+
     /// One space, if the node has it.
     pub fn space(&self, space: SpaceId) -> Option<SpaceStatus> {
         self.space_status(space, &self.feed.subscriptions())
@@ -298,7 +304,11 @@ impl Saver {
         let request = AdminRequest::read(request);
         let only_looks = matches!(
             request,
-            Ok(AdminRequest::Status | AdminRequest::Spaces | AdminRequest::LastSeen(_) | AdminRequest::Roster { .. })
+            Ok(AdminRequest::Status
+                | AdminRequest::Spaces
+                | AdminRequest::PastLosses
+                | AdminRequest::LastSeen(_)
+                | AdminRequest::Roster { .. })
         );
         let layout = &self.ledger.layout;
         let may_ask = id == layout.map.admin || only_looks && layout.index_of(&id).is_some();
@@ -313,6 +323,7 @@ impl Saver {
             Ok(AdminRequest::Status) => Ok(status(self)),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
             Ok(AdminRequest::Safeguards) => Ok(AdminReply::Safeguards(self.intake.stranded.safeguards.clone())),
+            Ok(AdminRequest::PastLosses) => Ok(AdminReply::PastLosses(self.ledger.losses.past())),
             Ok(AdminRequest::HighestNode) => Ok(AdminReply::HighestNode(self.ledger.highest_node)),
             Ok(_) if self.is_stuck() => Err("this node's disk does not answer; ask another".into()),
             Ok(AdminRequest::LastSeen(after)) => {

@@ -8,13 +8,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use instep_model::{NodeIndex, SpaceId};
 
 use crate::{
-    ledger::Ledger,
+    ledger::{Ledger, LossId},
     log::Log,
     status::{SpaceStatus, Status},
 };
 
 /// What a node has said of itself and its spaces.
-pub type OwnersWord = (Status, Vec<SpaceStatus>);
+pub struct OwnersWord {
+    /// Of itself.
+    pub status: Status,
+    /// Of its spaces.
+    pub spaces: Vec<SpaceStatus>,
+    /// See [`crate::AdminReply::PastLosses`]. It has to be asked last.
+    pub past_losses: BTreeSet<LossId>,
+}
 
 /// The former spaces that only wait for their owners' word.
 pub(crate) fn awaiting_word(log: &Log, ledger: &Ledger) -> BTreeSet<SpaceId> {
@@ -34,7 +41,11 @@ pub(crate) fn needless(log: &Log, ledger: &Ledger, words: &[OwnersWord]) -> BTre
         is_steady && !status.recovering && !status.has_loss && status.closure.is_empty()
     };
     let mut holders = BTreeMap::<_, BTreeSet<NodeIndex>>::new();
-    for (status, spaces) in words.iter().filter(|(status, _)| is_sound(status)) {
+    // An owner that knows of a further loss may lack what only this copy has. The node's peers will tell it of that.
+    let past = ledger.losses.past();
+    for OwnersWord { status, spaces, .. } in
+        words.iter().filter(|it| is_sound(&it.status) && it.past_losses.is_subset(&past))
+    {
         for space in spaces.iter().filter(|space| space.serving && space.lack.is_none() && !space.closed) {
             holders.entry(space.space).or_default().insert(status.index);
         }

@@ -54,20 +54,25 @@ impl Cluster {
     /// go after their records, which takes a few jobs.
     #[track_caller]
     pub fn assert_placed(&mut self, spaces: &[SpaceId], objects: u64) {
+        let has_payload = |it: &Self, node: usize, space: &SpaceId| {
+            it.machines[node].disk.files().iter().any(|(path, _)| path.contains(&space.to_string()))
+        };
+        let mut lingering = Vec::new();
         for space in spaces {
             assert_eq!(self.agree(*space), objects);
             for node in self.live() {
-                let has_payload = |it: &Self| {
-                    it.machines[node].disk.files().iter().any(|(path, _)| path.contains(&space.to_string()))
-                };
                 let is_owner = self.owners(*space).contains(&node);
                 let has_trees = self.node(node).store().types(*space).any(|(_, summary)| summary.trees > 0);
-                if !is_owner && has_payload(self) {
-                    self.run(seconds(5));
-                }
-                assert_eq!([has_payload(self), has_trees], [is_owner; 2], "node {node}");
+                assert_eq!(has_trees, is_owner, "node {node}");
+                assert!(!is_owner || has_payload(self, node, space), "node {node}");
+                lingering.extend((!is_owner && has_payload(self, node, space)).then_some((node, space)));
             }
         }
+        if !lingering.is_empty() {
+            self.run(seconds(5));
+        }
+        lingering.retain(|(node, space)| has_payload(self, *node, space));
+        assert_eq!(lingering, []);
     }
 }
 

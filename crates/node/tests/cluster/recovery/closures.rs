@@ -425,7 +425,7 @@ fn the_late_backup_of_a_node_in_the_map_brings_back_the_spaces_that_have_moved()
         let closure = cluster.status(0).closure;
         assert!(how == "never closed" || idle.iter().all(|space| !closure.closes(space)), "{how}");
         // No opening and no change of map takes them away.
-        let kept = cluster.status(1).kept_spaces;
+        let kept = Vec::from_iter(written.iter().copied().filter(|space| has_moved(&cluster, space)));
         cluster.open();
         cluster.grow_to(7);
         cluster.restore_kept_spaces();

@@ -41,7 +41,7 @@ impl Cluster {
     /// Tells node 1 what all the others have, as its driver would.
     fn tell_of_owners(&mut self) {
         self.run(seconds(5));
-        let words = [0, 2, 3].map(|node| (self.status(node), self.node(node).spaces()));
+        let words = [0, 2, 3].map(|node| self.node(node).report().word());
         self.machines[1].node.as_mut().unwrap().hear_owners(&words);
         self.run(seconds(10));
     }
@@ -128,24 +128,41 @@ fn a_former_owner_drops_its_copy_while_one_owner_is_cut_off() {
 
 #[test]
 fn a_former_owner_keeps_and_lists_its_copy_once_the_owners_have_lost_data() {
-    for is_away in [false, true] {
+    for how in ["running", "stopped", "paused"] {
         let (mut cluster, spaces) = with_moved_spaces();
         let backups = cluster.back_up();
-        if is_away {
-            cluster.stop(1);
+        cluster.run(seconds(5));
+        let sound_words = [0, 2, 3].map(|node| cluster.node(node).report().word());
+        match how {
+            "stopped" => cluster.stop(1),
+            "paused" => cluster.freeze(1),
+            _ => {}
         }
         cluster.restore(&[0, 2, 3], &backups);
         cluster.run(seconds(5));
-        cluster.open();
+        if how == "paused" {
+            let losses = cluster.status(0).closure.losses().collect();
+            cluster.ask(0, &admin(), &instep_node::AdminRequest::Open(losses));
+            cluster.run(seconds(5));
+            // In a larger cluster the owners would not wait for it, and could answer before any peer does.
+            let words = sound_words.map(|word| {
+                let past_losses = cluster.node(word.status.index.into()).report().word().past_losses;
+                instep_node::OwnersWord { past_losses, ..word }
+            });
+            cluster.thaw(1);
+            cluster.machines[1].node.as_mut().unwrap().hear_owners(&words);
+        } else {
+            cluster.open();
+        }
         cluster.run(seconds(5));
-        if is_away {
+        if how == "stopped" {
             cluster.start(1);
         }
         cluster.until_ready();
         cluster.open();
         cluster.tell_of_owners();
         let kept = cluster.status(1).kept_spaces;
-        assert!(spaces.iter().all(|space| kept.contains(space)), "away: {is_away}");
+        assert!(spaces.iter().all(|space| kept.contains(space)), "{how}");
     }
 }
 
