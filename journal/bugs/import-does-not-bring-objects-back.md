@@ -9,6 +9,9 @@
 **Fix.** `import --objects` does. It makes each object under a key, so it can be run again, leaves alone what the space still has, and replaces old ids in what it has made.
 It is not the default, since folders of files that are named by their hashes look the same.
 
+**What the first fix got wrong,** as a model testing it found. An export did not record an imported file's id or type, so the manual had one folder for each type, and orders lost their photos. `export --objects` now records both.
+An object that had been brought back and deleted again was reported as made, since its key gave the deleted one. The cases are in `exports`.
+
 A null in a first put was stored as `$null:FIELD`, which could remove a real field of that name from another first put. The name now has a hash of the row too.
 
 **Left.** Objects that the space still has keep the old ids of those that come back. A value of over 4 MiB fails the import before it begins.

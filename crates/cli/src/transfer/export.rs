@@ -50,6 +50,9 @@ pub struct Export {
     /// Only objects of this type [default: the selected types, and what is held of those on demand]
     #[arg(long = "type", short, value_name = "TYPE")]
     ty: Option<TypeName>,
+    /// Write imported files under their types and ids too, for `import --objects`
+    #[arg(long, conflicts_with = "records")]
+    objects: bool,
     /// Write each object's name in this field of its record, for `import --name-field`
     #[arg(long, value_name = "FIELD", conflicts_with = "folder")]
     name_field: Option<String>,
@@ -76,7 +79,7 @@ impl Action for Export {
             wanted = wanted.with_on_demand(&status);
         }
         let (report, text) = match (&self.folder, &self.records) {
-            (Some(folder), _) => to_folder(&wanted, folder)?,
+            (Some(folder), _) => to_folder(&wanted, folder, self.objects)?,
             (None, Some(file)) => to_records(&wanted, file, self.name_field.as_deref())?,
             (None, None) => unreachable!("the parser requires a folder or records"),
         };
@@ -114,7 +117,7 @@ fn may_displace(content: &Content) -> bool {
     FileLabel::path_of(content).is_some_and(|path| id_paths::id_in(&path).is_some())
 }
 
-fn to_folder(wanted: &Holdings, folder: &Path) -> Result<Summary> {
+fn to_folder(wanted: &Holdings, folder: &Path, all_by_id: bool) -> Result<Summary> {
     let mut may_any_displace = false;
     let check = |content: &Content| {
         may_any_displace |= may_displace(content);
@@ -134,7 +137,7 @@ fn to_folder(wanted: &Holdings, folder: &Path) -> Result<Summary> {
     let mut export = |content: &Content| {
         FileLabel::ensure_has_bytes(content)?;
         let id = content.id;
-        let label = FileLabel::path_of(content);
+        let label = FileLabel::path_of(content).filter(|_| !all_by_id);
         let unnamed = id_paths::path_by_id(content);
         let json = json_of(content).filter(|json| label.is_none() || !FileLabel::is_all_of(json));
         for (extension, text) in [(id_paths::JSON, json.map(str::trim)), (id_paths::NAME, content.name.as_deref())] {

@@ -129,29 +129,42 @@ impl Exported {
 
     /// Writes what the space lacks of it. Gives its id there, and whether anything was written.
     pub fn make(&self, space: &Space) -> Result<(TreeId, bool)> {
-        let hidden = ProgressBar::hidden();
-        let upload = |request, file| space.upload(request, Steady::new(File::open(file)?)?, &hidden);
-        let own_id = self.named_id(space).unwrap_or(self.id);
-        let is_new = !matches!(held(space, own_id)?, Held::Live(_));
-        let create = post(space, "/objects").query("type", &self.ty).query("key", format!("import of {}", self.id));
-        let id = match (&self.name, self.read_json()?, &self.bytes) {
-            _ if !is_new => own_id,
-            (None, Some(json), _) => write_patch(space, create, json)?.id,
-            (None, None, Some(file)) => upload(create, file)?.id,
+        let (mut id, mut has_written) = (self.named_id(space).unwrap_or(self.id), false);
+        let content = loop {
+            if let Held::Live(content) = held(space, id)? {
+                break content;
+            }
+            // That can be an object which an earlier import has made, and which has been deleted in its turn.
+            let successor = self.start_in_place_of(space, id)?;
+            ensure!(successor != id || !has_written, failure(Code::Deleted, "it has been deleted meanwhile"));
+            id = successor;
+            has_written = true;
+        };
+        if let Some(file) = self.bytes.as_ref().filter(|_| content.bytes.is_none()) {
+            upload(space, post(space, &format!("/objects/{id}/changes")), file)?;
+            has_written = true;
+        }
+        Ok((id, has_written))
+    }
+
+    /// Makes its first write, unless an earlier import has, and gives the id of the object that stands for the `old` one.
+    fn start_in_place_of(&self, space: &Space, old: TreeId) -> Result<TreeId> {
+        let create =
+            post(space, "/objects").query("type", &self.ty).query("key", format!("import of {} for {old}", self.id));
+        match (&self.name, self.read_json()?, &self.bytes) {
+            (None, Some(json), _) => Ok(write_patch(space, create, json)?.id),
+            (None, None, Some(file)) => Ok(upload(space, create, file)?.id),
             (name, row, _) => {
                 let (ty, name) = (Some(self.ty.to_string()), name.as_ref().map(|name| name.as_str().into()));
                 let writes = vec![BatchWrite { ty, name, patch: row.map(JsonText), ..BatchWrite::default() }];
-                space.client.write_json::<BatchWritten>(post(space, "/batch"), &Batch { writes })?;
-                own_id
+                space.client.write_json::<BatchWritten>(post(space, "/batch"), &Batch { writes }).map(|_| old)
             }
-        };
-        if let Some(file) = &self.bytes
-            && let Held::Live(Content { bytes: None, .. }) = held(space, id)?
-        {
-            return upload(post(space, &format!("/objects/{id}/changes")), file).map(|_| (id, true));
         }
-        Ok((id, is_new))
     }
+}
+
+fn upload(space: &Space, request: Request, file: &Path) -> Result<Written> {
+    space.upload(request, Steady::new(File::open(file)?)?, &ProgressBar::hidden())
 }
 
 /// Edits the object `id` so that its JSON has the `new_ids` wherever it has the old ones.
