@@ -142,12 +142,12 @@ impl View<'_> {
             && showing(&self.conflicts, path, part).is_empty()
     }
 
-    /// Whether an importer has put a row after another had gone past that, and has not come as far as that one.
-    fn has_lagging_importer(&self) -> bool {
+    /// Whether a side is of an importer that has put a row after another had gone past that, and has not come as far since.
+    fn has_lagging_side(&self, conflict: &Conflict) -> bool {
         let catches_up = |late: &Change, ahead: &Change| {
             self.held.iter().any(|it| it.past.contains(&late.id) && it.feed == ahead.feed)
         };
-        self.held.iter().any(|late| {
+        self.held.iter().filter(|it| conflict.values.iter().any(|side| side.change == it.id)).any(|late| {
             let is_ahead = |it: &&&Change| it.feed.len() > late.feed.len() && it.time_ms < late.time_ms;
             self.held.iter().filter(is_ahead).any(|ahead| !catches_up(late, ahead))
         })
@@ -183,7 +183,7 @@ impl View<'_> {
         assert!(!self.has_undone_an_edit(), "a repeated step has undone an edit in {}", self.story());
         let do_importers_agree = self.held.iter().all(|it| it.is_put()) && self.one_feed().is_some();
         assert!(
-            !do_importers_agree || self.has_lagging_importer() || self.conflicts.is_empty(),
+            !do_importers_agree || self.conflicts.iter().all(|it| self.has_lagging_side(it)),
             "importers that agree are in conflict in {}",
             self.story()
         );
