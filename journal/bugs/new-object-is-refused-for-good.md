@@ -8,6 +8,8 @@
 
 **Fix.** A retry first signs such an object again in the period of its creation, with its edits, payloads and key. `NewObject` in `crates/rules` says which: one that is too young to have been saved and expired, or that no node can have logged. So an old copy of a folder brings nothing back.
 
+**What the first fix got wrong,** as a model testing it found: old copies did, in three ways. It judged an object's age by today's `keep`, where a shorter one had expired it. It believed a stored final refusal, though another copy had renewed the object since. And it looked for such a renewal only if the write had a key. The cases are in `renewals`.
+
 | not chosen | why |
 |---|---|
 | cutoffs that spare the first period | replicas of 0.9.0 would disagree on what is dead |

@@ -232,8 +232,8 @@ impl Members {
             Extension::Retain { ty, rule, replaces } if ty.is_plain() => {
                 self.retention.entry(ty).or_default().set_rule(tag_of(change.id()), rule, replaces);
             }
-            Extension::Expire { ty, now_ms, .. } if ty.is_plain() => {
-                self.retention.entry(ty).or_default().tell_time(now_ms);
+            Extension::Expire { ty, now_ms, cutoff_ms } if ty.is_plain() => {
+                self.retention.entry(ty).or_default().tell_time(now_ms, cutoff_ms.is_some());
             }
             Extension::Seal { ty, now_ms, end_ms } if ty.is_plain() => {
                 self.retention.entry(ty).or_default().seal(now_ms, end_ms);

@@ -60,6 +60,12 @@ pub struct Retention {
     /// The earliest time at which any rule, standing or not, has allowed a cutoff.
     #[serde(skip)]
     first_due_ms: Option<u64>,
+    /// That of any rule, standing or not.
+    #[serde(skip)]
+    shortest_keep_ms: Option<u64>,
+    /// When the first cutoff was signed.
+    #[serde(skip)]
+    first_cut_ms: Option<u64>,
     /// The time and the end of the latest seal.
     #[serde(skip)]
     seal: Option<(u64, u64)>,
@@ -73,18 +79,22 @@ impl Retention {
         told_ms: 0,
         cutoff_ms: None,
         first_due_ms: None,
+        shortest_keep_ms: None,
+        first_cut_ms: None,
         seal: None,
     };
 
     pub(crate) fn set_rule(&mut self, tag: EditTag, rule: Option<RetentionRule>, replaces: Vec<EditTag>) {
         let due_ms = rule.map(|rule| rule.since_ms.saturating_add(rule.keep_ms));
         self.first_due_ms = self.first_due_ms.into_iter().chain(due_ms).min();
+        self.shortest_keep_ms = self.shortest_keep_ms.into_iter().chain(rule.map(|rule| rule.keep_ms)).min();
         self.replaced.extend(replaces);
         self.standing.insert((tag, rule));
         self.standing.retain(|(tag, _)| !self.replaced.contains(tag));
     }
 
-    pub(crate) fn tell_time(&mut self, now_ms: u64) {
+    pub(crate) fn tell_time(&mut self, now_ms: u64, cuts_off: bool) {
+        self.first_cut_ms = self.first_cut_ms.into_iter().chain(cuts_off.then_some(now_ms)).min();
         self.told_ms = self.told_ms.max(now_ms);
     }
 
@@ -147,6 +157,13 @@ impl Retention {
     /// Whether a cutoff has deleted this period of the type.
     pub fn has_expired(&self, period: &TypeName) -> bool {
         self.cutoff_ms.is_some_and(|cutoff_ms| period.period_end_ms() <= cutoff_ms)
+    }
+
+    /// Whether an object that was created at this time is old enough to have been saved and have expired: in this `period`,
+    /// or in that of its creation.
+    pub fn may_have_expired(&self, period: &TypeName, created_ms: u64) -> bool {
+        let cut_by_ms = self.first_cut_ms.filter(|_| period.is_plain()).unwrap_or(self.told_ms);
+        Some(created_ms) < self.cutoff_ms || created_ms.saturating_add(self.shortest_keep_ms.unwrap_or(0)) <= cut_by_ms
     }
 
     /// Whether new objects get a period in their roots. A named object's root cannot have one.

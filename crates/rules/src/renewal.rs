@@ -11,30 +11,22 @@ pub struct NewObject<'a> {
     pub period: &'a TypeName,
     /// The time in its key, or else that of its first change.
     pub created_ms: u64,
-    /// Whether a keyed write has made it. Another copy of the folder may have saved the same write.
-    pub is_keyed: bool,
-    /// Whether it is certain that no node has logged that change.
-    pub was_never_logged: bool,
+    /// Whether it is certain that no node has logged it, from this folder or from any copy, and under any id.
+    pub was_never_saved: bool,
 }
 
 impl NewObject<'_> {
     /// The period in which it is to be made again, if any, when the device's clock shows `clock_ms`.
     pub fn period_to_renew_in(&self, retention: &Retention, clock_ms: u64) -> Option<TypeName> {
-        let is_undated = retention.is_undated(self.period.period_end_ms());
-        // A key's time may have chosen the period of any object in its batch.
-        if !retention.has_expired(self.period) || self.is_keyed && !is_undated {
+        // Any other period has expired because its objects were old enough.
+        if !retention.has_expired(self.period) || !retention.is_undated(self.period.period_end_ms()) {
             return None;
         }
+        let is_too_young = !retention.may_have_expired(self.period, self.created_ms);
         match retention.rule() {
-            // No cutoff has been signed since it could have been due, so none has taken it.
-            Some(rule) if self.created_ms.saturating_add(rule.keep_ms) > retention.told_ms() => {
-                Some(self.period.in_period(rule.period_end_ms(self.created_ms)))
-                    .filter(|period| !retention.has_expired(period))
-            }
-            _ if is_undated && self.was_never_logged && !self.is_keyed => {
-                Some(retention.period_for(self.period, clock_ms))
-            }
-            _ => None,
+            // Every copy of the folder comes to this period, and so to the same object.
+            Some(rule) if is_too_young => Some(self.period.in_period(rule.period_end_ms(self.created_ms))),
+            _ => (is_too_young || self.was_never_saved).then(|| retention.period_for(self.period, clock_ms)),
         }
     }
 }

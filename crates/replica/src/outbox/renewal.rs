@@ -11,7 +11,7 @@ use std::{
     ops::Bound,
 };
 
-use instep_model::{ChangeId, Heads, Mark, Root, SpaceId, TreeId, Unsigned};
+use instep_model::{ChangeId, Heads, Root, SpaceId, TreeId, Unsigned};
 use instep_payload::Lease;
 use instep_rules::NewObject;
 use instep_wire::{PayloadKey, Record};
@@ -165,8 +165,8 @@ impl Local {
             return Ok(None);
         }
         let root_in = |ty| Root { space: self.id, ty, author: change.author, nonce };
-        let is_keyed = matches!(change.mark, Some(Mark::Operation(_)));
-        for original in core.store.periods(self.id, &period.plain()).filter(|_| is_keyed).cloned().map(root_in) {
+        // Another copy of the folder may have made the same keyed write, or have renewed this object.
+        for original in core.store.periods(self.id, &period.plain()).cloned().map(root_in) {
             if core.store.stub(self.id, &original.ty, original.id())?.is_some() {
                 return Ok(Some(original));
             }
@@ -175,8 +175,9 @@ impl Local {
         let object = NewObject {
             period,
             created_ms: key_ms.unwrap_or(change.time_ms),
-            is_keyed,
-            was_never_logged: self.refused.changes[&change.id()].ruling.is_final,
+            // Offers are counted only by the opening that has made the write, which is therefore no copy's.
+            was_never_saved: change.mark.is_none()
+                && self.refused.changes[&change.id()].ruling.open_offers.is_refusal_final(),
         };
         Ok(object.period_to_renew_in(self.trees.members().retention(period), renewal.clock_ms).map(root_in))
     }
