@@ -75,9 +75,9 @@ impl Layout {
         matches!(self.phase, Phase::Sealed { .. })
     }
 
-    /// Whether any change may have been withdrawn so far, which takes two versions.
-    pub fn may_follow_a_withdrawal(&self) -> bool {
-        self.origin().version > 2
+    /// Whether a change of map has ever ended or been withdrawn.
+    pub fn follows_a_change(&self) -> bool {
+        self.origin().version > 1
     }
 
     /// Whether a node may still have a space that an earlier change of map took from it. None has before the first change,

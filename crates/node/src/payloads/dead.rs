@@ -27,15 +27,13 @@ pub(super) struct Removal {
     again_at: Option<Now>,
     /// Whether the start has found a log that is set apart.
     has_old_logs: bool,
+    /// Whether payloads without any record could be removed at the last beat.
+    may_abandon: bool,
 }
 
 impl Removal {
-    pub fn new(log: &Log, ledger: &Ledger) -> Self {
-        Self {
-            again_at: ledger.layout.may_follow_a_withdrawal().then_some(Now::ZERO),
-            has_old_logs: !log.store.logs_set_apart().is_ok_and(|logs| logs.is_empty()),
-            ..Self::default()
-        }
+    pub fn new(log: &Log) -> Self {
+        Self { has_old_logs: !log.store.logs_set_apart().is_ok_and(|logs| logs.is_empty()), ..Self::default() }
     }
 }
 
@@ -67,14 +65,16 @@ fn remove_erased(files: &Files, sweep: &Sweep, log: &DurableLog, since: Option<u
     Ok(has_found_any)
 }
 
-/// Tells the spaces that a withdrawn change may have begun to copy here. Their payloads come ahead of their records.
-/// Any records may be in a log that has been set apart.
-fn abandoned_copies(log: &Log, ledger: &Ledger, has_old_logs: bool) -> impl Fn(SpaceId) -> bool + use<> {
-    let may_have_any = ledger.confirmed && ledger.layout.may_follow_a_withdrawal() && !has_old_logs;
-    let known = may_have_any.then(|| (ledger.clone(), &log.spaces() | &log.freeing.due.keys().copied().collect()));
+/// Tells the spaces of other nodes of which this one has payloads and no record, so that no deletion would reach them. A withdrawn
+/// change may have begun to copy them, or they have moved away while the node was losing its log.
+fn abandoned_copies(log: &Log, ledger: &Ledger, may_abandon: bool) -> impl Fn(SpaceId) -> bool + use<> {
+    let known = may_abandon.then(|| (ledger.clone(), &log.spaces() | &log.freeing.due.keys().copied().collect()));
     move |space| {
         known.as_ref().is_some_and(|(ledger, logged)| {
-            !ledger.place(space).is_holder(ledger.me()) && ledger.may_free(space) && !logged.contains(&space)
+            !ledger.place(space).is_holder(ledger.me())
+                && ledger.may_free(space)
+                && !ledger.kept_spaces.contains_key(&space)
+                && !logged.contains(&space)
         })
     }
 }
@@ -110,12 +110,19 @@ impl Payloads {
             }
         }
         let (deletions, left) = (log.store.deletions_mark(), log.freeing.needless_payloads());
-        let has_news = !left.is_subset(&removal.left) || deletions != removal.deletions;
+        // Their records may be in a log that has been set apart.
+        let may_abandon = ledger.confirmed
+            && ledger.layout.follows_a_change()
+            && !removal.has_old_logs
+            && !ledger.losses.may_hold_last_copies();
+        let has_news =
+            !left.is_subset(&removal.left) || deletions != removal.deletions || may_abandon && !removal.may_abandon;
+        removal.may_abandon = may_abandon;
         removal.left.clone_from(&left);
         if !has_news && removal.again_at.is_none_or(|at| now < at) {
             return;
         }
-        let is_abandoned = abandoned_copies(log, ledger, removal.has_old_logs);
+        let is_abandoned = abandoned_copies(log, ledger, may_abandon);
         // The sweep spares whatever is stored from now on, as when a space comes back.
         let (files, sweep, durable) = (self.files.clone(), self.files.sweep(), log.store.durable_log());
         let is_repeat = removal.again_at.is_some_and(|at| now >= at);
@@ -127,8 +134,7 @@ impl Payloads {
             Ok(remove_erased(&files, &sweep, &durable, since)? | of_types?)
         });
         ready.start(job);
-        let is_put_off = ledger.layout.may_follow_a_withdrawal() && ledger.losses.may_hold_last_copies();
-        let after_new = (has_news || is_put_off).then_some(now + PAUSE);
+        let after_new = has_news.then_some(now + PAUSE);
         removal.again_at = removal.again_at.filter(|_| !is_repeat).or(after_new);
         removal.deletions = deletions;
         removal.job = Some(ticket);

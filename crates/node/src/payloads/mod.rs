@@ -160,7 +160,7 @@ impl Payloads {
         Self {
             fetcher: Fetcher::new(files.clone()),
             files: files.clone(),
-            removal: Removal::new(log, ledger),
+            removal: Removal::new(log),
             roll: Roll::open(log),
             patrol: Patrol::new(files, config.scrub_trees_per_s),
             stocktaking: Some(Stocktaking::begin(ledger)),

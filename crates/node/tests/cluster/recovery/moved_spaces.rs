@@ -115,6 +115,20 @@ fn a_copy_that_is_dropped_on_its_owners_word_can_come_back() {
     }
 }
 
+#[test]
+fn a_former_owner_that_has_lost_its_log_removes_the_payloads_that_nothing_names() {
+    let (mut cluster, spaces) = with_moved_spaces();
+    cluster.run(seconds(2));
+    cluster.stop(1);
+    let disk = &cluster.machines[1].disk;
+    for (path, _) in disk.files().into_iter().filter(|(path, _)| path.starts_with("store/")) {
+        disk.shared().remove(&path).unwrap();
+    }
+    cluster.start(1);
+    cluster.until_ready();
+    cluster.assert_placed(&spaces, 5);
+}
+
 /// A known issue: no deletion reaches the copy meanwhile.
 #[test]
 #[should_panic(expected = "the old copies stay")]
