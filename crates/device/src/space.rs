@@ -256,7 +256,7 @@ impl Space {
                 Err(Error::ReadOnly) => None,
                 asked => asked?,
             };
-            match self.driver.finish(wait.ok_or(unknown)?, left.min(WANTED_POLL)) {
+            match self.driver.finish(wait.filter(|_| !timeout.is_zero()).ok_or(unknown)?, left.min(WANTED_POLL)) {
                 Ok(()) | Err(Error::TimedOut) if !left.is_zero() => {}
                 outcome => return outcome.and(Err(Error::TimedOut)),
             }

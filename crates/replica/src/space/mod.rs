@@ -317,6 +317,7 @@ impl Space {
         called_at: crate::Now,
     ) -> Result<bool> {
         let (ty, _) = self.local.locate(core, object)?;
+        self.save_checks.called_at = called_at.max(self.save_checks.called_at);
         let may_be_answered = self.syncs.hopeless_to(core, &self.stream) < Some(called_at);
         Ok(may_be_answered && self.save_checks.want(core, ty, object, change))
     }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use instep_model::{ChangeId, SpaceId, TreeId, TypeName};
-use instep_wire::{Channel, ToNode};
+use instep_wire::{Channel, Now, ToNode};
 
 use crate::{Event, core::Core, stream::Stream};
 
@@ -23,6 +23,8 @@ pub(crate) struct SaveChecks {
     /// The subscription on which the first of those has been asked.
     asked_on: Option<Channel>,
     in_vain: VecDeque<Question>,
+    /// The time of the last call that waits for one.
+    pub called_at: Now,
 }
 
 impl SaveChecks {
@@ -43,6 +45,7 @@ impl SaveChecks {
     /// Answers do not name their questions. So it asks only while no other is open, and the next answer is its own.
     pub fn ask(&mut self, core: &mut Core, stream: &mut Stream) {
         let Some(Question { ty, tree, change }) = self.waiting.front() else { return };
+        stream.recheck(core, self.called_at);
         if let Some(channel) = stream.channel().filter(|channel| !self.has_asked(*channel))
             && stream.following().is_some()
             && stream.inbox().is_some_and(|inbox| inbox.is_empty() || inbox.waits_since().is_some())
