@@ -24,3 +24,8 @@ A fault test is replaced only by one as strict. Models that had written none of 
 | `names::promises`, and `a_late_first_put…` | a lagging importer's put is a conflict | the first is **weaker,** and was not wrong. That is the cost of showing a put that lost unseen |
 | `a_gigabyte_resumes_in_bounded_memory…` | [one arena, and 80 MB](flaky-tests.md) | near enough as strict; 75 MB would match exactly. It no longer measures glibc's arenas |
 | `a_crowd_at_a_full_node…` | the crowd's key is first let into a space | as strict; it fails on 0.9.0 |
+| the cases after a crash in `cluster expire` | count a loss only if the new rule was in force, or demand the refusal first | sound; the second still fails on 0.9.0 |
+| the simulator's operator | opens again while it repeats lost edits | acceptable, but it cannot notice a needless closing in that time |
+| `assert_placed` | a former owner's payloads get 5 s to go | sound: the old form demanded the bug |
+| `the_late_backup_of_a_node_in_the_map…` | spaces that were passed on and freed need not close | slightly **weaker** than need be, since the node's own list excuses them |
+| `full_owner_with_an_unsaved_write…` | checks its set-up when the disks fill | as strict; it fails on 0.9.0 |

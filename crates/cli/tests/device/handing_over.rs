@@ -296,8 +296,8 @@ fn a_sync_whose_client_has_left_gives_up_its_thread() {
     // The object is present, so this has to wait for nothing but a place.
     let has_place = || {
         let began = std::time::Instant::now();
-        assert_eq!(api.call(&format!("POST /objects/{id}/fetch?timeout_ms=2000")).0.status(), 200);
-        began.elapsed().as_millis() < 2000
+        assert_eq!(api.call(&format!("POST /objects/{id}/fetch?timeout_ms=1000")).0.status(), 200);
+        began.elapsed().as_millis() < 1000
     };
     let waiting = Vec::from_iter((0..instep_api::limits::WAITERS).map(ask));
     wait_for("all places to be taken", || (!has_place()).then_some(()));
