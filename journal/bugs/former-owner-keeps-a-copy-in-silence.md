@@ -15,6 +15,7 @@ The status counted only the copies that the ledger lists, and these were still i
 Once all three are current under the same map, the node drops its copy. If the space closes first, the copy may be the last, so it is listed and kept like a backup's.
 The first version forgot a node that is down from before such a loss until after the opening, which would have dropped the only copy. It now keeps all.
 A model testing the fix then showed the same for a node that was paused, and heard the owners before its peers. So each owner also names the losses that it knows of, and counts only if the node knows them all. That takes upgraded owners.
+The same model showed it for a loss that the node had heard of under 0.9.0. So at its upgrade, a node keeps all its old copies if the cluster has ever been opened after a loss.
 Fetching the deletions themselves would also work beside a dead owner, but takes a log that follows a space without owning it.
 
 **Left.** The copy stays while an owner is away or lacks a payload. Quarantined logs and removed nodes keep theirs on purpose, since they may have the only copy of other changes.

@@ -76,3 +76,14 @@ def former_owner_that_reaches_the_owners_before_its_peers_drops_the_only_copy(ri
     former.pause()
     rig.firewall.part(former, [node for node in rig.nodes if node not in owners])
     return _returns_after_a_loss(rig, owners, photo, former.resume)
+
+
+@case(70)
+def former_owner_drops_the_only_copy_once_it_is_upgraded(rig: Rig) -> Seen:
+    """It runs 0.9.0 until after `open`."""
+    former = rig.init(12)[0]
+    former.program = rig.program.with_name("instep-0.9.0")
+    owners, photo = _move_off_a_stopped_node(rig)
+    _start_until_it_has_the_map(rig)
+    former.program = rig.program
+    return _returns_after_a_loss(rig, owners, photo, former.restart)

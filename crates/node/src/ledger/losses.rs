@@ -201,7 +201,16 @@ impl Losses {
     /// Up to 0.7.0 nothing recorded an opening, so any backup of that time may be from before one. So the upgrade counts as an
     /// opening, under one name for all nodes. Only a disk without a loss may note it, whatever a peer says of that disk.
     pub fn note_upgrade(&mut self) {
-        self.open(std::iter::once(LossId(0).beside(b"upgrade")));
+        self.open(std::iter::once(Self::upgrade()));
+    }
+
+    fn upgrade() -> LossId {
+        LossId(0).beside(b"upgrade")
+    }
+
+    /// Whether the cluster is known to have been opened after a loss.
+    pub fn has_lost_data(&self) -> bool {
+        self.opened.iter().any(|loss| *loss != Self::upgrade())
     }
 
     /// The empty starts that `me` knows of, once it has heard of other nodes.

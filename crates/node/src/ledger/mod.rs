@@ -104,6 +104,8 @@ pub(crate) struct Ledger {
     /// The spaces that this folder has brought from a backup and has not passed on, each with whether the cluster may need that copy.
     /// One that it may need is kept for as long as the folder is.
     pub kept_spaces: BTreeMap<SpaceId, bool>,
+    /// Whether those include each former space whose owners may have lost data since. Up to 0.9.0 they did not.
+    pub watches_former_spaces: bool,
     /// The spaces of which a log that was set apart has changes whose parents the owners lack, each with the number of such
     /// trees. A device or a later backup may bring those parents, so that log is kept.
     pub stranded: BTreeMap<SpaceId, u64>,
@@ -150,6 +152,7 @@ impl Ledger {
             old_keepers: BTreeSet::new(),
             leftovers: BTreeMap::new(),
             kept_spaces: BTreeMap::new(),
+            watches_former_spaces: false,
             stranded: BTreeMap::new(),
             floors: BTreeMap::new(),
             lost_payloads: BTreeMap::new(),

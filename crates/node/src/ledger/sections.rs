@@ -80,6 +80,7 @@ sections! {
         60 => ending,
         62 => claims,
         71 => highest_node,
+        73 => watches_former_spaces,
         75 => backups,
     }
     unstored {

@@ -20,9 +20,18 @@ pub(crate) struct Freeing {
     pub due: Arc<Departed>,
     /// Those whose large payloads no record names any more.
     pub done: Departed,
+    /// Those that were due when the disk had no room even to free their records.
+    given_way: Arc<Departed>,
 }
 
 impl Freeing {
+    /// Takes in a failure of the disk. If it has not a byte to spare, only the payloads' room lets the records go at all.
+    pub fn note_failure(&mut self, error: &instep_store::Error) {
+        if matches!(error, instep_store::Error::Full) {
+            self.given_way = self.due.clone();
+        }
+    }
+
     /// Whether some large payloads wait for the files that name them.
     pub fn awaits_packs(&self) -> bool {
         self.needless_payloads().len() < self.due.len()
@@ -30,7 +39,10 @@ impl Freeing {
 
     /// The spaces whose large payloads may go.
     pub fn needless_payloads(&self) -> BTreeSet<SpaceId> {
-        let needless = self.due.iter().filter(|(space, at)| self.done.get(space).unwrap_or(&0) == *at);
+        let needless = self
+            .due
+            .iter()
+            .filter(|(space, at)| self.done.get(space).max(self.given_way.get(space)).unwrap_or(&0) == *at);
         needless.map(|(space, _)| *space).collect()
     }
 }

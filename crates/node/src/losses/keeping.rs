@@ -33,6 +33,9 @@ pub(crate) fn keep_after_unseen_loss(log: &Log, ledger: &mut Ledger, theirs: &Lo
 /// Call it on the beat, and before the node's loss is forgotten.
 pub(crate) fn review(log: &Log, ledger: &mut Ledger, ready: &mut Ready, salvaged: Salvaged) {
     ledger.forget_dropped_leftovers();
+    if !std::mem::replace(&mut ledger.watches_former_spaces, true) && ledger.losses.has_lost_data() {
+        ledger.kept_spaces.extend(unowned_spaces(log, ledger).into_iter().map(|space| (space, true)));
+    }
     let may_list = ledger.losses.is_from_a_backup() || !ledger.losses.closure().is_empty() && !ledger.is_removed();
     if !may_list && ledger.kept_spaces.values().all(|is_needed| *is_needed) {
         return;

@@ -367,6 +367,7 @@ impl Saver {
         if !ready.is_held()
             && let Err(error) = log.note_departures(ledger)
         {
+            log.freeing.note_failure(&error);
             tracing::debug!(%error, "the room of spaces that have moved away has to wait");
         }
         if timers.is_disk_failing() {
@@ -374,6 +375,9 @@ impl Saver {
             self.payloads.files.release_reserve();
         }
         log.list_spaces_to_free(ledger);
+        if let Some(error) = timers.disk_error() {
+            log.freeing.note_failure(error);
+        }
         self.payloads.on_beat(log, ledger, ready, replication, now);
         self.replies.append(self.payloads.appeal(log, ledger, replication, &self.devices, now));
         // A device should not wait here for what this node cannot finish. A repeat elsewhere does no harm.

@@ -163,6 +163,7 @@ impl Packing {
                 self.closed_end = None;
             }
             Err(error) => {
+                log.freeing.note_failure(&error);
                 self.complain(&error);
                 self.closed_end = None;
             }

@@ -26,7 +26,7 @@ pub struct OwnersWord {
 /// The former spaces that only wait for their owners' word.
 pub(crate) fn awaiting_word(log: &Log, ledger: &Ledger) -> BTreeSet<SpaceId> {
     let is_at_rest = ledger.confirmed && ledger.layout.extra_lane().is_none() && ledger.owed.is_empty();
-    if !is_at_rest || ledger.is_removed() || ledger.losses.may_hold_last_copies() {
+    if !is_at_rest || !ledger.watches_former_spaces || ledger.is_removed() || ledger.losses.may_hold_last_copies() {
         return BTreeSet::new();
     }
     let is_former =
