@@ -12,7 +12,9 @@ already full, since no run would commit it. So payloads leave some room, and a r
 **Wrong guess.** That first fix took payloads for all that can fill a disk. A second tester filled it with small changes, and no run committed the
 deletion. So changes leave that room too, and a run that finds none makes a pass that keeps only new members and purges, and moves no cut.
 
-**Cost.** Up to 64 MiB stay free, and while the disk is full each run receives its whole backlog. **Left:** if another program or a quota leaves no byte
-free, and no payload is due, there is no room for a new catalog. On a small disk, the live part of a pack may not fit beside it.
+**Cost.** Up to 64 MiB stay free, and while the disk is full each run receives its whole backlog.
+
+**Another program can take that room.** There was then none for a new catalog, and nothing was freed. So a backup holds a file
+as large as its largest pack and two catalogs, which it gives up for the time of such a pruning.
 
 **Tests.** `backups::a_backup_whose_disk_is_full…` and `…full_of_small_changes…`, and the cases `…never_gives_up_deleted_data` and in `full_backups.py`.

@@ -8,7 +8,7 @@
 
 **Fix, of a part.** For two minutes after a space is opened, an owner answers `Contested` to new first puts in create-only types. Those that are brought back go first. A full writer of the type could already bring back a displaced put, which then shows as a conflict.
 
-**What is left.** A sign-off still loses if only its author or readers hold it, and they return after those two minutes and after a rival. An owner that restarts forgets the wait. The work of a writer whose grant has shrunk still comes back only through a full writer.
+**What that left.** A sign-off still lost if only its author or readers hold it, and they return after those two minutes and after a rival. An owner that restarts forgets the wait. The work of a writer whose grant has shrunk still comes back only through a full writer.
 
 The restored cluster has the same inputs in two stories. In one, the change was saved and lost. In the other, its author signs it today, with yesterday's time. So each rule that takes the first lets a device exceed its rights in the second, unless there is evidence from the time of saving.
 
@@ -18,8 +18,23 @@ The restored cluster has the same inputs in two stories. In one, the change was 
 | trust it only in restored spaces, for a while | a demoted device could then write after each restore, and a create-only one could alter sign-offs |
 | trust a reader that passes it on | a reader with a former writer's key could write |
 | keep the author's heads in the journal when its grant shrinks | that takes a search of the log by author, and does nothing for names |
-| a receipt, signed by a node, that the device keeps with each saved change | this is sound, and is the way on. It needs a new format of the devices' stores, and a signature for each save |
+| a code under a secret of the cluster | new nodes after a rebuild have no secret of the old ones |
+| a proof that the device asks for once its grant shrinks | the grant can shrink while it is away, or after the loss |
+| one signature a second for each connection | a device that saves and goes offline has none |
+
+**Fix of the rest.** An owner signs the ids that it calls saved, and the signatures come with the verdicts. The device stores them, and shows one only when a change that it brings back is refused. The node then takes that change as if a full writer had passed it on.
+
+A proof does not outrank a revocation, and does not count for an admin's edits, since the old nodes of a rebuilt cluster can go on signing.
+
+The two minutes stay. Without them both puts are saved, and a saved sign-off gains a rival. They are also all that devices of 0.9.0 have.
+
+**Wrong guess.** Proofs were first kept by size alone. A test of retention then found 200 kB of them left after their objects had expired. They now go with their periods.
+
+**What is left.** Only the device that got the verdict has a proof. So work that only readers hold is still refused. So is a change whose verdict was lost and that the feed showed, one saved on a nearly full disk or by 0.9.0, and one whose node has since been replaced.
+For readers, every frame of the feed would need a signature, and every device would have to store those.
 
 **Cost.** Named objects of create-only types are not saved for two minutes after `cluster open`. Other writes go on.
 
-**Test.** `rights::after_a_restore_a_saved_signoff_has_a_head_start…` in the simulator. The case `saved_work_of_a_writer_that_was_given_other_types_does_not_come_back` still shows the rest.
+**Cost of proofs.** A message of verdicts grows by 67 bytes, and takes a signature on the saving thread. A device stores about 150 bytes for a single save, and up to 8 MiB in a space.
+
+**Test.** `rights::after_a_restore_a_saved_signoff_has_a_head_start…` in the simulator. `rights::saved_work_comes_back…` and `a_saved_signoff_comes_back…` there. The cases `saved_work_of_a_writer_that_was_given_other_types…` and `a_saved_sign_off_whose_holders_return_late…`.

@@ -14,6 +14,9 @@ const TOLERANCE_MS: u64 = 60_000;
 /// Once most nodes are this close to this machine's clock, so is their median, and the others are not waited for.
 const CLOSE_MS: u64 = 1000;
 
+/// Whatever is dated by the later clock of a tie may be kept so much too long.
+const LONGEST_TIE_MS: u64 = 24 * 3_600_000;
+
 /// Why the time is not known.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum ClockError {
@@ -38,6 +41,24 @@ pub struct ClusterClock {
 impl ClusterClock {
     /// Asks the nodes, with any key. It fails unless two answer, and this machine's clock is within a minute of their median.
     pub async fn read(client: &Client) -> Result<Self, ClockError> {
+        let (own, starts_ms) = Self::ask_nodes(client).await;
+        Ok(Self { start_ms: checked_median(starts_ms, own.start_ms)?, ..own })
+    }
+
+    /// [`ClusterClock::read`] for work that may go on while half of the nodes dispute this machine's clock. It then gives the
+    /// later of the two times, with the dispute. Nothing may be deleted by that.
+    pub async fn read_latest(client: &Client) -> Result<(Self, Option<ClockError>), ClockError> {
+        let (own, starts_ms) = Self::ask_nodes(client).await;
+        Ok(match checked_median(starts_ms.clone(), own.start_ms) {
+            Ok(start_ms) => (Self { start_ms, ..own }, None),
+            Err(dispute) => {
+                (Self { start_ms: later_of_a_tie(starts_ms, own.start_ms).ok_or(dispute)?, ..own }, Some(dispute))
+            }
+        })
+    }
+
+    /// This machine's clock, and the time by each node's when that was read.
+    async fn ask_nodes(client: &Client) -> (Self, Vec<u64>) {
         let map = client.map();
         let own = Self { start: Instant::now(), start_ms: clock_ms() };
         let questions = map.nodes.iter().map(|node| ask(client, node, &AdminRequest::Clock));
@@ -57,7 +78,7 @@ impl ClusterClock {
         while starts_ms.len() < answers.min(2) {
             starts_ms.push(own.start_ms);
         }
-        Ok(Self { start_ms: checked_median(starts_ms, own.start_ms)?, ..own })
+        (own, starts_ms)
     }
 
     /// The time, in milliseconds since 1970.
@@ -84,6 +105,28 @@ fn checked_median(mut times_ms: Vec<u64>, own_ms: u64) -> Result<u64, ClockError
         Err(ClockError::Behind(Duration::from_millis(later_ms - own_ms)))
     } else {
         Ok(earlier_ms)
+    }
+}
+
+/// The later of the two clocks in the middle, if `own_ms` is near either.
+fn later_of_a_tie(mut times_ms: Vec<u64>, own_ms: u64) -> Option<u64> {
+    times_ms.sort_unstable();
+    let middle = times_ms.len() / 2;
+    let (earlier_ms, later_ms) = (times_ms[middle.checked_sub(1)?], times_ms[middle]);
+    let is_tie =
+        times_ms.len().is_multiple_of(2) && own_ms.abs_diff(earlier_ms).min(own_ms.abs_diff(later_ms)) <= TOLERANCE_MS;
+    (is_tie && later_ms - earlier_ms <= LONGEST_TIE_MS).then_some(later_ms)
+}
+
+#[test]
+fn a_tie_goes_to_the_later_clock_unless_this_machine_is_near_neither_or_they_are_days_apart() {
+    let [right, fast, far] = [3_600_000, 7_200_000, 900_000_000];
+    assert_eq!(later_of_a_tie(vec![fast, right], right), Some(fast));
+    assert_eq!(later_of_a_tie(vec![fast, right], fast), Some(fast));
+    for (times_ms, own_ms) in
+        [(vec![fast, right], far), (vec![far, right], right), (vec![right, fast, fast], right), (vec![right], right)]
+    {
+        assert_eq!(later_of_a_tie(times_ms, own_ms), None);
     }
 }
 

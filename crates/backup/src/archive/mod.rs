@@ -8,6 +8,7 @@ mod lost_payloads;
 mod pack;
 mod pruning;
 mod reading;
+mod reserve;
 mod sealed;
 mod spares;
 

@@ -126,6 +126,7 @@ pub fn back_up(
 ) -> Result<BackedUp> {
     let last_run_ms = archive.catalog.run.time_ms;
     let mut outcome = Backup::new(network, archive, spaces, options)?.run(watch)?;
+    archive.keep_reserve();
     // This can take long, so it must not stand in the way of what is new.
     if !options.is_full {
         outcome.damage = archive.scrub_share(last_run_ms)?;

@@ -59,11 +59,17 @@ impl Attempts<'_> {
             outcome => outcome?,
         }
         let (mut archive, _) = self.start_afresh()?;
-        archive.prune(self.now_ms(), self.undo, BTreeSet::new())
+        let pruned = archive.prune(self.now_ms(), self.undo, BTreeSet::new());
+        // Otherwise the run that follows needs the room, and takes it back.
+        if !pruned.as_ref().is_ok_and(|pruned| pruned.changes + pruned.payloads > 0) {
+            archive.keep_reserve();
+        }
+        pruned
     }
 
     fn take_deletions(&mut self) -> Result<()> {
         let (mut archive, options) = self.start_afresh()?;
+        archive.release_reserve()?;
         archive.remove_unlisted_packs()?;
         take_deletions(self.network, &mut archive, self.spaces, &options)
     }

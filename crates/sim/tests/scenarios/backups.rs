@@ -353,7 +353,8 @@ fn deleted_data_leaves_the_backup_after_the_time_to_undo_it_although_that_is_kil
         prune(&dest, 8);
         dest.power_loss();
         assert_eq!(world.changes_in_backup(&dest).len(), 3, "only the edits of the members stay");
-        assert!(dest.used_bytes() < 2000, "{:?}", dest.files());
+        let least_reserve = 64 << 10;
+        assert!(dest.used_bytes() - least_reserve < 2000, "{:?}", dest.files());
         if outcome.is_ok() {
             break;
         }
@@ -489,15 +490,14 @@ fn a_backup_that_is_full_of_small_changes_takes_each_erasure_once_and_frees_thei
     assert_eq!(world.changes_in_backup(&dest).len(), 22 + 15 + 20);
 }
 
-/// A known issue: there is no room for the catalog that would let a pack go.
 #[test]
-#[should_panic(expected = "the deleted space is not freed")]
-fn a_backup_frees_nothing_on_a_disk_without_a_byte_to_spare() {
+fn a_backup_frees_deleted_data_on_a_disk_without_a_byte_to_spare() {
     let (mut world, space, _, _, dest) = site(Options::small(21));
     run(&mut world, &dest, 0);
     let deletion = world.delete_space(space);
     world.wait_saved(deletion);
     run(&mut world, &dest, 1);
     dest.set_capacity(Some(dest.used_bytes()));
-    back_up_and_prune(&mut world, &dest, 9 * DAY_MS, UNDO).expect("the deleted space is not freed");
+    let (_, pruned) = back_up_and_prune(&mut world, &dest, 9 * DAY_MS, UNDO).unwrap();
+    assert!(pruned.changes > 0);
 }

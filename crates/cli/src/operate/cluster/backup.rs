@@ -43,7 +43,11 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
     survey.require_newest()?;
     let map = survey.in_force().context("no node answers")?;
     client.go_by(map);
-    let clock = ClusterClock::read(&client).await.context("nothing was backed up")?;
+    let (clock, dispute) = ClusterClock::read_latest(&client).await.context("nothing was backed up")?;
+    if let Some(dispute) = dispute {
+        note(format_args!("warning: this run takes nothing out, since {dispute}"));
+    }
+    let undo_days = if dispute.is_some() { u16::MAX } else { undo_days };
     let run_ms = clock.now_ms();
     tell_of_run(&client, &survey, run_ms, false).await;
     let spaces = survey.spaces();

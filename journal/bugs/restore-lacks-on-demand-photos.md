@@ -1,0 +1,20 @@
+# A restore lacks the on-demand photos that were saved since the backup
+
+**Found by** a model that tried the product as a newcomer: 48 photos were missing, beside their work orders.
+
+**Cause.** Their author freed them within a second of the save, and no other device selected the type.
+
+**Fix.** `cluster backup` tells the nodes when a run begins and when it has succeeded, and verdicts pass that on. A device that has heard of a backup keeps each on-demand write that leaves its outbox, apart from the index, until a later run has succeeded. If the object vanishes, or has other heads in a new restore epoch, the writes go back to the outbox.
+
+| option | why not |
+|---|---|
+| pin own objects for a while | they would stay present and follow others' edits, which apps and tables would see |
+| keep them for a fixed time | the replica has no time of day, backups can stop for longer, and clusters without backups would pay for nothing |
+| compare the time of the save with that of the run | two machines' clocks. Runs are only compared with each other |
+| note each run in the members | 24 edits a day in every space |
+
+**Cost.** In a cluster with backups, a photo's disk is freed at the first save after the next run, and no longer within a second. A short disk, narrowing, erasure and expiry free it at once.
+
+**What is left.** Nothing is kept on a short disk, beyond 8 GiB, by a device of 0.9.0, or for copies of nodes' folders alone. A node that misses the beginning of a run and hears of its end lets a device free what was saved during it.
+
+**Test.** `on_demand::a_photo_that_no_backup_has…` and `such_a_photo_leaves_the_disk…` in the simulator, and the case `a_restore_loses_a_saved_photo…`.

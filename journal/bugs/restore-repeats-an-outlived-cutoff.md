@@ -1,0 +1,22 @@
+# A restore brings a cutoff that the space has gone on without
+
+**Found by** a review, by a model testing the operator's tools, and by one testing clients.
+
+**Symptom.** The restore exited with 0, and none of 20 newer objects was left. The cutoff came from an old node's folder, or from the journal after disks had been rolled back.
+
+**Cause.** Only a source's cutoff was judged, only against an open space, and only before the command asked. The comparison with the journal hid lost cutoffs, and left them there.
+
+**Fix.** The cluster and each source have a time at which the space is known to have been open. Whoever lacks an earlier deletion has outlived it. Such a source is refused, and such a cutoff leaves the journal, at a restore or at the next `repair`. The same goes for a space's deletion. A cutoff that reaches no object is judged again once the space is closed.
+
+| option | why not |
+|---|---|
+| judge every cutoff that the cluster lacks | an interrupted restore, or a newer backup on top of old folders, could never end |
+| never repeat a cutoff from the journal | every device would then bring one back, be refused, and close the space again |
+| leave the cutoff out, and restore the rest | all later grants descend from it, and their objects need those |
+| judge each epoch of a backup by itself | a full run that is half done lacks cutoffs too |
+
+**Cost.** A backup whose first run was killed can be refused beside an older one. Give only the older one.
+
+**What is left.** A node's folder tells only when its cluster was last opened, so one from after an unnoticed rollback does not show that it has outlived a cutoff. Nor does a backup that has both the cutoff and what followed its loss; all its runs since have failed, and said so.
+
+**Test.** The cases `restoring_a_folder_…`, `a_restore_deletes_all_that_was_saved_since_a_lost_rule…`, `a_restore_deletes_objects_that_a_rollback…` and `a_restore_deletes_what_was_saved_while_it_asked`.
