@@ -13,6 +13,9 @@
 | compare the time of the save with that of the run | two machines' clocks. Runs are only compared with each other |
 | note each run in the members | 24 edits a day in every space |
 
+**What a tester found.** A node that had missed a run dated photos too early, and another node's word then freed them. A date now counts with another node only once that has raised it to its own. Being 1 MiB short freed all copies, and copies that took half of the disk kept out a large write. They now take a fifth at most, and only the excess goes.
+A node on an empty disk knows of no backup until the next run, so a device that has only ever saved there keeps nothing. That is open.
+
 **Cost.** In a cluster with backups, a photo's disk is freed at the first save after the next run, and no longer within a second. A short disk, narrowing, erasure and expiry free it at once.
 
 **What is left.** Nothing is kept on a short disk, beyond 8 GiB, by a device of 0.9.0, or for copies of nodes' folders alone. A node that misses the beginning of a run and hears of its end lets a device free what was saved during it.

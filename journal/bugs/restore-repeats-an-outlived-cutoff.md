@@ -15,8 +15,10 @@
 | leave the cutoff out, and restore the rest | all later grants descend from it, and their objects need those |
 | judge each epoch of a backup by itself | a full run that is half done lacks cutoffs too |
 
+**What a tester found.** The first version refused a backup that had run during an expiry, and both timers fire on the hour. A cutoff that the backup's own rule allows, and a space's deletion, now get five minutes. The journal dated cutoffs by another clock than backups. And removing the journal's last file freed its number, so a restore could remove a new erasure in its place.
+
 **Cost.** A backup whose first run was killed can be refused beside an older one. Give only the older one.
 
-**What is left.** A node's folder tells only when its cluster was last opened, so one from after an unnoticed rollback does not show that it has outlived a cutoff. Nor does a backup that has both the cutoff and what followed its loss; all its runs since have failed, and said so.
+**What is left.** A node's folder tells only when its cluster was last opened, so one from after an unnoticed rollback shows that it has outlived a cutoff only by the times of its changes. Devices' clocks set those, so they count against the journal's cutoffs, and refuse no source. Nothing shows it for a backup that has both the cutoff and what followed its loss; all its runs since have failed, and said so.
 
 **Test.** The cases `restoring_a_folder_…`, `a_restore_deletes_all_that_was_saved_since_a_lost_rule…`, `a_restore_deletes_objects_that_a_rollback…` and `a_restore_deletes_what_was_saved_while_it_asked`.

@@ -31,7 +31,8 @@ impl Archive {
                 (at..wanted.min(at + STEP_BYTES)).step_by(8).flat_map(|it| xxh3_64(&it.to_le_bytes()).to_le_bytes());
             file.write_at(at, &Vec::from_iter(words))?;
         }
-        file.sync()
+        file.sync()?;
+        self.disk.sync_dir("")
     }
 
     pub(crate) fn release_reserve(&self) -> Result<()> {

@@ -122,6 +122,10 @@ impl Journal {
 
     /// Removes these `files`, durably.
     pub fn remove(folder: &Path, files: &[u64]) -> io::Result<()> {
+        // No number may be used again.
+        if !files.is_empty() && files.contains(&last_number(folder)?) {
+            Self::record(folder, &[Entry::revoking_everywhere(Vec::new(), 0)])?;
+        }
         for file in files {
             remove_file(&Self::path(folder, *file))?;
             durable::sync_name(&Self::path(folder, *file))?;

@@ -74,11 +74,18 @@ impl Journal {
         }
     }
 
-    /// The files of the cutoffs that a space with these `members` had lost when it was open at `alive_ms`. Devices may have
+    /// The files of the cutoffs that a space with these `members` had lost while their periods were alive. Devices may have
     /// saved in their periods since, so they must never be repeated.
-    pub fn outlived_cutoffs(&self, space: SpaceId, members: &Members, alive_ms: u64) -> Vec<u64> {
+    pub fn outlived_cutoffs(
+        &self,
+        space: SpaceId,
+        members: &Members,
+        alive_ms: impl Fn(&TypeName, u64) -> u64,
+    ) -> Vec<u64> {
         let is_outlived = |Filed { entry, .. }: &&Filed| match &entry.intent {
-            Intent::CutOff { ty, end_ms } => entry.time_ms < alive_ms && !members.has_expired(&ty.in_period(*end_ms)),
+            Intent::CutOff { ty, end_ms } => {
+                entry.time_ms < alive_ms(ty, *end_ms) && !members.has_expired(&ty.in_period(*end_ms))
+            }
             _ => false,
         };
         self.of(space).iter().filter(is_outlived).map(|filed| filed.file).collect()

@@ -66,17 +66,16 @@ impl Plan {
             let mut own = BTreeMap::new();
             let is_wanted = |space, tier| {
                 spaces.entry(space).or_default();
-                tier != Tier::Objects
+                tier != Tier::Objects || source.is_folder_of_a_node()
             };
             let keep = |block: Block| {
-                if block.tier == Tier::Members {
-                    let version =
-                        own.entry(block.space).or_insert_with(|| Version::new(&source.name, block.space, admin));
-                    for edit in &decode(&block)?.records {
-                        version.apply(edit);
-                    }
+                let version = own.entry(block.space).or_insert_with(|| Version::new(&source.name, block.space, admin));
+                for record in &decode(&block)?.records {
+                    version.apply(record);
                 }
-                blocks.push(block);
+                if block.tier != Tier::Objects {
+                    blocks.push(block);
+                }
                 Ok(())
             };
             damage.extend(source.read(is_wanted, keep)?);

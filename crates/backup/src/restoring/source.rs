@@ -74,6 +74,10 @@ impl Source {
         Ok(times)
     }
 
+    pub(super) fn is_folder_of_a_node(&self) -> bool {
+        matches!(self.kind, Kind::Node(_))
+    }
+
     pub(super) fn files(&self) -> &Files {
         match &self.kind {
             Kind::Backup { archive, .. } => &archive.files,

@@ -3,8 +3,13 @@
 //! A restore is a union. If a cluster has lost a cutoff, or the deletion of a space, and has taken writes since, the union
 //! would delete what the signer could not have meant.
 
-use instep_model::{Deletion, DeviceId, Members, SpaceId};
+use std::collections::BTreeMap;
+
+use instep_model::{Deletion, DeviceId, Members, SpaceId, TypeName};
 use instep_wire::Record;
+
+/// How long a command may take from choosing a deletion's time until that is saved, with the error of its clock.
+const UNDER_WAY_MS: u64 = 300_000;
 
 /// A space as one source has it, or the cluster.
 #[derive(Debug, Clone)]
@@ -15,20 +20,45 @@ pub struct Version {
     pub members: Members,
     /// The latest time at which devices are known to have been able to save in it.
     pub alive_ms: u64,
+    /// For a node's folder, the time of the latest change in each period, by its author's clock.
+    pub written_ms: BTreeMap<TypeName, u64>,
     /// When it was deleted.
     pub deleted_ms: Option<u64>,
 }
 
 impl Version {
     pub(super) fn new(holder: &str, space: SpaceId, admin: DeviceId) -> Self {
-        Self { holder: holder.into(), members: Members::new(space, admin), alive_ms: 0, deleted_ms: None }
+        Self {
+            holder: holder.into(),
+            members: Members::new(space, admin),
+            alive_ms: 0,
+            written_ms: BTreeMap::new(),
+            deleted_ms: None,
+        }
     }
 
-    pub(super) fn apply(&mut self, Record { change, .. }: &Record) {
+    pub(super) fn apply(&mut self, Record { ty, change, .. }: &Record) {
+        if !ty.is_members() {
+            let latest_ms = self.written_ms.entry(ty.clone()).or_default();
+            *latest_ms = change.time_ms.max(*latest_ms);
+            return;
+        }
         self.members.apply(change);
         if self.members.is_deleted() {
             self.deleted_ms.get_or_insert(change.time_ms);
         }
+    }
+
+    /// The latest time at which the periods of a type that end by `end_ms` seem to have taken writes. A device's clock can be
+    /// wrong, so this may only keep a cutoff from being repeated.
+    pub fn last_sign_ms(&self, ty: &TypeName, end_ms: u64) -> u64 {
+        let reached = self.written_ms.iter().filter(|(it, _)| it.plain() == *ty && it.period_end_ms() <= end_ms);
+        reached.map(|(_, time_ms)| *time_ms).fold(self.alive_ms, u64::max)
+    }
+
+    /// Whether it was open when a deletion of this time can no longer have been under way.
+    pub fn is_well_after(&self, time_ms: u64) -> bool {
+        time_ms.saturating_add(UNDER_WAY_MS) < self.alive_ms
     }
 
     /// The deletions of `other` that this one has gone on without.
@@ -36,10 +66,16 @@ impl Version {
         if self.members.name().is_none() || self.members.is_deleted() {
             return Vec::new();
         }
-        let mut outlived = Vec::from_iter(other.deleted_ms.filter(|it| *it < self.alive_ms).map(|_| Deletion::Space));
-        for (ty, retention) in other.members.retentions().iter().filter(|(_, it)| it.told_ms() < self.alive_ms) {
-            let lacking = retention.cutoff_ms().filter(|it| Some(*it) > self.members.retention(ty).cutoff_ms());
-            outlived.extend(lacking.map(|end_ms| Deletion::Cutoff { ty: ty.clone(), end_ms }));
+        let mut outlived =
+            Vec::from_iter(other.deleted_ms.filter(|it| self.is_well_after(*it)).map(|_| Deletion::Space));
+        for (ty, retention) in other.members.retentions() {
+            let (own, told_ms) = (self.members.retention(ty), retention.told_ms());
+            let Some(end_ms) = retention.cutoff_ms().filter(|it| Some(*it) > own.cutoff_ms()) else { continue };
+            // A backup can run during an expiry. New objects then go in later periods.
+            let was_under_way = !self.is_well_after(told_ms) && own.due_ms(told_ms) >= Some(end_ms);
+            if told_ms < self.alive_ms && !was_under_way {
+                outlived.push(Deletion::Cutoff { ty: ty.clone(), end_ms });
+            }
         }
         outlived
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use instep_model::{ChangeId, Heads, TreeId, TypeName, codec::Reader};
+use instep_model::{ChangeId, Heads, NodeIndex, TreeId, TypeName, codec::Reader};
 use instep_wire::{BackupRuns, PayloadKey, Record};
 use serde::{Deserialize, Serialize};
 
@@ -17,16 +17,30 @@ use crate::{
     meta::{self, Table, undamaged},
 };
 
-/// The oldest of a space go once all have more bytes of records than this, or of large payloads.
+/// The oldest of a space go once all have more bytes of records than this, or more in all.
 const RECORD_BYTES: u64 = 16 << 20;
-const PAYLOAD_BYTES: u64 = 8 << 30;
+const MOST_BYTES: u64 = 8 << 30;
 /// How many one commit lets go.
 const SLICE: usize = 256;
+
+/// Says that any later run of the backup than this has a write.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Date {
+    run_ms: u64,
+    /// The node that has said so, unless a second has too. One may have missed a run that the others know of.
+    only_by: Option<NodeIndex>,
+}
+
+impl Date {
+    fn by((node, runs): (NodeIndex, BackupRuns)) -> Self {
+        Self { run_ms: runs.begun_ms, only_by: Some(node) }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Stored {
     era: u64,
-    run_ms: Option<u64>,
+    date: Option<Date>,
     record: Bytes,
 }
 
@@ -39,15 +53,15 @@ struct Kept {
     bytes: u64,
     /// The era in which the cluster had it.
     era: u64,
-    /// Any later run of the backup than this has it. `None` until a node has named one.
-    run_ms: Option<u64>,
+    /// `None` until a node has named a run.
+    date: Option<Date>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Backstop {
     is_backed_up: bool,
     /// What came with the last verdict.
-    runs: Option<BackupRuns>,
+    runs: Option<(NodeIndex, BackupRuns)>,
     /// By number, so parents first.
     kept: BTreeMap<u64, Kept>,
     by_tree: BTreeSet<(TreeId, u64)>,
@@ -75,8 +89,8 @@ impl Backstop {
         self.by_type.entry(record.ty.clone()).or_default().insert(number);
         self.record_bytes += bytes;
         self.payload_bytes += large.as_ref().map_or(0, |key| key.len);
-        let Stored { era, run_ms, .. } = *stored;
-        self.kept.insert(number, Kept { id, tree, ty: record.ty.clone(), large, bytes, era, run_ms });
+        let Stored { era, date, .. } = *stored;
+        self.kept.insert(number, Kept { id, tree, ty: record.ty.clone(), large, bytes, era, date });
     }
 
     fn remove(&mut self, number: u64) -> Option<Kept> {
@@ -115,12 +129,18 @@ impl Local {
     }
 
     /// Takes in what a node has said of the backups, with its verdict that changes are saved.
-    pub fn hear_of_backups(&mut self, core: &mut Core, runs: Option<BackupRuns>) -> Result<()> {
+    pub fn hear_of_backups(&mut self, core: &mut Core, runs: Option<(NodeIndex, BackupRuns)>) -> Result<()> {
         let backstop = &mut self.backstop;
-        backstop.runs = runs;
-        let Some(runs) = runs else { return Ok(()) };
-        for kept in backstop.kept.values_mut().rev().take_while(|kept| kept.run_ms.is_none()) {
-            kept.run_ms = Some(runs.begun_ms);
+        let last_node = std::mem::replace(&mut backstop.runs, runs).map(|(node, _)| node);
+        let Some(today) = runs.map(Date::by) else { return Ok(()) };
+        for kept in backstop.kept.values_mut().rev().take_while(|kept| kept.date.is_none()) {
+            kept.date = Some(today);
+        }
+        if last_node != today.only_by {
+            let dates = backstop.kept.values_mut().filter_map(|kept| kept.date.as_mut());
+            for date in dates.filter(|date| date.only_by.is_some() && date.only_by != today.only_by) {
+                *date = Date { run_ms: date.run_ms.max(today.run_ms), only_by: None };
+            }
         }
         if backstop.is_backed_up || !has_room(core) {
             return Ok(());
@@ -139,10 +159,9 @@ impl Local {
         }
         let record = read_record(&core.store, self.id, seq)?;
         // Those without a run stay the last, where the next verdict finds them.
-        let follows_dated = backstop.kept.last_key_value().is_none_or(|(_, last)| last.run_ms.is_some());
-        let run_ms =
-            backstop.runs.filter(|_| follows_dated && !self.outbox.unsaved.contains(&seq)).map(|runs| runs.begun_ms);
-        let stored = Stored { era: core.config.map.era(), run_ms, record: encode_record(&record).into() };
+        let follows_dated = backstop.kept.last_key_value().is_none_or(|(_, last)| last.date.is_some());
+        let date = backstop.runs.filter(|_| follows_dated && !self.outbox.unsaved.contains(&seq)).map(Date::by);
+        let stored = Stored { era: core.config.map.era(), date, record: encode_record(&record).into() };
         let number = backstop.kept.last_key_value().map_or(0, |(last, _)| last + 1);
         backstop.insert(number, &stored, &record, record.large_payload(self.id));
         Table::Backstop.put(&mut core.store, self.id, &number.to_be_bytes(), &stored)
@@ -197,9 +216,10 @@ impl Local {
         let mut numbers = Vec::from_iter(unwanted.copied().take(SLICE));
         let has_dead = numbers.iter().any(|number| self.is_dead(&self.backstop.kept[number].ty));
         let Backstop { runs, ref kept, mut record_bytes, mut payload_bytes, .. } = self.backstop;
+        let most_bytes = self.room_for_kept(core, record_bytes + payload_bytes).min(MOST_BYTES);
         for (number, kept) in kept.iter().take(SLICE) {
-            let is_backed_up = runs.zip(kept.run_ms).is_some_and(|(runs, run_ms)| run_ms < runs.completed_ms);
-            if !is_backed_up && has_room(core) && record_bytes <= RECORD_BYTES && payload_bytes <= PAYLOAD_BYTES {
+            let is_backed_up = runs.zip(kept.date).is_some_and(|((_, runs), date)| date.run_ms < runs.completed_ms);
+            if !is_backed_up && record_bytes <= RECORD_BYTES && record_bytes + payload_bytes <= most_bytes {
                 break;
             }
             record_bytes -= kept.bytes;
@@ -218,6 +238,18 @@ impl Local {
             self.forget_kept(&numbers);
             core.clock.again();
         }
+    }
+
+    fn room_for_kept(&self, core: &mut Core, taken_bytes: u64) -> u64 {
+        if core.fetcher.lacks_room() {
+            return 0;
+        }
+        // What has just been let go must show as free first.
+        if core.room.allowance_for_extras(taken_bytes) >= taken_bytes || self.reclaim.has_payloads() {
+            return u64::MAX;
+        }
+        core.room.look(core.clock.now);
+        core.room.allowance_for_extras(taken_bytes)
     }
 
     fn remove_kept(&self, core: &mut Core, numbers: &[u64]) -> Result<()> {

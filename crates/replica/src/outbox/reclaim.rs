@@ -58,6 +58,11 @@ impl Reclaim {
         }
     }
 
+    /// Whether single payloads are about to be looked at.
+    pub fn has_payloads(&self) -> bool {
+        !self.payloads.is_empty()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.due.is_empty() && self.payloads.is_empty() && self.running.is_none() && !self.has_remains
     }

@@ -152,7 +152,7 @@ impl Space {
                 space.local.keep_proofs(core, node, saved(), signatures)?;
             }
             if saved().next().is_some() {
-                space.local.hear_of_backups(core, backups)?;
+                space.local.hear_of_backups(core, core.links.open.get(&conn).map(|link| link.node).zip(backups))?;
             }
             let facts = space.upload_facts(core);
             let mut answers = Uploader::begin_verdicts(space.local.for_upload().0, conn, facts, verdicts);

@@ -45,8 +45,13 @@ impl Timelines {
         let alive_ms = unfinished::alive_ms(folder, survey)?;
         let versions = |(&space, Membership { members, .. }): (&SpaceId, &Membership)| {
             let alive_ms = if members.name().is_some() { alive_ms(space) } else { 0 };
-            let cluster =
-                Version { holder: "the cluster".into(), members: members.clone(), alive_ms, deleted_ms: None };
+            let cluster = Version {
+                holder: "the cluster".into(),
+                members: members.clone(),
+                alive_ms,
+                written_ms: BTreeMap::new(),
+                deleted_ms: None,
+            };
             (space, Versions { cluster, sources: plan.versions.get(&space).cloned().unwrap_or_default() })
         };
         Ok(Self(present.iter().map(versions).collect()))
@@ -59,9 +64,9 @@ impl Timelines {
 
     pub async fn ensure_nothing_newer_is_deleted(&self, client: &Client, journal: &Journal) -> Result<()> {
         for (&space, versions @ Versions { cluster, sources }) in &self.0 {
-            for Version { holder, members, alive_ms, .. } in versions.all().filter(|it| !it.members.is_deleted()) {
+            for version @ Version { holder, members, .. } in versions.all().filter(|it| !it.members.is_deleted()) {
                 ensure!(
-                    journal.deleted_ms(space).is_none_or(|deleted_ms| deleted_ms >= *alive_ms),
+                    journal.deleted_ms(space).is_none_or(|deleted_ms| !version.is_well_after(deleted_ms)),
                     "nothing was restored: the journal has the deletion of the space {}, but {holder} has it as open to \
                      devices since. Delete it again or, to keep it, take that entry out of the journal",
                     label(space, members)
@@ -110,7 +115,11 @@ impl Timelines {
     pub fn take_outlived_cutoffs(&self, journal: &mut Journal) -> Vec<u64> {
         let mut files = Vec::new();
         for (&space, versions) in &self.0 {
-            files.extend(versions.all().flat_map(|it| journal.outlived_cutoffs(space, &it.members, it.alive_ms)));
+            files.extend(
+                versions.all().flat_map(|it| {
+                    journal.outlived_cutoffs(space, &it.members, |ty, end_ms| it.last_sign_ms(ty, end_ms))
+                }),
+            );
         }
         journal.suppose_removed(&files);
         files

@@ -171,7 +171,7 @@ impl<'a> Audit<'a> {
         if self.agreed.get(&space) != Some(&state) {
             let (members, edits) = self.client.members_and_edits(space).await?;
             // A lost cutoff needs no repeat, since `cluster expire` signs whatever is due.
-            visit.outlived = self.journal.outlived_cutoffs(space, &members, u64::MAX);
+            visit.outlived = self.journal.outlived_cutoffs(space, &members, |_, _| u64::MAX);
             let lacking = self.journal.lacking(space, &members, &edits, Reach::Open).into_iter();
             visit.gaps.extend(lacking.filter(|gap| !matches!(gap.intent, Intent::CutOff { .. })));
             visit.copies = self.copies_of_edits(space, &members, &edits, &visit.gaps).await?;

@@ -138,6 +138,15 @@ impl DiskRoom {
         self.room.free_bytes < TIGHT_BYTES || self.has_met_quota
     }
 
+    /// How many bytes may stay of copies that the device can do without, which now take so many.
+    pub fn allowance_for_extras(&self, taken_bytes: u64) -> u64 {
+        if self.has_met_quota || self.level < Level::Content {
+            return 0;
+        }
+        let free_without = self.room.free_bytes.saturating_add(taken_bytes);
+        (free_without / 5).min(free_without.saturating_sub(TIGHT_BYTES.max(self.room.headroom_bytes())))
+    }
+
     /// How many bytes of bulk may be on their way.
     pub fn bulk_bytes(&self) -> u64 {
         if self.level == Level::Content { self.room.spare_bytes() / GROWTH } else { 0 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail};
-use instep_backup::{Intent, Journal};
+use instep_backup::{Entry, Intent, Journal};
 use instep_model::{ChangeId, Extension, Retention, SpaceId, TypeName};
 use instep_net::{Client, ClientError, Periods};
 use instep_node::{AdminReply, AdminRequest};
@@ -130,7 +130,15 @@ impl Signer<'_> {
         let cutoff_ms = finding.expiry.expiring.last().copied().or(finding.retention.cutoff_ms());
         let intent = cutoff_ms.map(|end_ms| Intent::CutOff { ty: ty.clone(), end_ms });
         if let Some(intent) = intent.filter(|intent| !self.journal.has_retention(space.id, intent)) {
-            self.folder.record(space.id, space.name.as_deref().unwrap_or_default(), intent, Vec::from_iter(change))?;
+            // A restore compares its time with those of backups, which go by the nodes' clocks.
+            let (name, time_ms) = (space.name.clone().unwrap_or_default(), self.clock.now_ms());
+            self.folder.record_all(&[Entry {
+                space: space.id,
+                name,
+                time_ms,
+                intent,
+                changes: Vec::from_iter(change),
+            }])?;
         }
         Ok(())
     }
