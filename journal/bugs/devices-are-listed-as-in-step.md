@@ -10,7 +10,9 @@
 
 **Wrong guess.** That a device widens until 3 s after its last page was *made*. At 256 kbit/s one page takes longer than that to send.
 
-**Left.** For the round trip between a new selection and its first request, a device still counts as in step. A space that a device has left holds its time back until it is revoked there, as a model testing the fix showed.
-Passing over spaces that have not seen it lately would call a device in step that cannot reach their owners. Nodes cannot tell the two apart, since a device may leave while offline, so the list keeps the time that is certain.
+**Left.** For the round trip between a new selection and its first request, a device still counts as in step.
+
+**Again.** A model testing the fix showed that a space which a device had left held its time back for good. Passing over all spaces that have not seen it lately would call a device in step that cannot reach their owners.
+So a space is passed over only if one of its current owners has heard the device 10 s later. A device that leaves and meets none of them cannot be told from one that is cut off, and keeps the older time. One that is just reconnecting can pass for having left.
 
 **Test.** The cases `watching/…as_in_step`, `…dead_tablet_as_seen…` and `…still_listed…`.
