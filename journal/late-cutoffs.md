@@ -68,7 +68,7 @@ An offer's later edits make no claims while an earlier one waits. Otherwise a se
 
 ## What is left
 
-- Labels, new or shorter rules, and a former admin's grants behind a refused cutoff are lost.
+- Labels, and new or shorter rules, behind a refused cutoff are lost. If a lift is behind it, its objects are back for good. That is the price of never deleting an edit.
 - A lift that the journal repeats tells no time. No late cutoff is left for that to guard against, and a second time would move the period of keyed writes.
-- Devices of 0.9.0 still use the oldest period after a lift, and show a given-up cutoff's periods only after a restart.
-- A writer can hold back its type's expiry for as long as it likes, and no rule can end that. It only has to do what an honest device does that edits an old object, or has not heard of the rule. Deleting those objects all the same would lose the honest one's work.
+- Devices of 0.9.0 still use the oldest period after a lift, and show a given-up cutoff's periods only after a restart. Until then they say that they are in step.
+- A writer can hold back its type's expiry, by editing an old object or making undated ones, as honest devices do. Those objects have to stay. Later periods stay with them only because a cutoff covers all before it. One that leaves periods out would be a new critical edit, at which nodes of 0.9.0 stop serving the space. It has not been tried.

@@ -8,6 +8,8 @@
 
 **Fix.** [A stream names such records first](../claims-to-names.md#records-that-outlive-their-claims), and a follower that has gone on without one makes the shipper quarantine its log. A restore sends a folder's unsaved first puts last, and owners refuse those whose names are taken.
 
-**Cost.** Such a node refills. A folder knows what was saved only up to its last second, so a put from that second loses to a rival although it may have been saved.
+**Cost.** Such a node refills. A folder knows what was saved only up to its last second, so a put from that second loses to a rival unless a second node's folder has it. The restore then fails and names it.
+
+**Wrong guesses,** found by a model testing the fix. The restore left out that put's whole batch, with 20 saved sign-offs. A follower objected to a deletion only once it had recovered, so none did after a power cut. And a former admin's grant was not named at all.
 
 **Test.** `claims::an_earlier_disk_brings_back_no…` in the node, and the cases `a_saved_sign_off_changes…` and `…slept_through_two_moves`.

@@ -62,7 +62,7 @@ def _promotion(rig: Rig, is_stale_one_first: bool) -> tuple[int, str]:
 def saved_work_is_refused_if_a_tablet_that_missed_a_promotion_returns_first(rig: Rig) -> Seen:
     """After an expiry a crew is enrolled as a reader, and then made a writer. In the control nothing has expired."""
     back, member = _promotion(rig, is_stale_one_first=True)
-    return back < 5, f"{back} of 5 saved orders are back; the crew is now: {member}"
+    return back < 5 or "writer" not in member, f"{back} of 5 saved orders are back; the crew is now: {member}"
 
 
 @case(60)

@@ -24,7 +24,7 @@ use crate::{
     log::{Log, Plan, record_of},
     losses::returning,
     map::Lane,
-    protocol::Doubt,
+    protocol::{Doubt, Stake},
     ready::Ready,
     replication::Replication,
     share::{STARTING_TURN_CHANGES, TURN_CHANGES},
@@ -311,7 +311,7 @@ impl Unit {
         let may_be_last_copy = replication.groups().has_heard_of_loss() || ledger.is_closed(changes.space);
         let is_whole = replication.groups().is_whole(me, &place);
         for doubt in &changes.doubts {
-            let may_predate_a_restore = is_whole && !doubt.deletes && ledger.losses.has_ever_closed();
+            let may_predate_a_restore = is_whole && doubt.stake == Stake::TakesName && ledger.losses.has_ever_closed();
             if doubt.is_open(log)? && (doubt.has_rival(log)? || !may_be_last_copy && !may_predate_a_restore) {
                 return Ok(!is_whole);
             }

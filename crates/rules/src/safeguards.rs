@@ -1,5 +1,7 @@
 //! What has to be signed afresh of the lost edits that follow a refused [`Cutoff`](crate::Cutoff), and so cannot be logged.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use instep_model::{Change, DeviceId, Grant, Members, RetentionRule, Role, TypeName};
 use serde::{Deserialize, Serialize};
 
@@ -61,23 +63,27 @@ impl Safeguard {
         lacking
     }
 
-    /// The `stranded` edits of roles that need [a copy](Members::copy), in the order for that. Their authors must be admins
-    /// still, since the operator may have revoked one.
+    /// The `stranded` edits of roles that need [a copy](Members::copy), in the order for that.
     pub fn to_copy<'a>(members: &Members, stranded: &[&'a Change]) -> Vec<&'a Change> {
-        let mut edits = Self::by_admins(members, stranded.iter().map(|edit| (*edit, edit.author)).collect());
+        let mut edits = Self::by_admins(members, stranded.to_vec());
         edits.retain(|edit| !members.copy(edit).is_empty());
         Members::in_order_of_replacing(edits)
     }
 
-    /// Of some edits, each with the device that stands for it: those of present admins, and of the admins that these make.
-    pub fn by_admins<'a>(members: &Members, mut edits: Vec<(&'a Change, DeviceId)>) -> Vec<&'a Change> {
+    /// Those `edits` that a present admin stands for, by signing them or an edit that descends from them. So do the admins that
+    /// these make. A former admin's word is not enough, since it could sign a new one.
+    pub fn by_admins<'a>(members: &Members, edits: Vec<&'a Change>) -> Vec<&'a Change> {
+        let mut left = BTreeMap::from_iter(edits.into_iter().map(|edit| (edit.id(), edit)));
         let (mut whole, mut counted) = (members.clone(), Vec::new());
         loop {
-            let more = Vec::from_iter(edits.extract_if(.., |(_, voucher)| whole.role(voucher) == Some(Role::Admin)));
-            if more.is_empty() {
+            let by_admins = left.iter().filter(|(_, edit)| whole.role(&edit.author) == Some(Role::Admin));
+            let mut proven = BTreeSet::from_iter(by_admins.map(|(id, _)| *id));
+            if proven.is_empty() {
                 return counted;
             }
-            for (edit, _) in more {
+            while let Some(id) = proven.pop_first() {
+                let Some(edit) = left.remove(&id) else { continue };
+                proven.extend(edit.parents.iter().copied());
                 whole.apply(edit);
                 counted.push(edit);
             }

@@ -8,7 +8,7 @@ mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{Deletion, DeviceId, Members, SpaceId, TreeId};
+use instep_model::{ChangeId, Deletion, DeviceId, Members, SpaceId, TreeId};
 use instep_node::backup_protocol::{Block, Tier};
 use instep_wire::{PayloadKey, Record};
 pub use source::Source;
@@ -43,7 +43,7 @@ pub struct Restored {
     pub lacking_payloads: BTreeSet<PayloadKey>,
     /// How many changes have been left out for [`Plan::unfetched`].
     pub left_out: u64,
-    /// The objects of batches that a node had not known to be saved, and that were left out since a name of theirs is taken.
+    /// The create-only objects for which a rival put was left out, since no source shows it to be saved.
     pub outrun: BTreeSet<(SpaceId, TreeId)>,
     /// The damage in the sources, in words.
     pub damage: BTreeSet<String>,
@@ -122,6 +122,14 @@ impl Plan {
         Ok(deletions.into_iter().collect())
     }
 
+    /// Those of each source, but for the ones that a second node has, which makes them saved.
+    fn unconfirmed_puts(&self) -> Result<Vec<BTreeSet<ChangeId>>> {
+        let all: Vec<_> =
+            self.sources.iter().map(|it| Ok((it.node(), it.unconfirmed_puts()?))).collect::<Result<_>>()?;
+        let is_alone = |node, put| !all.iter().any(|(other, puts)| other != node && puts.contains(&put));
+        Ok(all.iter().map(|(node, puts)| puts.iter().copied().filter(|put| is_alone(node, *put)).collect()).collect())
+    }
+
     /// Closes the spaces, and has all their changes saved. `watch` sees how many have been.
     pub fn restore(&self, network: &mut dyn Network, watch: &mut dyn FnMut(u64)) -> Result<Restored> {
         let files = self.sources.iter().map(Source::files).collect();
@@ -138,7 +146,7 @@ impl Plan {
         let dead = self.dead(&restored.incomplete)?;
         let mut unfinished = Unfinished::new(&self.unfetched);
         // Unconfirmed puts go last, with all that follows from them, so that any saved rival has its name first.
-        let unconfirmed: Vec<_> = self.sources.iter().map(Source::unconfirmed_puts).collect::<Result<_>>()?;
+        let unconfirmed = self.unconfirmed_puts()?;
         let mut put_off = Vec::new();
         restored.incomplete.extend(send_all(&mut upload, |take| {
             put_off.clear();

@@ -6,7 +6,7 @@ use std::{
 };
 
 use instep_disk::Disk;
-use instep_model::{ChangeId, DeviceId, SpaceId};
+use instep_model::{ChangeId, DeviceId, NodeIndex, SpaceId};
 use instep_node::{
     NodeFolder,
     backup_protocol::{Block, Tier},
@@ -91,6 +91,12 @@ impl Source {
             Kind::Backup { archive, .. } => &archive.catalog.lacking - &archive.lost_payloads.keys,
             Kind::Node(_) => BTreeSet::new(),
         }
+    }
+
+    /// The node whose folder it is.
+    pub(super) fn node(&self) -> Option<NodeIndex> {
+        let Kind::Node(folder) = &self.kind else { return None };
+        folder.place.as_ref().map(|(node, _)| *node)
     }
 
     /// [`NodeFolder::unconfirmed_puts`]. A backup has only saved changes.

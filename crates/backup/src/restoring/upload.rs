@@ -57,7 +57,7 @@ pub(super) struct Upload<'a> {
     pub lacking: BTreeSet<PayloadKey>,
     /// The first puts that are to be saved only if their names are free.
     pub unconfirmed: BTreeSet<ChangeId>,
-    /// The objects of the batches that have been passed over for that.
+    /// The objects of those that have been passed over.
     pub outrun: BTreeSet<(SpaceId, TreeId)>,
 }
 
@@ -214,8 +214,11 @@ impl<'a> Upload<'a> {
             let Some(batch) = lane.take(last) else { continue };
             load.bytes -= batch.bytes;
             load.payloads -= batch.payloads_at_once();
-            if verdict == Verdict::Refused(Refusal::Named) {
-                self.outrun.extend(batch.records.iter().map(|record| (space, record.change.tree())));
+            if verdict == Verdict::Refused(Refusal::Named)
+                && let [Record { change, .. }] = &batch.records[..]
+            {
+                self.outrun.insert((space, change.tree()));
+                self.left.remove(&change.id());
                 self.held_bytes -= batch.bytes;
                 continue;
             }

@@ -314,7 +314,7 @@ impl Intake {
             };
             let refusal = match origin {
                 Origin::BroughtBack(_) if record.ty.is_members() && is_stranded(&log.members(space)?.logged) => {
-                    self.stranded.note(conn, space, record, Some(record.change.author));
+                    self.stranded.note(conn, space, record, true);
                     Some(Refusal::NotDue)
                 }
                 _ => retention::refusal(log, space, record, origin, clock_ms)?,

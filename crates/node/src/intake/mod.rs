@@ -174,9 +174,12 @@ impl Intake {
             self.vouched.note(space, &members.logged, &signed.records);
             // A device shows its lost edits with no standing.
             for record in signed.records.iter().filter(|record| record.ty.is_members() && standing.is_none()) {
-                let author = Some(record.change.author).filter(|author| members.logged.may_write(author, &record.ty));
-                let admin = author.or_else(|| self.vouched.voucher(space, &members.logged, record));
-                self.stranded.note(from.conn, space, record, admin);
+                self.stranded.note(
+                    from.conn,
+                    space,
+                    record,
+                    members.logged.may_write(&record.change.author, &record.ty),
+                );
             }
         }
         let cost = weight(bytes, signed.records.len() + 1);

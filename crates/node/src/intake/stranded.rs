@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
-use instep_model::{Change, ChangeId, DeviceId, Extension, Members, SpaceId};
+use instep_model::{Change, ChangeId, Members, SpaceId};
 use instep_rules::Safeguard;
 use instep_wire::{ConnId, Record};
 
@@ -17,8 +17,7 @@ const SHOWN_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 struct Shown {
-    /// Each with the admin that vouches for it, or else its author.
-    edits: BTreeMap<ChangeId, (Change, DeviceId)>,
+    edits: BTreeMap<ChangeId, Change>,
     bytes: usize,
     /// The edits are kept for as long as any of these stands.
     conns: BTreeSet<ConnId>,
@@ -36,26 +35,22 @@ pub(crate) struct Stranded {
 }
 
 impl Stranded {
-    /// Takes note of an edit. A present `admin` may have signed it, or vouch for it.
+    /// Takes note of an edit. A connection has to begin with one that `is_by_an_admin`.
     pub(super) fn note(
         &mut self,
         conn: ConnId,
         space: SpaceId,
         record @ Record { change, .. }: &Record,
-        admin: Option<DeviceId>,
+        is_by_an_admin: bool,
     ) {
-        if admin.is_none() && !self.shown.get(&space).is_some_and(|shown| shown.conns.contains(&conn)) {
-            return;
-        }
-        if let Some(Ok(Extension::Expire { .. } | Extension::Seal { .. } | Extension::Label(_))) = Extension::of(change)
-        {
+        if !is_by_an_admin && !self.shown.get(&space).is_some_and(|shown| shown.conns.contains(&conn)) {
             return;
         }
         let shown = self.shown.entry(space).or_default();
         shown.conns.insert(conn);
         let Entry::Vacant(place) = shown.edits.entry(change.id()) else { return };
         if shown.bytes < SHOWN_BYTES {
-            place.insert((change.clone(), admin.unwrap_or(change.author)));
+            place.insert(change.clone());
             shown.bytes += weight(record.bulk(), 1);
         } else {
             shown.cut_short.insert(conn);
@@ -71,7 +66,7 @@ impl Stranded {
     pub(super) fn review(&mut self, conn: ConnId, space: SpaceId, members: &Members) -> bool {
         let shown = self.shown.entry(space).or_default();
         shown.conns.insert(conn);
-        let edits = shown.edits.values().map(|(edit, voucher)| (edit, *voucher)).collect();
+        let edits = shown.edits.values().collect();
         let mut lacking = Safeguard::lacking(members, &Safeguard::by_admins(members, edits));
         if !shown.cut_short.is_empty() {
             // An edit that was not read may have ended any of those grants.

@@ -110,14 +110,23 @@ pub(crate) enum Message {
     Lapsed(Doubt),
 }
 
-/// A first put of a name, or a deletion, that is not known to be saved.
+/// A record that may have needed a claim, and is not known to be saved.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Doubt {
     pub space: SpaceId,
     pub ty: TypeName,
     pub tree: TreeId,
     pub change: ChangeId,
-    pub deletes: bool,
+    pub stake: Stake,
+}
+
+/// What such a record does.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Stake {
+    TakesName,
+    Deletes,
+    /// It is this author's edit of the members.
+    EditBy(instep_model::DeviceId),
 }
 
 impl Message {

@@ -13,7 +13,7 @@ use crate::{
     driver::PeerConn,
     ledger::Ledger,
     log::Log,
-    protocol::{Doubt, Message},
+    protocol::{Doubt, Message, Stake},
     ready::Ready,
 };
 
@@ -32,19 +32,23 @@ impl Doubt {
     pub fn of(logged @ Logged { space, ty, tree, .. }: &Logged, change: Option<&Change>) -> Option<Self> {
         let deletes =
             logged.is_purge() || change.is_some_and(|change| Deletion::of(*space, ty, *tree, change).is_some());
-        (deletes || logged.takes_a_name()).then(|| Self {
-            space: *space,
-            ty: ty.clone(),
-            tree: *tree,
-            change: logged.id,
-            deletes,
-        })
+        let stake = match change.filter(|_| ty.is_members()) {
+            _ if deletes => Stake::Deletes,
+            Some(edit) => Stake::EditBy(edit.author),
+            None => logged.takes_a_name().then_some(Stake::TakesName)?,
+        };
+        Some(Self { space: *space, ty: ty.clone(), tree: *tree, change: logged.id, stake })
     }
 
     /// Whether a log lacks the record, and could not simply take it.
     pub fn is_open(&self, log: &mut Log) -> Result<bool> {
-        let Self { space, ty, tree, change, deletes } = self;
-        Ok((*deletes || log.members(*space)?.logged.is_create_only_for_any(ty))
+        let Self { space, ty, tree, change, stake } = self;
+        let is_claimed_first = match stake {
+            Stake::TakesName => log.members(*space)?.logged.is_create_only_for_any(ty),
+            Stake::Deletes => true,
+            Stake::EditBy(author) => *author != log.members(*space)?.logged.cluster_admin(),
+        };
+        Ok(is_claimed_first
             && !log.store.is_tree_dead(*space, ty, *tree)
             && !log.has_all(*space, ty, *tree, &Heads::one(*change))?)
     }
@@ -52,17 +56,18 @@ impl Doubt {
     /// Whether it is a put, and the log has an object under its name.
     pub fn has_rival(&self, log: &Log) -> Result<bool> {
         let heads = log.tip(self.space, &self.ty, self.tree)?.heads;
-        Ok(!self.deletes && !heads.is_empty() && !heads.has(&self.tree.erased_head()))
+        Ok(self.stake == Stake::TakesName && !heads.is_empty() && !heads.has(&self.tree.erased_head()))
     }
 }
 
 impl Replication {
     /// Names those records on a stream that has just begun.
     pub(super) fn tell_doubts(&self, log: &Log, ledger: &Ledger, ready: &mut Ready, conn: ConnId) {
-        // A follower that lacks a deletion may only be behind, so that takes a sign that its claim can have gone.
+        // A follower that lacks a deletion or an edit may only be behind, so that takes a sign that its claim can have gone.
         let may_be_forgotten = ledger.lossy || self.suspects_loss || self.doubted.has_slept;
         let doubts = log.unsaved_to(self.doubted.end).filter_map(|(logged, change)| Doubt::of(logged, change));
-        for some in Vec::from_iter(doubts.filter(|doubt| may_be_forgotten || !doubt.deletes)).chunks(DOUBTS_PER_MESSAGE)
+        for some in Vec::from_iter(doubts.filter(|doubt| may_be_forgotten || doubt.stake == Stake::TakesName))
+            .chunks(DOUBTS_PER_MESSAGE)
         {
             ready.send(conn, &Message::Doubts(some.to_vec()));
         }
@@ -89,12 +94,19 @@ impl Replication {
     }
 
     fn has_lapsed(&self, log: &mut Log, ledger: &Ledger, shipper: NodeIndex, doubt: &Doubt) -> Result<bool> {
-        let is_claimed = || ledger.claims.iter().any(|(id, claim)| id.owner == shipper && claim.space == doubt.space);
-        let has_taken_writes = || {
-            self.groups.is_whole(ledger.me(), &ledger.place(doubt.space))
-                && !log.has_nothing_of(doubt.space)
-                && !is_claimed()
+        let is_claimed = || {
+            let mut claims = ledger.claims.iter();
+            claims.any(|(id, claim)| {
+                id.owner == shipper && claim.space == doubt.space && claim.puts.contains_key(&doubt.ty)
+            })
         };
-        Ok((doubt.has_rival(log)? || doubt.deletes && has_taken_writes()) && doubt.is_open(log)?)
+        // A node that has lost data may lack even a saved record.
+        let has_gone_on = || !ledger.lossy && !log.has_nothing_of(doubt.space) && !is_claimed();
+        let is_overtaken = match doubt.stake {
+            Stake::TakesName => doubt.has_rival(log)?,
+            Stake::Deletes => has_gone_on(),
+            Stake::EditBy(author) => has_gone_on() && !log.members(doubt.space)?.logged.may_write(&author, &doubt.ty),
+        };
+        Ok(is_overtaken && doubt.is_open(log)?)
     }
 }

@@ -331,9 +331,7 @@ fn report(
         note(format_args!("warning: {damage}"));
     }
     for (space, tree) in outrun.iter().take(OBJECTS_NAMED) {
-        note(format_args!(
-            "left out an unsaved write to object {tree} of space {space}, since a create-only name in its batch is taken"
-        ));
+        note(format_args!("object {tree} of space {space} has a rival put in a node's folder"));
     }
     for (space, tree) in incomplete.iter().take(OBJECTS_NAMED) {
         note(format_args!(
@@ -356,6 +354,12 @@ fn report(
          large payloads lacking: {}. Restore any further source, and then run `instep cluster open`",
         incomplete.len(),
         lacking_payloads.len()
+    );
+    ensure!(
+        outrun.is_empty(),
+        "all was restored but {}, whose create-only names are taken. No source shows that they were saved, but they may have \
+         been; a `cluster rebuild --separate` can show them. Check the members, and then run `instep cluster open`",
+        count(outrun.len() as u64, "rival put")
     );
     note("Check the members, and then let devices in with `instep cluster open`.");
     Ok(())
