@@ -50,7 +50,7 @@ Three losses were left, and each was a decision that one owner or one command co
 |---|---|---|
 | a rule beside a cutoff on an absent owner | both are [claimed](../docs/internals/claims.md#cutoffs-rules-and-grants), and each waits for the other's claim | hearing all three before the save, which stops every lift beside a dead owner and still leaves a window. Claims as rivals by rank: one owner's own edits would wait for each other |
 | an edit on an absent owner | no cutoff unless all three answer, if an edit could hold it back | not confirming that edit later, since the feed shows it anyway. A claim for each period that an owner writes in, which would let most expiries go on but is on the path of every write |
-| a cutoff from a device | taken only as a repeat | taken if its periods are as they were at the opening, which no restarted node knows, and another owner may be changing |
+| a cutoff from a device | refused also if its periods have been written to since the opening, or the node has restarted and cannot tell | taken only as a repeat. That was built: a tester found tablets of 0.9.0 wrongly in step, and expired objects back for good, after any such restore |
 | grants behind a refused cutoff | `cluster open` signs a copy of each, which replaces its original and the copies of what that replaces | losing them, which refuses the work under them. Signing each device's resulting role: a tester had a tablet that missed a promotion return first, and the promotion then did not replace that role |
 | more shown edits than a node keeps | the device is never told to give them up, and the space closes once to tell the operator | closing it at each call, from which there is no way out |
 
@@ -63,12 +63,13 @@ An offer's later edits make no claims while an earlier one waits. Otherwise a se
 - Nothing expires while an owner is away, but under `--even-if-edited`.
 - A rule cannot be changed while an absent owner may hold its type's cutoff. Beside any absent owner a lift or a longer `keep` exits with 1, since that may run 0.9.0.
 - A cutoff takes one more edit, and two more reads at each owner. An interrupted run leaves writes to the due periods waiting until the next.
-- If the journal has lost a cutoff, its objects are back until the next `cluster expire`, and the space can close a second time.
+- If a lost cutoff is refused, its objects are back until the next `cluster expire`, and the space can close a second time.
 - `space retain` reads the whole membership.
 
 ## What is left
 
+- A returning cutoff still passes over an edit that another owner is saving at that moment, or that only an absent one has.
 - Labels, and new or shorter rules, behind a refused cutoff are lost. If a lift is behind it, its objects are back for good. That is the price of never deleting an edit.
-- A lift that the journal repeats tells no time. No late cutoff is left for that to guard against, and a second time would move the period of keyed writes.
+- A lift that the journal repeats tells no time, since a second time would move the period of keyed writes.
 - Devices of 0.9.0 still use the oldest period after a lift, and show a given-up cutoff's periods only after a restart. Until then they say that they are in step.
 - A writer can hold back its type's expiry, by editing an old object or making undated ones, as honest devices do. Those objects have to stay. Later periods stay with them only because a cutoff covers all before it. One that leaves periods out would be a new critical edit, at which nodes of 0.9.0 stop serving the space. It has not been tried.

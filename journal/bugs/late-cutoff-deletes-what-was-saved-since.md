@@ -7,7 +7,7 @@ A tablet that brought back a cutoff after a restore did the same. Under a longer
 
 **Cause.** With no rule, new objects went in the oldest period, which any later cutoff covers. `space retain` took two owners' word. A cutoff that a device brought back skipped all checks.
 
-**Fix.** [The design](../late-cutoffs.md) has the options and costs. Objects after a lift are out of reach, no rule changes while an absent owner may hold a cutoff, and a lost cutoff comes back only as a repeat.
+**Fix.** [The design](../late-cutoffs.md) has the options and costs. Objects after a lift are out of reach, no rule changes while an absent owner may hold a cutoff, and a lost cutoff is checked.
 
 **Wrong guesses.** The first plan took a lost cutoff if the standing rule allowed it. But the tablet brings that rule back first. The plan also saved only revocations from behind a refused cutoff. A lift lies there too, and the timer would have deleted what it spared.
 A tablet that had given up its cutoff went on hiding those periods, since its members in memory only ever grew. The cases on real processes did not see that, and the simulator did.

@@ -16,10 +16,16 @@ def _back_up_and_expire(rig: Rig, tablet: Device) -> None:
     need(rig.is_control or "expired 1" in _expire(rig).out, "the reading expires")
 
 
-def _restore_with_the_old_folder(rig: Rig) -> None:
+def _restore_with_the_old_folder(rig: Rig, restarts: bool = True) -> None:
+    """Nodes that have restarted since cannot judge the cutoff, and refuse it."""
     shutil.rmtree(rig.cluster)
     (rig.folder / "copy").rename(rig.cluster)
     _rebuild_and_restore(rig)
+    if not restarts:
+        return
+    for node in rig.nodes[-3:]:
+        node.restart()
+    rig.ready()
 
 
 def _come_back(rig: Rig, device: Device) -> None:

@@ -1,8 +1,7 @@
 //! Which cutoffs an owner may log.
 //!
 //! A cutoff counts once it is logged, whatever has been saved beside it. One that a restore has lost was signed without
-//! knowledge of all that the cluster has saved since, and no owner can tell what the others are saving. So it comes back only
-//! once it deletes nothing more.
+//! knowledge of all that the cluster has saved since. So it comes back only if it is known to reach none of that.
 
 use instep_model::Retention;
 
@@ -22,11 +21,26 @@ impl Cutoff {
         let has_lost_seal = retention.was_ever_sealed()
             && self.now_ms <= retention.told_ms()
             && retention.sealed_ms() < Some(self.end_ms);
-        self.is_repeat(retention) || Some(self.end_ms) <= retention.due_ms(self.now_ms) && !has_lost_seal
+        self.is_repeat(retention) || self.is_due(retention) && !has_lost_seal
     }
 
-    /// Whether another has deleted all that it covers. Only then may a device bring it back.
-    pub fn is_repeat(self, retention: &Retention) -> bool {
+    /// Whether it may be logged, if a device brings it back. Each of the type's `periods` is its end, and whether it has been
+    /// written to since the restore. `None` if that is not known.
+    ///
+    /// The rule may have come back only just ahead of it. Objects from before that are in periods which tell no age.
+    pub fn may_come_back(self, retention: &Retention, periods: Option<&[(u64, bool)]>) -> bool {
+        let may_be_new = |&(end_ms, is_written): &(u64, bool)| {
+            let is_reached = retention.cutoff_ms() < Some(end_ms) && end_ms <= self.end_ms;
+            is_reached && (is_written || retention.is_undated(end_ms))
+        };
+        self.is_repeat(retention) || self.is_due(retention) && periods.is_some_and(|all| !all.iter().any(may_be_new))
+    }
+
+    fn is_due(self, retention: &Retention) -> bool {
+        Some(self.end_ms) <= retention.due_ms(self.now_ms)
+    }
+
+    fn is_repeat(self, retention: &Retention) -> bool {
         Some(self.end_ms) <= retention.cutoff_ms()
     }
 }

@@ -155,8 +155,8 @@ impl Intake {
             let is_admin = |device| members.role(&device) == Some(Role::Admin);
             let is_vouched = || self.vouched.voucher(space, members, record).is_some();
             let Some(effect) = Effect::of(space, members, record).filter(|effect| match effect {
-                // Anybody else's is refused, and could be offered for ever.
-                Effect::CutsOff(_) => sender == change.author && is_admin(sender),
+                // Such a one is refused, and could be offered for ever.
+                Effect::CutsOff(_) if sender != change.author && !self.restored.is_known() => false,
                 _ => is_admin(sender) || is_admin(change.author) || is_vouched(),
             }) else {
                 continue;

@@ -317,7 +317,7 @@ impl Intake {
                     self.stranded.note(conn, space, record, true);
                     Some(Refusal::NotDue)
                 }
-                _ => retention::refusal(log, space, record, origin, clock_ms)?,
+                _ => retention::refusal(log, &self.restored, space, record, origin, clock_ms)?,
             };
             match (refusal, origin) {
                 (None, _) => {}

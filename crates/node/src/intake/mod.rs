@@ -130,6 +130,7 @@ pub(crate) struct Intake {
     uploads: Uploads,
     naming: Naming,
     live_names: LiveNames,
+    restored: retention::Restored,
     doubts: Doubts,
     isolation: Isolation,
     vouched: Vouched,
@@ -299,6 +300,7 @@ impl Intake {
             if is_backlogged { 0 } else { replication.passed_round(ledger, &place) }
         };
         self.admitted = 0;
+        self.restored.has_lost_data |= ledger.losses.own.is_some();
         self.stranded.safeguards.retain(|space, _| ledger.is_closed(*space));
         let rounds: Vec<_> = self.waiting.keys().map(passed_round).collect();
         let ready_changes = |(queue, passed): (&VecDeque<Waiting>, &Round)| {

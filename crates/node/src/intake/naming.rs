@@ -113,7 +113,8 @@ impl Naming {
 
 impl Intake {
     /// Notes that a `closure` has ended.
-    pub fn note_opening(&mut self, closure: &Closure, now: Now) {
+    pub fn note_opening(&mut self, log: &Log, closure: &Closure, now: Now) {
+        self.restored.note_opening(log);
         let (opened, until) = self.naming.opened.get_or_insert_default();
         opened.merge(closure);
         *until = now + HEAD_START;

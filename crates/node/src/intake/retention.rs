@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use instep_model::{DeviceId, Extension, Members, RetentionRule, SpaceId, TypeName, limits::RETAINED_TYPES};
 use instep_rules::Cutoff;
-use instep_store::Result;
+use instep_store::{Offset, Result};
 use instep_wire::{Record, Refusal};
 
 use crate::log::Log;
@@ -34,6 +34,35 @@ pub(super) enum Origin {
     BroughtBack(DeviceId),
 }
 
+/// Which part of the log a restore has brought. Only the process that has seen the loss and the opening can tell.
+#[derive(Default)]
+pub(super) struct Restored {
+    pub has_lost_data: bool,
+    end: Option<Offset>,
+}
+
+impl Restored {
+    pub fn note_opening(&mut self, log: &Log) {
+        if self.has_lost_data {
+            self.end.get_or_insert(log.end());
+        }
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.end.is_some()
+    }
+
+    /// The end of each period of a type, and whether it has been written to since.
+    fn periods(&self, log: &Log, space: SpaceId, ty: &TypeName) -> Option<Vec<(u64, bool)>> {
+        let end = self.end?;
+        let unsaved = log.unsaved_to(log.end()).filter(|(it, _)| it.space == space);
+        let unsaved = BTreeSet::from_iter(unsaved.map(|(it, _)| &it.ty));
+        let is_written = |period| log.store.summary(space, period).changed > end || unsaved.contains(period);
+        let periods = log.types(space).filter(|period| period.plain_str() == ty.as_str());
+        Some(periods.map(|period| (period.period_end_ms(), is_written(period))).collect())
+    }
+}
+
 /// The type whose named objects the record would doom.
 pub(super) fn bars_names(Record { change, .. }: &Record) -> Option<TypeName> {
     match Extension::of(change)?.ok()? {
@@ -47,6 +76,7 @@ pub(super) fn bars_names(Record { change, .. }: &Record) -> Option<TypeName> {
 /// Why else a record may not be logged, when the node's clock shows `clock_ms`.
 pub(super) fn refusal(
     log: &mut Log,
+    restored: &Restored,
     space: SpaceId,
     Record { ty, change, .. }: &Record,
     origin: Origin,
@@ -64,6 +94,7 @@ pub(super) fn refusal(
         Some(Ok(Extension::Seal { ty, now_ms, end_ms })) => (ty, now_ms, Some(end_ms)),
         _ => return Ok(None),
     };
+    let periods = if is_brought_back && end_ms.is_some() { restored.periods(log, space, &ty) } else { None };
     let members = &log.members(space)?.logged;
     let retention = members.retention(&ty);
     if !is_brought_back && members.retentions().len() >= RETAINED_TYPES && !members.retentions().contains_key(&ty) {
@@ -72,7 +103,7 @@ pub(super) fn refusal(
     let is_allowed = |end_ms| match origin {
         Origin::Fresh => Cutoff { now_ms, end_ms }.may_be_made(retention),
         Origin::Replay => true,
-        Origin::BroughtBack(_) => Cutoff { now_ms, end_ms }.is_repeat(retention),
+        Origin::BroughtBack(_) => Cutoff { now_ms, end_ms }.may_come_back(retention, periods.as_deref()),
     };
     if !end_ms.is_none_or(is_allowed) {
         return Ok(Some(Refusal::NotDue));

@@ -106,8 +106,9 @@ impl World {
         let Some(Ok(Extension::Expire { now_ms, cutoff_ms: Some(end_ms), .. })) = Extension::of(edit) else {
             return true;
         };
-        let is_taken = if self.flaw == Some(Flaw::RuleIsEnough) { Cutoff::may_be_made } else { Cutoff::is_repeat };
-        is_taken(Cutoff { now_ms, end_ms }, self.retention())
+        let periods = self.spared.iter().filter(|_| self.flaw != Some(Flaw::RuleIsEnough));
+        let periods = Vec::from_iter(periods.map(|period| (period.period_end_ms(), true)));
+        Cutoff { now_ms, end_ms }.may_come_back(self.retention(), Some(&periods))
     }
 
     /// Returns whether a lift that the device holds is in force afterwards.

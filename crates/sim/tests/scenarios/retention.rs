@@ -423,14 +423,36 @@ fn an_old_disk_of_a_node_brings_nothing_back() {
 }
 
 #[test]
-fn a_tablet_shows_the_objects_of_a_cutoff_that_a_restore_has_lost_until_they_expire_again() {
+fn a_restored_cluster_gets_its_cutoff_back_from_a_tablet_which_takes_nothing_expired_meanwhile() {
     let (mut world, writer, [node, ..]) = depot(Options::small(9));
     let old = fill(&mut world, writer, "photo", 10, None);
     world.settle();
     let disks = world.back_up_cluster();
     expire_all(&mut world, writer.space);
     let young = fill(&mut world, writer, "photo", 3, None);
+    world.take_changed(writer);
     world.restore_cluster(&disks);
+    world.settle();
+    assert!(world.take_changed(writer).unwrap().iter().all(|object| !old.contains(object)));
+    assert_eq!(listed(&world, writer), young.into_iter().collect());
+    assert_eq!(world.node(node).space(writer.space).unwrap().objects, 3);
+}
+
+#[test]
+fn a_tablet_shows_the_objects_of_a_lost_cutoff_that_restarted_nodes_cannot_judge_until_they_expire_again() {
+    let (mut world, writer, [node, ..]) = depot(Options::small(9));
+    let old = fill(&mut world, writer, "photo", 10, None);
+    world.settle();
+    let disks = world.back_up_cluster();
+    expire_all(&mut world, writer.space);
+    let young = fill(&mut world, writer, "photo", 3, None);
+    world.isolate(writer);
+    world.restore_cluster(&disks);
+    world.run_for(secs(10));
+    for owner in world.owners(writer.space) {
+        world.crash(owner, instep_sim::Crash::PowerLoss);
+        world.start(owner);
+    }
     world.settle();
     assert_eq!(listed(&world, writer), old.iter().chain(&young).copied().collect());
     world.repeat_member_edits();

@@ -1,0 +1,28 @@
+"""A tablet of 0.9.0 that holds a cutoff which a restore has lost."""
+
+from cases.stranded_edits import _back_up_and_expire, _come_back, _restore_with_the_old_folder
+from catalogue import Seen, case
+from rig import Rig
+from waits import NEVER, waited
+
+
+@case(90)
+def old_tablet_is_in_step_with_a_wrong_digest_after_a_restore_has_lost_its_cutoff(rig: Rig) -> Seen:
+    """In the control nothing has expired."""
+    rig.start()
+    new, rig.program = rig.program, rig.program.with_name("instep-0.9.0")
+    tablet = rig.device("tablet")
+    rig.program = new
+    _back_up_and_expire(rig, tablet)
+    tablet.sync()
+    tablet.stop()
+    _restore_with_the_old_folder(rig, restarts=False)
+    _come_back(rig, tablet)
+    office = rig.device("office")
+    office.save("order", {})
+
+    def look() -> list[tuple[str, bool, int]]:
+        return [(it.status()["digest"][:8], it.status()["in_step"], it.held("reading")) for it in (tablet, office)]
+
+    took, seen = waited(lambda: len(set(look())) == 1, 60), look()
+    return took == NEVER, f"digest, in step and readings, of the tablet and the office: {seen}"
