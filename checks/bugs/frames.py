@@ -93,4 +93,4 @@ def offer(caller: Caller, space: str, batch: Sequence[Record], standing: bytes =
     caller.send(start + varint(len(records)) + records)
     answer = caller.receive(VERDICTS)
     need(answer[32:65] == b"\1" + batch[-1].id, "the verdict is for this batch")
-    return answer[66:]
+    return answer[66 : 66 + answer[65]]
