@@ -17,7 +17,7 @@
 
 **Fix.** 0.9.0 took the last, so a later grant was noticed up to 30 minutes late. But the 60 s are the brief's, and the 1 MB was our own. The pause is now 45 s at most.
 
-**Cost.** A device that is turned away uses 23.6 MB a day (30.0 with pauses of 30 s), and mostly keeps its connection. Nearly all of that is the heartbeats of a connection that each question wakes for 20 s. The test of that budget now allows 25 MB.
+**Cost.** A device that is turned away uses 23.6 MB a day (30.0 with pauses of 30 s), and mostly keeps its connection. Nearly all of that is the heartbeats of a connection that each question wakes for 20 s. Keeping it hushed has not been tried. So the promise of 1 MB a day is given up, and its test allows 25 MB.
 
 **Wrong turn.** The simulator's limit was first widened by that pause. That was taken back.
 

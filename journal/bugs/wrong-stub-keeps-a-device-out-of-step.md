@@ -12,6 +12,8 @@
 
 **Test.** `comparing::a_stub_that_is_wrong_under_a_right_checksum…` in the simulator.
 
-**Left, since no fix is possible.** A skipped object that does not change keeps its wrong heads until the pass comes (`spares::one_wrong_stub_among_many…` in `crates/store` is expected to fail).
+**Open.** A skipped object that does not change keeps its wrong heads until the pass comes (`spares::one_wrong_stub_among_many…` in `crates/store` is expected to fail).
 Nothing else on the disk differs, so whatever finds the stub has to read it, and to read a share of the entries finds it with that chance. To read it is not enough either: the only other record of its heads is the type's sum, which takes every entry.
-A node knows them, but reads work offline. A checksum in each stub would only be one more under which it could be wrong. So the time is that of a whole pass, and its pace is what the battery allows.
+A node knows them, but reads work offline. A checksum in each stub would only be one more under which it could be wrong. So the time is that of a whole pass.
+
+That was once given as a proof that nothing can be done, and a model refuted it. The two days are only the scrub's pace of 30 entries a second. `verify` checked 300,001 skipped objects in 0.40 s (one run, with the folder in memory), so a pass over those each hour would take about 0.1% of a core at 3M. That is not built, and the marked test would have to allow a whole pass.

@@ -338,6 +338,11 @@ impl Links {
         }
     }
 
+    /// Whether a dial to `node` goes on although it has been passed over.
+    pub fn has_overdue_dial(&self, node: NodeIndex) -> bool {
+        self.overdue.values().any(|link| link.node == node)
+    }
+
     /// The longest that a frame with this `stamp` can have been on its way, if it has come on `conn` at `now`.
     pub fn time_on_link(&self, conn: ConnId, stamp: instep_wire::Stamp, now: Now) -> Duration {
         let clock = self.open.get(&conn).and_then(|link| link.path.node_clock);

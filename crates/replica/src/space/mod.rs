@@ -304,8 +304,9 @@ impl Space {
     }
 
     pub fn passage(&self, core: &Core, barrier: Barrier, object: TreeId) -> Passage {
-        let ty = self.local.locate(core, object).ok().map(|(ty, _)| ty);
-        self.syncs.passage(core, &self.stream, barrier, object, ty.as_ref())
+        let entry = self.local.locate(core, object).ok().map(|(ty, stub)| self.local.entry(ty, object, stub));
+        let is_present = entry.as_ref().is_some_and(|entry| entry.state == crate::State::Present);
+        self.syncs.passage(core, &self.stream, barrier, object, entry.as_ref().map(|entry| &entry.period), is_present)
     }
 
     /// See [`Replica::ask_if_saved`](crate::Replica::ask_if_saved).

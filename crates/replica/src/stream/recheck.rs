@@ -14,6 +14,8 @@ pub(super) struct Recheck([Owner; OWNERS]);
 struct Owner {
     /// When the last attempt that has failed began.
     tried_at: Option<Now>,
+    /// Whether its dial was only passed over, and a dial went on. The link may just be longer than the last was.
+    may_be_far: bool,
     attempt: Option<Attempt>,
 }
 
@@ -35,6 +37,7 @@ impl Owner {
         let is_up = core.using(attempt.conn);
         if is_up.is_none() || attempt.has_subscribed && is_free {
             self.tried_at = self.tried_at.max(attempt.began);
+            self.may_be_far = core.links.has_overdue_dial(node);
             self.attempt = None;
             core.clock.again();
             return false;
@@ -72,6 +75,11 @@ impl Stream {
     /// The latest time since which every owner has been tried in vain.
     pub fn out_of_reach_since(&self) -> Option<Now> {
         self.recheck.0.iter().map(|owner| owner.tried_at).min()?.filter(|_| self.has_no_owner())
+    }
+
+    /// Whether one of those may only be slow to answer.
+    pub fn may_have_far_owner(&self) -> bool {
+        self.recheck.0.iter().any(|owner| owner.may_be_far)
     }
 
     fn has_no_owner(&self) -> bool {

@@ -15,6 +15,14 @@ pub struct Barrier {
     token: u64,
     pub(super) call: Call,
     asked_at: Now,
+    pub(super) has_object: bool,
+}
+
+impl Barrier {
+    /// Whether a dial that began with it can still get through.
+    pub(super) fn is_recent(self, now: Now) -> bool {
+        now < self.asked_at + instep_wire::limits::LONGEST_DIAL
+    }
 }
 
 /// How far an object is with a [`Barrier`].
@@ -52,10 +60,10 @@ pub(super) struct Barriers {
 }
 
 impl Barriers {
-    pub fn ask(&mut self, token: u64, call: Call, now: Now) -> Barrier {
+    pub fn ask(&mut self, token: u64, call: Call, has_object: bool, now: Now) -> Barrier {
         self.wanted = token;
         self.wanted_at = now;
-        Barrier { token, call, asked_at: now }
+        Barrier { token, call, asked_at: now, has_object }
     }
 
     /// Whether a caller waits for the barrier with this `token`.

@@ -129,7 +129,7 @@ impl Syncs {
     pub fn ask_barrier(&mut self, core: &mut Core, stream: &Stream, object: Option<TreeId>) -> Barrier {
         core.clock.again();
         let (token, now) = (stream.next_token(), core.clock.now);
-        self.barriers.ask(token, self.look_ups.note_fetch(object, token, now), now)
+        self.barriers.ask(token, self.look_ups.note_fetch(object, token, now), object.is_some(), now)
     }
 
     /// Has an object that has just been pinned looked up, if the stream is behind.
@@ -146,11 +146,15 @@ impl Syncs {
         barrier: Barrier,
         object: TreeId,
         ty: Option<&TypeName>,
+        is_present: bool,
     ) -> Passage {
         if self.look_ups.has_passed(object, barrier.call) && !core.store.needs_scrub() {
             return Passage::Passed;
         }
-        self.barriers.passage(core, stream, (barrier, ty), self.hopeless_to(core, stream))
+        // Giving up on a slow dial is of use only to a caller that has something to fall back on.
+        let is_patient = barrier.has_object && !is_present && barrier.is_recent(core.clock.now);
+        let awaits_dial = is_patient && stream.may_have_far_owner() && !self.takes_nothing(core, stream);
+        self.barriers.passage(core, stream, (barrier, ty), self.hopeless_to(core, stream).filter(|_| !awaits_dial))
     }
 
     /// Tells those who wait for one when it is worth looking again. Call it with nothing uncommitted.
@@ -162,11 +166,14 @@ impl Syncs {
 
     /// The time up to which the calls that wait for one can get no answer for now.
     pub fn hopeless_to(&self, core: &Core, stream: &Stream) -> Option<Now> {
-        let takes_nothing = stream.is_shut_out()
+        if self.takes_nothing(core, stream) { Some(Now::MAX) } else { stream.out_of_reach_since() }
+    }
+
+    fn takes_nothing(&self, core: &Core, stream: &Stream) -> bool {
+        stream.is_shut_out()
             || core.pace == Pace::Paused
             || core.room.level() == Level::Nothing
-            || self.aftermath.is_held() && self.aftermath.is_final;
-        if takes_nothing { Some(Now::MAX) } else { stream.out_of_reach_since() }
+            || self.aftermath.is_held() && self.aftermath.is_final
     }
 }
 

@@ -73,24 +73,43 @@ fn a_fetch_does_not_go_by_the_dials_that_failed_before_it() {
     for (outage, place) in (15..24).zip((0..3).cycle()) {
         let (mut world, space, owners) = cluster(Options::small(3));
         let (office, tablet) = (world.join(space, &["photo"]), world.join(space, &["order"]));
-        world.sync(tablet);
+        let order = fill(&mut world, tablet, "order", 1, None)[0];
         world.isolate(tablet);
         let photo = fill(&mut world, office, "photo", 1, None)[0];
         world.run_for(secs(outage));
-        let gives_up = |world: &World, barrier| {
-            world.replica(tablet).passage(space, barrier, photo).unwrap() == Passage::OutOfReach
+        let gives_up = |world: &World, barrier, object| {
+            world.replica(tablet).passage(space, barrier, object).unwrap() == Passage::OutOfReach
         };
+        let offline = world.start_fetch(tablet, order).unwrap();
+        world.wait_until("the tablet gives up", ms(3500), |world| gives_up(world, offline, order));
         let offline = world.start_fetch(tablet, photo).unwrap();
-        world.wait_until("the tablet gives up", ms(3500), |world| gives_up(world, offline));
+        world.wait_until("it gives up on what it lacks", secs(41), |world| gives_up(world, offline, photo));
 
         world.reconnect(tablet);
         world.reach_only(tablet, owners[place]);
         let online = world.start_fetch(tablet, photo).unwrap();
         world.wait_until("the barrier is passed", secs(3), |world| {
-            assert!(!gives_up(world, online));
+            assert!(!gives_up(world, online, photo));
             world.has_fetched(tablet)
         });
     }
+}
+
+#[test]
+fn a_fetch_of_an_object_that_is_not_here_waits_for_a_dial_that_is_only_slow() {
+    let (mut world, space, _) = cluster(Options::small(3));
+    let (office, tablet) = (world.join(space, &["photo"]), world.join(space, &["order"]));
+    world.sync(tablet);
+    world.isolate(tablet);
+    let photo = fill(&mut world, office, "photo", 1, None)[0];
+    world.run_for(secs(15));
+    world.set_link(tablet, link(10.0, 1000));
+    world.reconnect(tablet);
+    let barrier = world.start_fetch(tablet, photo).unwrap();
+    world.wait_until("the barrier is passed", secs(30), |world| {
+        assert_ne!(world.replica(tablet).passage(space, barrier, photo).unwrap(), Passage::OutOfReach);
+        world.has_fetched(tablet)
+    });
 }
 
 #[test]

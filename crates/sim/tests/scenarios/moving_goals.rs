@@ -157,6 +157,18 @@ fn a_sync_ends_beside_an_app_that_keeps_pinning_and_fetching() {
 #[test]
 fn a_fetch_at_the_start_of_a_burst_does_not_wait_for_all_of_it() {
     let mut story = Story::new(&["order"]);
+    story.restart_on(0.03);
+    story.world.sync(story.tablet);
+    story.world.run_for(secs(5));
+    story.save("reading", 3000, 4);
+    story.world.run_for(ms(1500));
+    let photo = story.save("photo", 1, 4)[0];
+    story.fetch(photo, secs(5));
+}
+
+#[test]
+fn nor_does_one_of_an_object_that_has_not_changed() {
+    let mut story = Story::new(&["order"]);
     let photo = story.save("photo", 1, 4)[0];
     story.restart_on(0.03);
     story.world.sync(story.tablet);
