@@ -29,3 +29,7 @@ A fault test is replaced only by one as strict. Models that had written none of 
 | `assert_placed` | a former owner's payloads get 5 s to go | sound: the old form demanded the bug |
 | `the_late_backup_of_a_node_in_the_map…` | spaces that were passed on and freed need not close | slightly **weaker** than need be, since the node's own list excuses them |
 | `full_owner_with_an_unsaved_write…` | checks its set-up when the disks fill | as strict; it fails on 0.9.0 |
+| `a_revoked_device_uses_under_1_mb_a_day` | 25 MB | **weaker,** and was not wrong. That is the cost of noticing a grant within 60 s |
+| `a_restored_cluster_gets_its_cutoff_back…`; the story of a `fetch` in a burst | turned round; a longer limit | both **weaker,** and undone |
+| `old_content::Night` | counts walks from the end of its set-up | as strict |
+| `_rebuild_and_restore`, `a_type_that_fails…`, `deleted_data_leaves_the_backup…`, `a_sync_whose_client_has_left…` | follow the fixes in their set-up or probe | not reviewed |

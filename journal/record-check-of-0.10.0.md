@@ -26,4 +26,7 @@ It is not known whether 0.9.0 has these.
 ## What the testers of the fixes found
 
 Each group of fixes was read and tried by a model that had written none of it. Every one of them found bugs that the fixes had brought, among them a timer that demoted a working writer, a null that removed another importer's field, and a backup's spare grants being pruned.
-The random load found only one of those. Reading a change and aiming at it found the rest. The last mends have had no such tester.
+The random load found only one of those. Reading a change and aiming at it found the rest.
+
+The second group of fixes went the same way. Six testers found over twenty bugs in them, several of which lost data. Four came from one fix, which refused every lost cutoff, and that was undone.
+Four more runs of the load at 832400b3, with 131,520 requests and 397 faults, lost no confirmed write. One showed a head beside its own ancestor, which no tester had seen.
