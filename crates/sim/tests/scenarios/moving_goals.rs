@@ -237,3 +237,24 @@ fn a_far_tablet_that_keeps_editing_a_busy_on_demand_object_keeps_up() {
     assert!(lacked.is_some_and(|edits| edits < 30), "it lacks {lacked:?} edits");
     world.settle();
 }
+
+/// An open bug: see journal/bugs/sync-never-ends-on-a-link-slower-than-the-space.md.
+#[test]
+#[should_panic(expected = "the widening has stopped")]
+fn a_widening_goes_on_without_a_sync_while_its_types_content_trails() {
+    let mut story = Story::new(&["order"]);
+    let readings = story.save("reading", 750, 200);
+    story.world.sync(story.tablet);
+    story.restart_on(0.05);
+    story.world.sync(story.tablet);
+    story.world.select(story.tablet, &["order", "reading"]);
+    let [before, after] = [(); 2].map(|()| {
+        for _ in 0..900 {
+            story.create("reading", 1, 1000);
+            story.world.run_for(ms(100));
+        }
+        let replica = story.world.replica(story.tablet);
+        readings.iter().filter(|it| replica.entry(story.tablet.space, **it).unwrap().state == State::Pending).count()
+    });
+    assert!(after == 0 || after < before, "the widening has stopped with {after} to come");
+}
