@@ -403,29 +403,49 @@ fn a_folder_from_just_after_a_move_keeps_and_lists_the_only_copy_unless_it_had_f
     }
 }
 
+/// A space with two photos, and a former owner that has yet to write its files again.
+fn moved_and_unpacked(options: Options) -> (World, SpaceId, Host) {
+    let (mut world, first, _) = cluster(options);
+    let spaces = Vec::from_iter(std::iter::once(first).chain((0..7).map(|_| world.create_space())));
+    for space in &spaces {
+        filled(&mut world, *space);
+    }
+    world.settle();
+    let nodes = world.nodes().to_vec();
+    for node in &nodes {
+        world.hold_jobs(*node, Some(instep_store::PACK_JOB));
+    }
+    let new = world.change_map(true, None).unwrap();
+    world.wait_until("the map is in force", secs(60), World::is_map_in_force);
+    world.run_for(secs(60));
+    let space = spaces.into_iter().find(|it| world.owners(*it).contains(&new)).unwrap();
+    let former = nodes.into_iter().find(|node| !world.owners(space).contains(node)).unwrap();
+    (world, space, former)
+}
+
+fn payloads_on(world: &World, node: Host, space: SpaceId) -> usize {
+    world.disk(node).files().iter().filter(|(path, _)| path.starts_with(&format!("payloads/{space}/"))).count()
+}
+
+/// A known issue: only their room lets it free the records at all.
+#[test]
+#[should_panic(expected = "the payloads have gone first")]
+fn a_former_owner_without_a_byte_to_spare_frees_records_before_payloads() {
+    let (mut world, space, former) = moved_and_unpacked(Options { reserve_bytes: Some(0), ..Options::large(11) });
+    world.set_free_bytes(former, Some(0));
+    world.hold_jobs(former, None);
+    world.wait_until("the payloads go", secs(60), |world| payloads_on(world, former, space) == 0);
+    assert_eq!(world.file_with_content(former, space), None, "the payloads have gone first");
+}
+
 #[test]
 fn a_former_owner_keeps_large_payloads_for_as_long_as_their_records() {
     let reserving = Options { reserve_bytes: Some(400_000), ..Options::large(11) };
     for (options, is_full) in [(packing(11), false), (Options::large(11), false), (reserving, true)] {
-        let (mut world, first, _) = cluster(options);
-        let spaces = Vec::from_iter(std::iter::once(first).chain((0..7).map(|_| world.create_space())));
-        for space in &spaces {
-            filled(&mut world, *space);
-        }
-        world.settle();
-        let nodes = world.nodes().to_vec();
-        for node in &nodes {
-            world.hold_jobs(*node, Some(instep_store::PACK_JOB));
-        }
-        let new = world.change_map(true, None).unwrap();
-        world.wait_until("the map is in force", secs(60), World::is_map_in_force);
-        world.run_for(secs(60));
-        let space = spaces.into_iter().find(|it| world.owners(*it).contains(&new)).unwrap();
-        let former = nodes.into_iter().find(|node| !world.owners(space).contains(node)).unwrap();
+        let (mut world, space, former) = moved_and_unpacked(options);
         world.set_free_bytes(former, is_full.then_some(0));
         world.run_for(secs(10));
-        let folder = format!("payloads/{space}/");
-        let photos = |world: &World| world.disk(former).files().iter().filter(|it| it.0.starts_with(&folder)).count();
+        let photos = |world: &World| payloads_on(world, former, space);
         assert_eq!(photos(&world), 2, "a copy of its folder could not give them back");
         world.hold_jobs(former, None);
         world.wait_until("they follow their records", secs(20), |world| photos(world) == 0);
