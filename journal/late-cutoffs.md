@@ -56,6 +56,8 @@ Three losses were left, and each was a decision that one owner or one command co
 
 Under `--even-if-edited`, the seal was at first left out unless a period from before the rule had objects. A tester's tablet filled one during the run, and lost 10 of 11. Now it is left out only once those periods are gone.
 
+The opening alone proved too little: a tester edited an object between two restores. So an owner also reads the time of each edited object's last change, and refuses if there are too many to read. A clock that is behind can still hide such an edit.
+
 An offer's later edits make no claims while an earlier one waits. Otherwise a sender that goes from owner to owner would hold itself up for ever.
 
 ## Costs

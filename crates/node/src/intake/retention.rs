@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use instep_model::{DeviceId, Extension, Members, RetentionRule, SpaceId, TypeName, limits::RETAINED_TYPES};
+use instep_model::{DeviceId, Extension, Members, Prefix, RetentionRule, SpaceId, TypeName, limits::RETAINED_TYPES};
 use instep_rules::Cutoff;
 use instep_store::{Offset, Result};
 use instep_wire::{Record, Refusal};
@@ -52,15 +52,39 @@ impl Restored {
         self.end.is_some()
     }
 
-    /// The end of each period of a type, and whether it has been written to since.
-    fn periods(&self, log: &Log, space: SpaceId, ty: &TypeName) -> Option<Vec<(u64, bool)>> {
+    /// The end of each period of a type that the `cutoff` covers, and whether it may have been written to since.
+    fn periods(&self, log: &Log, space: SpaceId, ty: &TypeName, cutoff: Cutoff) -> Option<Vec<(u64, bool)>> {
         let end = self.end?;
         let unsaved = log.unsaved_to(log.end()).filter(|(it, _)| it.space == space);
         let unsaved = BTreeSet::from_iter(unsaved.map(|(it, _)| &it.ty));
-        let is_written = |period| log.store.summary(space, period).changed > end || unsaved.contains(period);
-        let periods = log.types(space).filter(|period| period.plain_str() == ty.as_str());
+        let is_written = |period| {
+            log.store.summary(space, period).changed > end
+                || unsaved.contains(period)
+                || may_be_edited_since(log, space, period, cutoff.now_ms).unwrap_or(true)
+        };
+        let periods =
+            log.types(space).filter(|it| it.plain_str() == ty.as_str() && it.period_end_ms() <= cutoff.end_ms);
         Some(periods.map(|period| (period.period_end_ms(), is_written(period))).collect())
     }
+}
+
+/// What a restore or a refill has brought may have been saved after an earlier restore. Only the edits' own times show that.
+fn may_be_edited_since(log: &Log, space: SpaceId, period: &TypeName, time_ms: u64) -> Result<bool> {
+    const MOST_OBJECTS: u64 = 16_384;
+    const MOST_READS: usize = 64;
+    if log.store.summary(space, period).trees > MOST_OBJECTS {
+        return Ok(true);
+    }
+    let edited =
+        log.store.scan(space, period, Prefix(0)).filter(|stub| !stub.as_ref().is_ok_and(|it| it.held.length == 1));
+    for (count, stub) in edited.enumerate() {
+        let stub = stub?;
+        let last = log.store.history(space, period, stub.id, &stub.held).next().transpose()?;
+        if count == MOST_READS || last.is_none_or(|last| last.change.time_ms >= time_ms) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The type whose named objects the record would doom.
@@ -94,7 +118,9 @@ pub(super) fn refusal(
         Some(Ok(Extension::Seal { ty, now_ms, end_ms })) => (ty, now_ms, Some(end_ms)),
         _ => return Ok(None),
     };
-    let periods = if is_brought_back && end_ms.is_some() { restored.periods(log, space, &ty) } else { None };
+    let periods = end_ms
+        .filter(|_| is_brought_back)
+        .and_then(|end_ms| restored.periods(log, space, &ty, Cutoff { now_ms, end_ms }));
     let members = &log.members(space)?.logged;
     let retention = members.retention(&ty);
     if !is_brought_back && members.retentions().len() >= RETAINED_TYPES && !members.retentions().contains_key(&ty) {
