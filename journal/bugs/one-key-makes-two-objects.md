@@ -9,7 +9,7 @@
 **Fix.** The nonce is the same both times. So a node works out the id that a new keyed object would have in each other period, and refuses it if it has that one. A retry then [signs it again](new-object-is-refused-for-good.md) in the original's period, which makes it a twin and moves the edits on top of it.
 [Earlier designs](../puts-and-conflicts.md) had the device look, and so wait after each start, or drop the repeat without telling the app.
 
-**Cost.** A node makes one look-up for each live period, about five, for each new keyed object of such a type. The repeat and its edits are listed as refused until a retry.
+**Cost.** A node makes one look-up for each live period, about five, for each new object of such a type. At first only keyed ones were looked up, and a model testing that had an old folder renew an erased object before its first sync. The repeat and its edits are listed as refused until a retry.
 Devices of 0.9.0 could never save those edits, so they still make a second object. So does a repeat whose original is saved after it, such as one that a device brings back to a restored cluster.
 
 **Tests.** `retention::a_restored_folders_repeat…` in `crates/cli`, and the two cases `…makes_a_second_object…`.
