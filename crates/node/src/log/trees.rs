@@ -57,9 +57,9 @@ impl Log {
         unsaved.newest(&tree).filter(|newest| newest.ty == *ty).map(|newest| (unsaved, newest))
     }
 
-    /// The unsaved records that end by `end`, each with its change if it edits the members.
+    /// The unsaved records that end by `end`, in order of space, each with its change if it edits the members.
     pub fn unsaved_to(&self, end: Offset) -> impl Iterator<Item = (&Logged, Option<&Change>)> {
-        self.unsaved.values().flat_map(move |unsaved| {
+        std::collections::BTreeMap::from_iter(&self.unsaved).into_values().flat_map(move |unsaved| {
             let mut edits = unsaved.of_members();
             let records = unsaved.changes().iter().take_while(move |logged| logged.end <= end);
             records.map(move |logged| (logged, if logged.ty.is_members() { edits.next() } else { None }))
