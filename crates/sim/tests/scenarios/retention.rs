@@ -637,3 +637,23 @@ fn a_cursor_from_before_a_change_of_selection_is_told_of_the_objects_that_expire
         assert_eq!(changed(&world, tablet, &mut cursor).unwrap(), all_gone(&old));
     }
 }
+
+/// An open bug: after a restart, only the object's own time can show that it was never saved.
+#[test]
+#[should_panic(expected = "it stays refused")]
+fn a_retry_renews_the_object_of_a_tablet_that_knew_neither_the_rule_nor_the_time() {
+    let (mut world, writer, _) = depot(Options::small(32));
+    fill(&mut world, writer, "photo", 1, None);
+    expire_all(&mut world, writer.space);
+    let tablet = world.join(writer.space, &["photo"]);
+    world.set_wall_clock(tablet, 0);
+    world.create(tablet, "photo");
+    world.run_for(secs(5));
+    world.crash(tablet, Crash::Kill);
+    world.start(tablet);
+    assert_eq!(world.status(tablet).refused, 1);
+    let (replica, mut renewal) =
+        (world.replica(tablet), instep_replica::Renewal::new(tablet.space, world.true_time_ms()));
+    while replica.find_misplaced(&mut renewal).unwrap() {}
+    assert!(renewal.sign(&replica.stager()).unwrap(), "it stays refused");
+}
