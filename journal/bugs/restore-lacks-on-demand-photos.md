@@ -4,7 +4,7 @@
 
 **Cause.** Their author freed them within a second of the save, and no other device selected the type.
 
-**Fix.** `cluster backup` tells the nodes when a run begins and when it has succeeded, and verdicts pass that on. A device that has heard of a backup keeps each on-demand write that leaves its outbox, apart from the index, until a later run has succeeded. If the object vanishes, or has other heads in a new restore epoch, the writes go back to the outbox.
+**Fix.** `cluster backup` tells the nodes when a run begins and when it has succeeded, and verdicts pass that on. A device that has heard of a backup keeps each on-demand write that leaves its outbox, apart from the index, until a later run has succeeded. If the object vanishes, or its heads go back to their parents in a new restore epoch, the writes go back to the outbox.
 
 | option | why not |
 |---|---|
@@ -14,7 +14,9 @@
 | note each run in the members | 24 edits a day in every space |
 
 **What a tester found.** A node that had missed a run dated photos too early, and another node's word then freed them. A date now counts with another node only once that has raised it to its own. Being 1 MiB short freed all copies, and copies that took half of the disk kept out a large write. They now take a fifth at most, and only the excess goes.
-A node on an empty disk knows of no backup until the next run, so a device that has only ever saved there keeps nothing. That is open.
+A node on an empty disk knew of no backup until the next run, so a device that had only ever saved there kept nothing. Its peers now tell it.
+
+At first any other heads in a new epoch sent the writes back. A record of clients then showed an old edit as a head beside its descendant. So a lost edit now stays away if others have edited its object since the restore.
 
 **Cost.** In a cluster with backups, a photo's disk is freed at the first save after the next run, and no longer within a second. A short disk, narrowing, erasure and expiry free it at once.
 

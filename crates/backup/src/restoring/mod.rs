@@ -64,9 +64,9 @@ impl Plan {
         let mut versions = BTreeMap::<_, Vec<_>>::new();
         for source in &sources {
             let mut own = BTreeMap::new();
-            let is_wanted = |space, tier| {
+            let is_wanted = |space, _| {
                 spaces.entry(space).or_default();
-                tier != Tier::Objects || source.is_folder_of_a_node()
+                true
             };
             let keep = |block: Block| {
                 let version = own.entry(block.space).or_insert_with(|| Version::new(&source.name, block.space, admin));
@@ -80,8 +80,12 @@ impl Plan {
             };
             damage.extend(source.read(is_wanted, keep)?);
             let times = source.alive_ms(own.keys().copied())?;
-            for (space, version) in own {
+            for (space, mut version) in own {
                 let alive_ms = times.get(&space).copied().unwrap_or(0);
+                // A run has nothing from after its time, whatever a device's clock says.
+                for written_ms in version.written_ms.values_mut().filter(|_| !source.is_folder_of_a_node()) {
+                    *written_ms = alive_ms.min(*written_ms);
+                }
                 versions.entry(space).or_default().push(Version { alive_ms, ..version });
             }
         }

@@ -20,7 +20,7 @@ pub struct Version {
     pub members: Members,
     /// The latest time at which devices are known to have been able to save in it.
     pub alive_ms: u64,
-    /// For a node's folder, the time of the latest change in each period, by its author's clock.
+    /// The time of the latest change in each period, by its author's clock.
     pub written_ms: BTreeMap<TypeName, u64>,
     /// When it was deleted.
     pub deleted_ms: Option<u64>,
@@ -49,15 +49,23 @@ impl Version {
         }
     }
 
-    /// The latest time at which the periods of a type that end by `end_ms` seem to have taken writes. A device's clock can be
-    /// wrong, so this may only keep a cutoff from being repeated.
+    /// The latest time at which the periods of a type that end by `end_ms` seem to have been open to writes.
     pub fn last_sign_ms(&self, ty: &TypeName, end_ms: u64) -> u64 {
+        self.alive_ms.max(self.last_write_ms(ty, end_ms))
+    }
+
+    fn last_write_ms(&self, ty: &TypeName, end_ms: u64) -> u64 {
         let reached = self.written_ms.iter().filter(|(it, _)| it.plain() == *ty && it.period_end_ms() <= end_ms);
-        reached.map(|(_, time_ms)| *time_ms).fold(self.alive_ms, u64::max)
+        reached.map(|(_, time_ms)| *time_ms).max().unwrap_or(0)
+    }
+
+    /// Whether it has gone on after a deletion of the space at this time.
+    pub fn has_outlived_deletion(&self, time_ms: u64) -> bool {
+        self.is_well_after(time_ms) || self.written_ms.values().any(|written_ms| *written_ms > time_ms)
     }
 
     /// Whether it was open when a deletion of this time can no longer have been under way.
-    pub fn is_well_after(&self, time_ms: u64) -> bool {
+    fn is_well_after(&self, time_ms: u64) -> bool {
         time_ms.saturating_add(UNDER_WAY_MS) < self.alive_ms
     }
 
@@ -67,12 +75,14 @@ impl Version {
             return Vec::new();
         }
         let mut outlived =
-            Vec::from_iter(other.deleted_ms.filter(|it| self.is_well_after(*it)).map(|_| Deletion::Space));
+            Vec::from_iter(other.deleted_ms.filter(|it| self.has_outlived_deletion(*it)).map(|_| Deletion::Space));
         for (ty, retention) in other.members.retentions() {
             let (own, told_ms) = (self.members.retention(ty), retention.told_ms());
             let Some(end_ms) = retention.cutoff_ms().filter(|it| Some(*it) > own.cutoff_ms()) else { continue };
             // A backup can run during an expiry. New objects then go in later periods.
-            let was_under_way = !self.is_well_after(told_ms) && own.due_ms(told_ms) >= Some(end_ms);
+            let was_under_way = !self.is_well_after(told_ms)
+                && own.due_ms(told_ms) >= Some(end_ms)
+                && self.last_write_ms(ty, end_ms) <= told_ms;
             if told_ms < self.alive_ms && !was_under_way {
                 outlived.push(Deletion::Cutoff { ty: ty.clone(), end_ms });
             }

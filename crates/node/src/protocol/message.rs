@@ -108,6 +108,8 @@ pub(crate) enum Message {
     Doubts(Vec<Doubt>),
     /// Follower, last: it has gone on without this one, so the shipper has to give it up.
     Lapsed(Doubt),
+    /// What the sender knows of the backup, for a follower that is new or has lost its disk.
+    Backups(instep_wire::BackupRuns),
 }
 
 /// A record that may have needed a claim, and is not known to be saved.

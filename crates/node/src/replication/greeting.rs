@@ -102,6 +102,9 @@ impl Replication {
         self.links.begin_shipping(log, ledger, ready, PeerConn { conn, peer: lane.0 }, follow, now);
         self.pass_on_link_changes();
         self.tell_doubts(log, ledger, ready, conn);
+        if let Some(runs) = ledger.backups {
+            ready.send(conn, &Message::Backups(runs));
+        }
         let gossip = gossip(ledger, ready, self.groups.witness(ledger, lane.0), &[], Presences::default());
         ready.send(conn, &gossip);
         ready.send(conn, &self.losses.message(log, ledger));

@@ -225,6 +225,13 @@ impl Saver {
             Message::Doubts(doubts) => {
                 replication.hear_doubts(log, ledger, ready, PeerConn { conn, peer: lane.0 }, &doubts, now)
             }
+            // A node that has dated writes by an earlier run must not learn of one that began before those.
+            Message::Backups(runs) => {
+                if ledger.backups.is_none() {
+                    ledger.backups = Some(runs);
+                    ready.persist_ledger();
+                }
+            }
             Message::Barred(boots) => replication.hear_of_barred(ready, &boots, now),
             Message::Words(words) if lane.1 == Lane::Kept => {
                 if words.asks_for_note(|third| {

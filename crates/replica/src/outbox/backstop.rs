@@ -47,6 +47,7 @@ struct Stored {
 #[derive(Debug)]
 struct Kept {
     id: ChangeId,
+    parents: Heads,
     tree: TreeId,
     ty: TypeName,
     large: Option<PayloadKey>,
@@ -90,7 +91,10 @@ impl Backstop {
         self.record_bytes += bytes;
         self.payload_bytes += large.as_ref().map_or(0, |key| key.len);
         let Stored { era, date, .. } = *stored;
-        self.kept.insert(number, Kept { id, tree, ty: record.ty.clone(), large, bytes, era, date });
+        self.kept.insert(
+            number,
+            Kept { id, parents: record.change.parents.clone(), tree, ty: record.ty.clone(), large, bytes, era, date },
+        );
     }
 
     fn remove(&mut self, number: u64) -> Option<Kept> {
@@ -176,14 +180,17 @@ impl Local {
             core.store.wipe_outbox();
             self.trees.erase_payloads(core, &ty, tree)?;
         } else {
-            // Within an era heads only move on. Across one, only an offer shows whether they have.
-            let may_be_lost = known.is_empty() || last.era != core.config.map.era() && !known.has(&last.id);
+            // Other heads may cover a write, which would then show as a head beside its own descendant.
+            let is_lost =
+                |number| known.is_empty() || self.backstop.kept[number].parents.iter().any(|it| known.has(it));
+            let is_restored = known.is_empty() || last.era != core.config.map.era();
+            let Some(first_lost) = numbers.iter().position(is_lost).filter(|_| is_restored) else { return Ok(()) };
             let stub = || undamaged(core.store.stub(self.id, &ty, tree)).map(Option::flatten);
             // Held content is rescued, and that leads here again.
-            if !may_be_lost || self.is_dead(&ty) || stub()?.is_some_and(|stub| stub.held.last.is_some()) {
+            if self.is_dead(&ty) || stub()?.is_some_and(|stub| stub.held.last.is_some()) {
                 return Ok(());
             }
-            self.offer_kept_again(core, &ty, &numbers)?;
+            self.offer_kept_again(core, &ty, &numbers[first_lost..])?;
         }
         self.remove_kept(core, &numbers)?;
         self.forget_kept(&numbers);

@@ -66,7 +66,7 @@ impl Timelines {
         for (&space, versions @ Versions { cluster, sources }) in &self.0 {
             for version @ Version { holder, members, .. } in versions.all().filter(|it| !it.members.is_deleted()) {
                 ensure!(
-                    journal.deleted_ms(space).is_none_or(|deleted_ms| !version.is_well_after(deleted_ms)),
+                    journal.deleted_ms(space).is_none_or(|deleted_ms| !version.has_outlived_deletion(deleted_ms)),
                     "nothing was restored: the journal has the deletion of the space {}, but {holder} has it as open to \
                      devices since. Delete it again or, to keep it, take that entry out of the journal",
                     label(space, members)
