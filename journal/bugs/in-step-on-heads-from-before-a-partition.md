@@ -9,7 +9,7 @@ So two facts about other things stood in for one about the cut. A paused node an
 
 **Fix.** Each cut keeps the start of the last barrier that had passed while no change followed the cut, and its age counts from that.
 
-The device had a like mistake: `in_step` went by a beat's arrival, although `seconds_behind` counted its time on the link. Beats that had waited in a socket put it in step. That time now counts too, beyond what the link usually takes, or 3 s. Without those 3 s, a model testing the fix saw `in_step` flap once round trips had grown to 5 s.
+The device had a like mistake: `in_step` went by a beat's arrival, although `seconds_behind` counted its time on the link. Beats that had waited in a socket put it in step. That time now counts too, beyond what the link usually takes, if that is over 5.5 s. Without that margin, a model testing the fix saw `in_step` flap once round trips had grown to 5 s.
 
 **Cost.** In a busy space `seconds_behind` is higher by up to an owner's heartbeat, or a relay's second.
 

@@ -23,7 +23,7 @@ const PROGRESS_PAUSE: Duration = Duration::from_millis(250);
 /// A beat is recent for three beats and this long.
 const BEAT_GRACE: Duration = Duration::from_secs(3);
 /// A beat can take this long on a link whose round trip has just grown, and is not yet measured.
-const ON_THE_LINK: Duration = Duration::from_secs(3);
+const ON_THE_LINK: Duration = Duration::from_millis(5500);
 
 /// The parts of a status that are told at once when they change.
 #[derive(Debug, PartialEq, Eq)]
@@ -64,8 +64,9 @@ impl Parts<'_> {
             && self.local.outbox().changes.is_empty()
             && types.all(|(ty, summary)| is_followed(ty, summary.trees) && trees.pending(core, ty) == 0);
         // A beat may have waited in a socket while the device slept. Only the usual time on the link does not count.
-        let beat_at =
-            following.beat().filter(|_| is_whole)?.at.min(following.current_at() + core.links.lag().max(ON_THE_LINK));
+        let came_at = following.beat().filter(|_| is_whole)?.at;
+        let due_at = following.current_at() + core.links.lag();
+        let beat_at = if came_at > due_at + ON_THE_LINK { due_at } else { came_at };
         Some(beat_at + 3 * core.beat() + BEAT_GRACE)
     }
 }
