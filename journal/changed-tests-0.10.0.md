@@ -33,3 +33,4 @@ A fault test is replaced only by one as strict. Models that had written none of 
 | `a_restored_cluster_gets_its_cutoff_back…`; the story of a `fetch` in a burst | turned round; a longer limit | both **weaker,** and undone |
 | `old_content::Night` | counts walks from the end of its set-up | as strict |
 | `_rebuild_and_restore`, `a_type_that_fails…`, `deleted_data_leaves_the_backup…`, `a_sync_whose_client_has_left…` | follow the fixes in their set-up or probe | not reviewed |
+| `a_restore_beside_one_node_of_0_9_0…` | expires once with all owners, before the expiry without one | not reviewed |

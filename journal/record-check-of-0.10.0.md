@@ -29,4 +29,4 @@ Each group of fixes was read and tried by a model that had written none of it. E
 The random load found only one of those. Reading a change and aiming at it found the rest.
 
 The second group of fixes went the same way. Six testers found over twenty bugs in them, several of which lost data. Four came from one fix, which refused every lost cutoff, and that was undone.
-Four more runs of the load at 832400b3, with 131,520 requests and 397 faults, lost no confirmed write. One showed a head beside its own ancestor, which no tester had seen.
+Four more runs of the load at 832400b3, with 131,520 requests and 397 faults, lost no confirmed write. One showed a head beside its own ancestor, which no tester had seen. By the record, a kept on-demand write had been offered again. That is mended, with no test.

@@ -19,15 +19,19 @@ def a_restore_beside_one_node_of_0_9_0_leaves_out_all_grants_since_an_expiry(rig
         node.program = rig.program = new
         node.restart()
         rig.ready()
-    last.stop()
     sensor = rig.device("sensor", spaces=spaces)
     for space in spaces:
         rule = ["--type", "reading", "--keep", "1s", "--even-if-edited", "--yes"]
         rig.instep("space", "retain", space, *rule, *rig.admin)
         sensor.at(space).sync()
-        sensor.at(space).save("reading", {})
-    time.sleep(2)
-    rig.instep("cluster", "expire", rig.cluster, "--yes")
+    # A type's first expiry needs all three owners.
+    for is_last_away in (False, True):
+        if is_last_away:
+            last.stop()
+        for space in spaces:
+            sensor.at(space).save("reading", {})
+        time.sleep(2)
+        rig.instep("cluster", "expire", rig.cluster, "--yes")
     tablet = rig.device("tablet", spaces=spaces)
     orders = {space: tablet.at(space).save("order", {})["id"] for space in spaces}
     rig.instep("cluster", "backup", rig.cluster, rig.folder / "backup")
