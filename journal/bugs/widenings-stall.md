@@ -54,7 +54,7 @@ Rows were not all run side by side, and the last run of the first row shared the
 | that, and only while the type keeps changing | 45, 48 | 158, 181 | 0 of 2 |
 
 **So these runs show no gain from the two changes to the nodes, and perhaps a loss.** The test has pages or pulls to spare, and these nodes had neither.
-Runs that gave up with real tablets unfinished also report `wrong_content`. The checker compares the content of pending trees too, which would explain that, but it was not looked into.
+Runs that gave up with real tablets unfinished also report `wrong_content`. That was the checker's error: see [its file](runner-calls-pending-trees-wrong.md).
 
 - An old edge causes pulls, which have four jobs where pages have one. So the pass takes longer, and the edge grows older, even after writes have stopped.
 - A relay keeps a quiet type's pages for good, even if its owner made them for an older edge. This was read from the code.

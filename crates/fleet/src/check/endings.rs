@@ -65,7 +65,7 @@ fn check_listing(ledger: &Ledger, view: View, who: &str, differences: &[Differen
     let written = ledger.spaces[view.space].iter().filter(|(_, tree)| tree.kind == view.kind);
     for (&prefix, tree) in written.filter(|(prefix, _)| !listed.contains(prefix)) {
         let stub = Fingerprint::of_stub(tree.id);
-        let content = tree.preloaded.filter(|_| view.with_content).map_or(stub, |(_, content)| content);
+        let content = Some(tree.preloaded.filter(|_| view.with_content).map_or(stub, |(_, content)| content));
         let shown = Difference { tree: prefix, heads: tree.preloaded.iter().map(|(head, _)| *head).collect(), content };
         check_tree(ledger, tree, &shown, view.with_content, who, findings);
     }
@@ -82,7 +82,7 @@ fn check_tree<'a>(
     let heads = tree.heads();
     if shown.heads == heads {
         let content = if with_content { tree.content() } else { Fingerprint::of_stub(tree.id) };
-        if shown.content != content && !heads.is_empty() {
+        if shown.content.is_some_and(|shown| shown != content) && !heads.is_empty() {
             findings.add(Broken::WrongContent, || {
                 format!("{who} has the right heads for {}, with another history or payload", ledger.name(tree))
             });

@@ -110,8 +110,11 @@ impl Story {
         ]);
         for (key, contents) in [(WITH_CONTENT, contents), (STUBS, [old.id, NEW_TREE].map(Fingerprint::of_stub))] {
             let trees = [(old.id, 2), (NEW_TREE, 3)].into_iter().zip(contents);
-            let differences =
-                trees.map(|((tree, head), content)| Difference { tree: tree.prefix(), heads: heads(&[head]), content });
+            let differences = trees.map(|((tree, head), content)| Difference {
+                tree: tree.prefix(),
+                heads: heads(&[head]),
+                content: Some(content),
+            });
             entries.push(Entry::Listing { key, differences: differences.collect() });
         }
         for replica in (0..3).map(Replica::Node).chain([OFFICE, CREW].map(Replica::Device)) {
@@ -212,14 +215,31 @@ fn trees_that_nobody_touched_are_checked_too() {
     {
         assert_caught(&[promise], |story| {
             let id = if known { story.plan.preloaded(0, 0)[1].id } else { TreeId([5; 32]) };
-            story.listing(STUBS).push(Difference { tree: id.prefix(), heads, content: Fingerprint::of_stub(id) });
+            story.listing(STUBS).push(Difference { tree: id.prefix(), heads, content: Some(Fingerprint::of_stub(id)) });
         });
     }
 }
 
 #[test]
 fn another_history_under_the_right_heads_is_caught() {
-    assert_caught(&[Broken::WrongContent], |story| story.listing(WITH_CONTENT)[0].content.add(Mark(5), &[], Mark(6)));
+    assert_caught(&[Broken::WrongContent], |story| {
+        story.listing(WITH_CONTENT)[0].content.as_mut().unwrap().add(Mark(5), &[], Mark(6));
+    });
+}
+
+#[test]
+fn a_pending_tree_has_no_wrong_content_but_its_heads_are_checked() {
+    assert_caught(&[], |story| story.listing(WITH_CONTENT)[0].content = None);
+    assert_caught(&[Broken::NeverWritten], |story| {
+        let tree = &mut story.listing(WITH_CONTENT)[0];
+        (tree.heads, tree.content) = (heads(&[77]), None);
+    });
+}
+
+#[test]
+fn a_tree_that_is_called_whole_and_has_no_history_is_caught() {
+    let empty = Fingerprint::of_stub(NEW_TREE);
+    assert_caught(&[Broken::WrongContent], |story| story.listing(WITH_CONTENT)[1].content = Some(empty));
 }
 
 #[test]

@@ -31,7 +31,7 @@ const LIST_PAGE: usize = 8_192;
 struct Shown {
     id: TreeId,
     heads: Marks,
-    content: Fingerprint,
+    content: Option<Fingerprint>,
 }
 
 /// Reads replicas, and records what they show.
@@ -68,9 +68,11 @@ impl<'a> Audit<'a> {
                     if entry.state != due || (types.has(kind) && !whole) {
                         misplaced.push((entry.id, entry.state));
                     }
-                    let read = types.has(kind) && whole;
-                    let content =
-                        if read { self.content(space, kind, entry.id)? } else { Fingerprint::of_stub(entry.id) };
+                    let content = match (types.has(kind), whole) {
+                        (true, true) => Some(self.content(space, kind, entry.id)?),
+                        (true, false) => None,
+                        (false, _) => Some(Fingerprint::of_stub(entry.id)),
+                    };
                     shown.push(Shown { id: entry.id, heads: Mark::all(&entry.heads), content });
                 }
                 let Some(next) = page.next else { break };
@@ -162,12 +164,14 @@ impl<'a> Audit<'a> {
         let mut differences = Vec::new();
         let mut preloaded = self.stage.plan.preloaded(space, kind).iter().peekable();
         let missing =
-            |id: TreeId| Difference { tree: id.prefix(), heads: Marks::new(), content: Fingerprint::of_stub(id) };
+            |id: TreeId| Difference { tree: id.prefix(), heads: Marks::new(), content: Some(Fingerprint::of_stub(id)) };
         for Shown { id, heads, content } in shown {
             differences
                 .extend(std::iter::from_fn(|| preloaded.next_if(|tree| tree.id < id)).map(|tree| missing(tree.id)));
             let before = preloaded.next_if(|tree| tree.id == id);
-            if !before.is_some_and(|before| *heads == [before.head] && (!with_content || content == before.content)) {
+            if !before
+                .is_some_and(|before| *heads == [before.head] && (!with_content || content == Some(before.content)))
+            {
                 differences.push(Difference { tree: id.prefix(), heads, content });
             }
         }
@@ -221,7 +225,7 @@ impl NodeReading<'_> {
                     let heads = Mark::all(&item.open(id)?.1.unwrap_or_default());
                     self.trees.insert(
                         id.prefix(),
-                        (Shown { id, heads, content: Fingerprint::of_stub(id) }, Heads::default()),
+                        (Shown { id, heads, content: Some(Fingerprint::of_stub(id)) }, Heads::default()),
                     );
                 }
             }
@@ -270,8 +274,8 @@ impl NodeReading<'_> {
     }
 
     fn add(&mut self, change: &Change, payload: Mark) {
-        if let Some((shown, _)) = self.trees.get_mut(&change.tree().prefix()) {
-            shown.content.add(change.id().into(), &Mark::all(&change.parents), payload);
+        if let Some((Shown { content: Some(content), .. }, _)) = self.trees.get_mut(&change.tree().prefix()) {
+            content.add(change.id().into(), &Mark::all(&change.parents), payload);
         }
     }
 }

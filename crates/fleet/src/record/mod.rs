@@ -281,8 +281,8 @@ pub struct Difference {
     pub tree: Prefix,
     /// Its heads; none if a preloaded tree is missing.
     pub heads: Marks,
-    /// Its id, and its content if that was read.
-    pub content: Fingerprint,
+    /// Its id, and its content if the view has content. `None` if it is pending, which is a [`Broken::WrongState`].
+    pub content: Option<Fingerprint>,
 }
 
 /// What a node used.
