@@ -17,7 +17,7 @@ use serde_json::Value;
 
 use crate::{
     Rows, Table,
-    connection::with_temporary_files_in,
+    connection::working_in,
     error::{Failure, Result},
     reader::{Reader, with_stack_for},
     shortage::Shortage,
@@ -156,7 +156,7 @@ impl Database {
         let attempt = || {
             let connections = self.connections.read().unwrap_or_else(PoisonError::into_inner);
             self.ensure_open()?;
-            let outcome = with_temporary_files_in(&self.folder, || work(&connections));
+            let outcome = working_in(&self.folder, || work(&connections));
             // Closing interrupts whatever runs.
             outcome.map_err(|failure| self.ensure_open().map_or_else(Failure::from, |()| failure))
         };
@@ -186,8 +186,13 @@ impl Database {
     fn disconnect(&self) -> instep_device::Result<RwLockWriteGuard<'_, Connections>> {
         let mut connections = self.connections.write().unwrap_or_else(PoisonError::into_inner);
         self.ensure_open()?;
-        *connections = Connections::default();
+        self.close_all(&mut connections);
         Ok(connections)
+    }
+
+    /// The last to close copies the log into the database, which takes room.
+    fn close_all(&self, connections: &mut Connections) {
+        working_in(&self.folder, || *connections = Connections::default());
     }
 
     fn remove_files(&self, names: &[&str]) -> instep_device::Result<()> {
@@ -213,12 +218,12 @@ impl Derived for Database {
 
     fn rest(&self) -> bool {
         let Ok(mut connections) = self.connections.try_write() else { return false };
-        *connections = Connections::default();
+        self.close_all(&mut connections);
         true
     }
 
     fn close(&self) {
         self.is_closed.store(true, Relaxed);
-        *self.connections.write().unwrap_or_else(PoisonError::into_inner) = Connections::default();
+        self.close_all(&mut self.connections.write().unwrap_or_else(PoisonError::into_inner));
     }
 }

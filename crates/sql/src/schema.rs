@@ -8,7 +8,7 @@ use crate::{Table, connection::tokenize_option};
 /// The most indexes of a table, and the most fields of an index or a search.
 const MOST: usize = 16;
 /// It changes with these statements, so that the tables of another release are made afresh.
-pub(crate) const VERSION: u32 = 2;
+pub(crate) const VERSION: u32 = 3;
 
 pub(crate) fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))

@@ -1,11 +1,11 @@
-//! When tables that have not fitted on the disk are tried again. Each try fills the disk for a moment, and so stops syncing.
+//! When tables that have not fitted on the disk are tried again. Each try takes most of the free disk for a moment.
 
 use std::{
     path::Path,
     time::{Duration, Instant},
 };
 
-use instep_disk::{Disk, RealDisk};
+use instep_disk::{Disk, RealDisk, Room};
 use instep_wire::Backoff;
 
 const PAUSES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
@@ -22,14 +22,14 @@ pub(crate) struct Shortage {
 impl Shortage {
     pub fn following(last: Option<Self>, folder: &Path) -> Self {
         let pause = PAUSES.following(last.map_or(Duration::ZERO, |last| last.pause));
-        Self { at: Instant::now(), pause, free_bytes: free_bytes(folder) }
+        Self { at: Instant::now(), pause, free_bytes: room_in(folder).free_bytes }
     }
 
     pub fn lasts(&self, folder: &Path) -> bool {
-        self.at.elapsed() < self.pause && free_bytes(folder).saturating_sub(MORE_BYTES) / 2 <= self.free_bytes
+        self.at.elapsed() < self.pause && room_in(folder).free_bytes.saturating_sub(MORE_BYTES) / 2 <= self.free_bytes
     }
 }
 
-fn free_bytes(folder: &Path) -> u64 {
-    RealDisk::open(folder).map_or(0, |disk| disk.room().free_bytes)
+pub(crate) fn room_in(folder: &Path) -> Room {
+    RealDisk::open(folder).map_or(Room::UNKNOWN, |disk| disk.room())
 }

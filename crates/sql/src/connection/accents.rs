@@ -9,8 +9,12 @@ use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 const MARKS: [RangeInclusive<char>; 4] =
     ['\u{300}'..='\u{36f}', '\u{591}'..='\u{5c7}', '\u{64b}'..='\u{65f}', '\u{670}'..='\u{670}'];
 
-pub(super) fn all() -> impl Iterator<Item = char> {
-    MARKS.into_iter().flatten().filter(|mark| is_accent(*mark))
+/// The scripts of India and Sri Lanka, and the voicing marks of Japanese.
+const SPELLING: [RangeInclusive<char>; 2] = ['\u{900}'..='\u{dff}', '\u{3099}'..='\u{309a}'];
+
+/// The marks that do not end a word, whether a search ignores them or not.
+pub(super) fn inside_words() -> impl Iterator<Item = char> {
+    MARKS.into_iter().chain(SPELLING).flatten().filter(|mark| is_combining_mark(*mark))
 }
 
 fn is_accent(character: char) -> bool {

@@ -6,12 +6,13 @@ mod accents;
 mod checksums;
 mod tokenizer;
 mod vfs;
+mod workplace;
 
 use std::path::Path;
 
 use rusqlite::{Connection, FileControl, OpenFlags, Result};
 
-pub(crate) use self::{tokenizer::tokenize_option, vfs::with_temporary_files_in};
+pub(crate) use self::{tokenizer::tokenize_option, workplace::working_in};
 
 pub(crate) fn open(file: &Path, flags: OpenFlags) -> Result<Connection> {
     let flags = flags | OpenFlags::SQLITE_OPEN_NO_MUTEX;

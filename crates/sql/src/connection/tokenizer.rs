@@ -28,10 +28,10 @@ struct Receiver {
     take: TakeWord,
 }
 
-/// The value of a search table's option `tokenize`. Unless it is told, `unicode61` ends a word at most accents.
+/// The value of a search table's option `tokenize`. Unless it is told, `unicode61` ends a word at most marks.
 pub(crate) fn tokenize_option() -> String {
-    let accents = String::from_iter(accents::all());
-    format!("{} remove_diacritics 2 tokenchars '{accents}'", NAME.to_string_lossy())
+    let marks = String::from_iter(accents::inside_words());
+    format!("{} remove_diacritics 2 tokenchars '{marks}'", NAME.to_string_lossy())
 }
 
 pub(super) fn add_to(connection: Connection) -> Result<Connection> {

@@ -1,15 +1,12 @@
-//! SQLite's own VFS, with three changes. Pages are [checked](super::checksums), temporary files stay in the device's folder,
+//! SQLite's own VFS, with three changes. Pages are [checked](super::checksums), files keep to their [workplace],
 //! and a quota that is used up counts as a full disk.
 //!
 //! The system's VFS opens each file. Its table of methods is then replaced by a copy, in which a few are those of this file.
 #![expect(unsafe_code, reason = "a VFS is a table of C functions")]
 
 use std::{
-    cell::RefCell,
     ffi::{CStr, CString, c_int, c_void},
-    io,
-    path::{Path, PathBuf},
-    ptr, slice,
+    io, ptr, slice,
     sync::{
         Once,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -18,17 +15,15 @@ use std::{
 
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_filename, sqlite3_io_methods, sqlite3_vfs};
 
-use super::checksums::{self, PAGE_BYTES};
+use super::{
+    checksums::{self, PAGE_BYTES},
+    workplace,
+};
 
 const NAME: &CStr = c"instep";
 /// Only one process has a device's folder. So the index of the log can be in memory, and reading needs no free disk.
 const SYSTEM: &CStr = if cfg!(unix) { c"unix-excl" } else { c"win32" };
 const REQUIRED: &str = "SQLite requires this method of every VFS";
-
-thread_local! {
-    /// SQLite does not tell its VFS which database a temporary file is for.
-    static TEMPORARY_FOLDER: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
-}
 
 /// What an open file's `pMethods` points to, from [`open`] until [`close`].
 #[repr(C)]
@@ -54,18 +49,10 @@ pub(super) fn registered() -> &'static CStr {
     NAME
 }
 
-/// Does `work`, during which this thread's sorts and other temporary files are in `folder`.
-pub(crate) fn with_temporary_files_in<T>(folder: &Path, work: impl FnOnce() -> T) -> T {
-    let outer = TEMPORARY_FOLDER.replace(Some(folder.into()));
-    let outcome = work();
-    TEMPORARY_FOLDER.set(outer);
-    outcome
-}
-
 /// The file loses this name as soon as it is open, or on Windows when it closes.
 fn temporary_name() -> Option<CString> {
     static NEXT: AtomicU64 = AtomicU64::new(0);
-    let folder = TEMPORARY_FOLDER.with_borrow(Clone::clone)?;
+    let folder = workplace::folder()?;
     let mut paths = std::iter::repeat_with(|| folder.join(format!("rows.temporary-{}", NEXT.fetch_add(1, Relaxed))));
     CString::new(paths.find(|path| !path.exists())?.into_os_string().into_encoded_bytes()).ok()
 }
@@ -135,6 +122,9 @@ unsafe extern "C" fn read(file: *mut sqlite3_file, buffer: *mut c_void, len: c_i
 }
 
 unsafe extern "C" fn write(file: *mut sqlite3_file, buffer: *const c_void, len: c_int, offset: i64) -> c_int {
+    if !workplace::has_room_to_write(offset as u64, len as u64) {
+        return ffi::SQLITE_FULL;
+    }
     // SAFETY: as in `close`. The buffer has `len` bytes, and so has the page that is written in its place.
     let code = unsafe {
         let methods = &*(*file).pMethods.cast::<Methods>();
