@@ -128,7 +128,7 @@ groups:
           summary: "{{ $labels.instance }} found damaged data. Parity or peers mend it, but the disk may be failing."
 
       - alert: InstepCoreSaturated
-        expr: rate(instep_core_turn_seconds_sum[5m]) > 0.8 or rate(instep_serving_turn_seconds_sum[5m]) > 0.8
+        expr: rate(instep_core_turn_seconds_sum[5m]) > 0.7 or rate(instep_serving_turn_seconds_sum[5m]) > 0.7
         for: 15m
         labels: { severity: warning }
         annotations:
@@ -138,7 +138,7 @@ groups:
         expr: instep_lacks_bbr == 1
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} cannot use BBR, so devices on lossy links catch up ten times slower. Its log says why."
+          summary: "{{ $labels.instance }} cannot use BBR, so devices on lossy links catch up nine times slower. Its log says why."
 
       - alert: InstepMapChangeStuck
         expr: instep_map_changing == 1

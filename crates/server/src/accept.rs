@@ -57,7 +57,7 @@ pub fn listen(address: &str) -> io::Result<TcpListener> {
 pub(crate) fn warn_of_loss(cause: &io::Error) {
     tracing::warn!(
         %cause,
-        "cannot use the congestion control BBR, so devices on links that lose packets catch up ten times slower; \
+        "cannot use the congestion control BBR, so devices on links that lose packets catch up nine times slower; \
          on Linux, load tcp_bbr and allow it, as deploy/instep-node.service does"
     );
 }
