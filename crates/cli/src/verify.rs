@@ -107,5 +107,7 @@ fn check_backup(disk: Arc<dyn Disk>) -> Result<(Verified, Vec<String>)> {
     })?;
     let lacking = archive.lacking_payloads().count() as u64;
     let note = (lacking > 0).then(|| format!("it lacks {} that no owner has given", count(lacking, "large payload")));
-    Ok((Verified { objects, changes, problems }, note.into_iter().collect()))
+    let partial = archive.partial_spaces(u64::MAX)?.into_iter();
+    let notes = partial.map(|space| format!("no run has reached the end of space {space}")).chain(note);
+    Ok((Verified { objects, changes, problems }, notes.collect()))
 }

@@ -4,6 +4,7 @@ pub(crate) mod catalog;
 mod checking;
 mod comparing;
 mod eras;
+mod first_runs;
 mod lost_payloads;
 mod pack;
 mod pruning;

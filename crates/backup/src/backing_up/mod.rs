@@ -125,7 +125,9 @@ pub fn back_up(
     watch: &mut dyn FnMut(&BackedUp),
 ) -> Result<BackedUp> {
     let last_run_ms = archive.catalog.run.time_ms;
-    let mut outcome = Backup::new(network, archive, spaces, options)?.run(watch)?;
+    let backup = Backup::new(network, archive, spaces, options)?;
+    backup.archive.begin_first_runs(spaces)?;
+    let mut outcome = backup.run(watch)?;
     archive.keep_reserve();
     // This can take long, so it must not stand in the way of what is new.
     if !options.is_full {
@@ -235,6 +237,7 @@ impl<'a> Backup<'a> {
         self.archive.forget_packs_taken_again();
         self.archive.commit()?;
         self.archive.remove_unlisted_packs()?;
+        self.archive.end_first_runs(&self.reached)?;
         fetched.map(|()| self.outcome)
     }
 

@@ -28,6 +28,8 @@ pub struct Plan {
     pub unfetched: BTreeSet<PayloadKey>,
     /// Each space as each source has it.
     pub versions: BTreeMap<SpaceId, Vec<Version>>,
+    /// The spaces whose first run has not ended in a backup, and that no other source has. Some may not be among the `spaces`.
+    pub partial: BTreeSet<SpaceId>,
     purges: Vec<Block>,
     damage: BTreeSet<String>,
 }
@@ -62,6 +64,7 @@ impl Plan {
         let (mut spaces, mut blocks) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let mut damage = BTreeSet::new();
         let mut versions = BTreeMap::<_, Vec<_>>::new();
+        let (mut partial, mut whole) = (BTreeSet::new(), BTreeSet::new());
         for source in &sources {
             let mut own = BTreeMap::new();
             let is_wanted = |space, _| {
@@ -70,15 +73,16 @@ impl Plan {
             };
             let keep = |block: Block| {
                 let version = own.entry(block.space).or_insert_with(|| Version::new(&source.name, block.space, admin));
-                for record in &decode(&block)?.records {
-                    version.apply(record);
-                }
+                version.add(&decode(&block)?.records);
                 if block.tier != Tier::Objects {
                     blocks.push(block);
                 }
                 Ok(())
             };
             damage.extend(source.read(is_wanted, keep)?);
+            let its_partial = source.partial_spaces()?;
+            whole.extend(own.keys().copied().filter(|space| !its_partial.contains(space)));
+            partial.extend(its_partial);
             let times = source.alive_ms(own.keys().copied())?;
             for (space, mut version) in own {
                 let alive_ms = times.get(&space).copied().unwrap_or(0);
@@ -101,7 +105,7 @@ impl Plan {
         }
         let mut unfetched = BTreeSet::from_iter(sources.iter().flat_map(Source::unfetched_payloads));
         unfetched.retain(|key| sources.iter().all(|source| source.files().lacks(key)));
-        Ok(Self { sources, spaces, unfetched, versions, purges, damage })
+        Ok(Self { sources, spaces, unfetched, versions, partial: &partial - &whole, purges, damage })
     }
 
     /// How many purges a space has in the sources, repeats included.

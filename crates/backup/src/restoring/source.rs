@@ -93,6 +93,14 @@ impl Source {
         }
     }
 
+    /// [`Archive::partial_spaces`].
+    pub(super) fn partial_spaces(&self) -> Result<BTreeSet<SpaceId>> {
+        match &self.kind {
+            Kind::Backup { archive, until_ms } => archive.partial_spaces(*until_ms),
+            Kind::Node(_) => Ok(BTreeSet::new()),
+        }
+    }
+
     /// The node whose folder it is.
     pub(super) fn node(&self) -> Option<NodeIndex> {
         let Kind::Node(folder) = &self.kind else { return None };

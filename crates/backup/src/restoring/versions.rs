@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use instep_model::{Deletion, DeviceId, Members, SpaceId, TypeName};
 use instep_wire::Record;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// How long a command may take from choosing a deletion's time until that is saved, with the error of its clock.
 const UNDER_WAY_MS: u64 = 300_000;
@@ -24,20 +25,34 @@ pub struct Version {
     pub written_ms: BTreeMap<TypeName, u64>,
     /// When it was deleted.
     pub deleted_ms: Option<u64>,
+    /// For each of a source's blocks, a hash of all changes up to its end. A source that has another's last has all of that.
+    pub stages: Vec<u64>,
 }
 
 impl Version {
-    pub(super) fn new(holder: &str, space: SpaceId, admin: DeviceId) -> Self {
+    /// One that has nothing yet.
+    pub fn new(holder: &str, space: SpaceId, admin: DeviceId) -> Self {
         Self {
             holder: holder.into(),
             members: Members::new(space, admin),
             alive_ms: 0,
             written_ms: BTreeMap::new(),
             deleted_ms: None,
+            stages: Vec::new(),
         }
     }
 
-    pub(super) fn apply(&mut self, Record { ty, change, .. }: &Record) {
+    /// Takes in the next block of a source.
+    pub(super) fn add(&mut self, records: &[Record]) {
+        let mut stage = self.stages.last().copied().unwrap_or(0);
+        for record in records {
+            stage = xxh3_64_with_seed(&record.change.id().0, stage);
+            self.apply(record);
+        }
+        self.stages.push(stage);
+    }
+
+    fn apply(&mut self, Record { ty, change, .. }: &Record) {
         if !ty.is_members() {
             let latest_ms = self.written_ms.entry(ty.clone()).or_default();
             *latest_ms = change.time_ms.max(*latest_ms);

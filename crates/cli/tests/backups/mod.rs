@@ -320,3 +320,23 @@ fn on_a_terminal_a_rebuild_asks_whether_the_cluster_is_lost() {
         assert_eq!(shell.path("c/node-3.key").exists(), is_rebuilt);
     }
 }
+
+#[test]
+fn a_restore_fails_for_a_space_whose_first_run_has_not_ended() {
+    let shell = Shell::new();
+    let _up = shell.start("cluster up c", "ready");
+    for space in ["north", "south"] {
+        shell.run(&format!("space create {space} {ACCESS}"));
+    }
+    shell.run("cluster backup c whole");
+    shell.run("cluster restore c whole --space north --yes");
+    once_recovered(&shell, "c");
+    shell.fails(1, "cluster backup c b", "it is closed");
+
+    shell.fails(1, "cluster restore c b --yes", "first run of 1 space has never ended");
+    shell.run("cluster restore c b --space south --yes");
+    shell.run("cluster restore c b whole --yes");
+    shell.run("cluster open c");
+    shell.run("cluster backup c b");
+    shell.run("cluster restore c b --yes");
+}

@@ -1,9 +1,11 @@
 //! The journal in the cluster's folder, held against backups, old disks and drills.
 
+use std::time::Duration;
+
 use instep_backup::{Entry, Intent, Journal, Pending};
 use instep_model::{ChangeId, Root, SpaceId};
-use instep_net::{generate_key, read_cluster};
-use instep_server::testing::{reserve_port, wait_for};
+use instep_net::{Client, clock_ms, generate_key, read_cluster, read_key};
+use instep_server::testing::{block_on, reserve_port, wait_for};
 use serde_json::json;
 
 use crate::backups::{addresses, enrol, put, rebuild, sync};
@@ -267,4 +269,37 @@ fn a_repair_finishes_a_revocation_in_a_space_that_it_has_compared_before() {
     shell.fails(1, "cluster status c --wait 30", "the revocation of 1 device");
     shell.run("cluster repair c");
     assert_eq!(members(&shell, "north"), "");
+}
+
+#[test]
+fn a_lift_that_is_repeated_puts_new_objects_beyond_the_cutoffs_of_the_rule() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    shell.run(&format!("space retain north --type note --keep 1s --yes {ACCESS}"));
+    shell.run("cluster backup c b");
+    std::thread::sleep(Duration::from_secs(2));
+    shell.run("cluster status c --wait 30");
+    let before_lift_ms = clock_ms();
+    shell.run(&format!("space retain north --type note --keep forever --yes {ACCESS}"));
+    drop(nodes);
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.run("cluster restore c b --yes");
+    let (key, map) = (read_key(&shell.path("c/admin.key")), read_cluster(&shell.path("c/cluster.toml")));
+    let members = block_on(Client::new(key.unwrap(), map.unwrap()).members(north(&shell))).unwrap();
+    let ty = "note".parse().unwrap();
+    assert!(members.retention(&ty).period_for(&ty, 0).period_end_ms() > before_lift_ms);
+}
+
+#[test]
+fn a_repair_that_cannot_compare_a_space_fails() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let [_first, others @ ..] = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    shell.run("cluster status c --wait 30");
+    drop(others);
+    shell.fails(1, "cluster repair c", "\"north\" cannot be compared with the journal");
 }

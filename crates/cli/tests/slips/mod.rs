@@ -1,6 +1,8 @@
 //! An operator's slips, which must cost no data.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::process::Stdio;
 
 use instep_net::{generate_key, read_cluster};
 use instep_server::testing::{reserve_port, wait_for};
@@ -86,24 +88,42 @@ fn a_restore_that_has_stopped_is_not_ended_by_one_of_another_space_or_source() {
         shell.run(&format!("space create {space} {ACCESS}"));
     }
     shell.run("cluster backup c b");
-    in_shell(&shell, "cp -a b other");
-    // This is what a restore leaves that is killed.
+    in_shell(&shell, "cp -a b older");
+    shell.run(&format!("space grant north {} --role reader {ACCESS}", generate_key().id()));
+    shell.run("cluster backup c b");
+    // It stops when it reads the journal again, which is after it has begun.
     let interrupt = || {
-        shell.run("cluster restore c b --space north --yes");
-        let progress = fs::read_to_string(shell.path("c/restores.json")).unwrap();
-        let begun = format!("\"begun_from\": {}", json!([shell.path("b").canonicalize().unwrap()]));
-        fs::write(shell.path("c/restores.json"), progress.replace("\"begun_from\": []", &begun)).unwrap();
+        let mut restore = shell.command("cluster restore c b --space north");
+        let mut restore = restore.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut notes = BufReader::new(restore.stderr.take().unwrap()).lines().map(Result::unwrap);
+        assert!(notes.any(|line| line.contains("Go on?")));
+        fs::write(shell.path("c/journal/00000099.json"), "").unwrap();
+        writeln!(restore.stdin.take().unwrap(), "y").unwrap();
+        assert!(!restore.wait().unwrap().success());
+        fs::remove_file(shell.path("c/journal/00000099.json")).unwrap();
     };
 
     interrupt();
-    for other in ["b --space south", "other --space north"] {
-        shell.run(&format!("cluster restore c {other} --yes"));
-        shell.fails(1, "cluster open c", "the restore of \"north\" from");
-    }
-    shell.run("cluster restore c ./b/ --space north --yes");
+    shell.run("cluster restore c b --space south --yes");
+    shell.fails(1, "cluster open c", "the restore of \"north\" from b");
+    in_shell(&shell, "mv b moved; mv older b");
+    shell.run("cluster restore c b --space north --yes");
+    shell.fails(1, "cluster open c", "the restore of \"north\" from b");
+    shell.run("cluster restore c moved --space north --yes");
     shell.run("cluster open c");
 
     interrupt();
+    shell.run("cluster restore c moved --space north --yes");
+    shell.run("cluster open c");
+
+    interrupt();
+    in_shell(&shell, "cp -a c drill");
+    let ports = [(); 3].map(|()| reserve_port());
+    shell.run(&format!("cluster rebuild drill --separate {} {} {}", ports[0].1, ports[1].1, ports[2].1));
+    let _drill = shell.start("cluster up drill", "ready");
+    shell.run("cluster restore drill b --space south --yes");
+    shell.run("cluster open drill");
+
     shell.run(&format!("space delete north --yes {ACCESS}"));
     shell.run("cluster restore c b --yes");
     once_recovered(&shell, "c");

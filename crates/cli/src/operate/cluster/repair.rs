@@ -12,11 +12,15 @@ use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, Usage};
 use instep_net::{Client, ClusterFolder, read_key};
 use serde::{Deserialize, Serialize};
 
+use super::open::survey_until;
 use super::proposing::steady_map;
 use super::request::Reshape;
 use super::safeguards::{ensure_fit, ensure_no_loss, ensure_spare, once_sized};
 use super::{Folder, Waiting, admin_client, leavers, notes, reshape};
-use crate::operate::journal::{audit::Audit, deletions};
+use crate::operate::journal::{
+    audit::{self, Audit},
+    deletions,
+};
 use crate::operate::survey::{Depth, Survey};
 use crate::output::{note, print};
 
@@ -44,10 +48,12 @@ pub async fn run(Repair { folder, after, waiting }: Repair) -> Result<()> {
 }
 
 async fn keep_journal(folder: &ClusterFolder, client: &Client) -> Result<()> {
-    let survey = Survey::take(client, Depth::Spaces).await;
+    // A space stops saving for a moment when its map changes.
+    let survey = survey_until(client, Depth::Spaces, |survey| audit::left_out(survey).is_empty()).await;
+    let left_out = audit::left_out(&survey);
     let findings = Audit::new(folder, client, &survey)?.mend().await?;
     let doubts = deletions::settle(folder, client).await?;
-    let left = String::from_iter(findings.lines().chain(&doubts).map(|line| format!("\n  {line}")));
+    let left = String::from_iter(findings.lines().chain(&left_out).chain(&doubts).map(|line| format!("\n  {line}")));
     ensure!(left.is_empty(), "the cluster and its journal may differ:{left}");
     Ok(())
 }

@@ -1,7 +1,6 @@
 //! `instep cluster restore`: adds the changes of backups, and of stopped nodes' folders, to a running cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -113,7 +112,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     }
 
     let undertaking = Undertaking {
-        sources: restore.sources.iter().map(canonical).collect::<Result<_>>()?,
+        sources: plan.versions.clone(),
         chosen: plan.spaces.iter().map(|(id, edits)| (*id, label(*id, &members_from(*id, edits, &client)))).collect(),
         left_out: left_out(&others, &client, &journal),
         alive_ms: timelines.alive_ms(),
@@ -122,6 +121,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     undertaking.begin(&folder, &client, &survey).await?;
     Journal::record(&folder.0, &undoings).context("nothing was restored: cannot write the journal")?;
     Journal::remove(&folder.0, &outlived).context("nothing was restored: cannot write the journal")?;
+    let partial = partial_spaces(&plan, restore.spaces.is_empty(), &journal, &undertaking.chosen);
     let restored = with_connections(&client, move |network| {
         let bar = spinner("restoring");
         Ok(plan.restore(network, &mut |changes| bar.set_message(count(changes, "change")))?)
@@ -135,7 +135,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     if let Ok(survey) = survey {
         Listing::of(&survey).keep_only(&spaces, &folder);
     }
-    report(&restored, spaces.len())
+    report(&restored, spaces.len(), &partial)
 }
 
 fn open_source(path: &PathBuf, admin: DeviceId, until_ms: Option<u64>) -> Result<Source> {
@@ -151,10 +151,6 @@ fn open_source(path: &PathBuf, admin: DeviceId, until_ms: Option<u64>) -> Result
         Some(Some(true)) | None => {}
     }
     Ok(source)
-}
-
-fn canonical(source: &PathBuf) -> Result<String> {
-    Ok(fs::canonicalize(source)?.display().to_string())
 }
 
 /// Takes the spaces that are not `given` out of the plan, and returns them. With none given, all stay.
@@ -187,6 +183,15 @@ fn left_out(others: &BTreeMap<SpaceId, Vec<Record>>, client: &Client, journal: &
         }
     }
     labels
+}
+
+/// The labels of the wanted spaces that no source has to their ends.
+fn partial_spaces(plan: &Plan, wants_all: bool, journal: &Journal, chosen: &BTreeMap<SpaceId, String>) -> Vec<String> {
+    let label = |space: &SpaceId| match chosen.get(space) {
+        None if wants_all && !plan.versions.contains_key(space) => Some(space.to_string()),
+        label => label.cloned(),
+    };
+    plan.partial.iter().filter(|space| !journal.deletes(**space)).filter_map(label).collect()
 }
 
 fn members_from(space: SpaceId, edits: &[Record], client: &Client) -> Members {
@@ -326,6 +331,7 @@ async fn describe(
 fn report(
     Restored { changes, incomplete, lacking_payloads, left_out, outrun, damage }: &Restored,
     spaces: usize,
+    partial: &[String],
 ) -> Result<()> {
     for damage in damage {
         note(format_args!("warning: {damage}"));
@@ -341,7 +347,16 @@ fn report(
     for key in lacking_payloads.iter().take(OBJECTS_NAMED) {
         note(format_args!("object {} of space {} has a large payload that is in no source", key.tree, key.space));
     }
+    for label in partial.iter().take(OBJECTS_NAMED) {
+        note(format_args!("no run of the backup has reached the end of space {label}"));
+    }
     print(format_args!("restored {} of {}", count(*changes, "change"), count(spaces as u64, "space")))?;
+    ensure!(
+        partial.is_empty(),
+        "all that could be was restored, but the backup's first run of {} has never ended, so any part of that may be \
+         lacking. Restore any further source, and then run `instep cluster open`",
+        count(partial.len() as u64, "space")
+    );
     ensure!(
         *left_out == 0,
         "the restore has left out {} of an unfinished run, which had yet to fetch their large payloads. Devices that hold \

@@ -43,15 +43,10 @@ impl Timelines {
         present: &BTreeMap<SpaceId, Membership>,
     ) -> Result<Self> {
         let alive_ms = unfinished::alive_ms(folder, survey)?;
+        let admin = survey.require_newest()?.admin;
         let versions = |(&space, Membership { members, .. }): (&SpaceId, &Membership)| {
             let alive_ms = if members.name().is_some() { alive_ms(space) } else { 0 };
-            let cluster = Version {
-                holder: "the cluster".into(),
-                members: members.clone(),
-                alive_ms,
-                written_ms: BTreeMap::new(),
-                deleted_ms: None,
-            };
+            let cluster = Version { members: members.clone(), alive_ms, ..Version::new("the cluster", space, admin) };
             (space, Versions { cluster, sources: plan.versions.get(&space).cloned().unwrap_or_default() })
         };
         Ok(Self(present.iter().map(versions).collect()))

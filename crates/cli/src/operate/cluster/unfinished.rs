@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
+use instep_backup::Version;
 use instep_disk::durable;
 use instep_model::{NodeInfo, OWNERS, SpaceId};
 use instep_net::{Client, ClusterFolder, fresh_random};
@@ -26,8 +27,8 @@ const SPACES_NAMED: usize = 10;
 
 /// What one restore sets out to do.
 pub struct Undertaking {
-    /// Its sources, by their canonical paths.
-    pub sources: BTreeSet<String>,
+    /// Each space as each of its sources has it.
+    pub sources: BTreeMap<SpaceId, Vec<Version>>,
     /// The spaces that it restores, each with its label.
     pub chosen: BTreeMap<SpaceId, String>,
     /// The other spaces in its sources that the cluster should have.
@@ -49,8 +50,9 @@ struct Progress {
 #[derive(Default, Serialize, Deserialize)]
 struct SpaceProgress {
     label: String,
-    /// The sources from which a restore has begun, and has not ended.
-    begun_from: BTreeSet<String>,
+    /// The sources from which a restore has begun, and has not ended. Each is known by the last of its [`Version::stages`], since
+    /// a folder can be moved, and another can take its place.
+    begun_from: BTreeMap<u64, String>,
     is_restored: bool,
     /// The cluster's era, and what [`alive_ms`] says during that.
     #[serde(default)]
@@ -58,6 +60,10 @@ struct SpaceProgress {
 }
 
 impl Undertaking {
+    fn sources_of(&self, space: &SpaceId) -> impl Iterator<Item = &Version> {
+        self.sources.get(space).into_iter().flatten()
+    }
+
     /// Call it before anything is sent.
     pub async fn begin(&self, folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<()> {
         await_a_restore(folder)?;
@@ -69,7 +75,8 @@ impl Undertaking {
                 let space = progress.spaces.entry(*id).or_default();
                 space.label.clone_from(label);
                 if self.chosen.contains_key(id) {
-                    space.begun_from.extend(self.sources.iter().cloned());
+                    let begun = self.sources_of(id).filter_map(|it| Some((*it.stages.last()?, it.holder.clone())));
+                    space.begun_from.extend(begun);
                     space.alive_ms = self.alive_ms.get(id).map(|alive_ms| (era, *alive_ms));
                 }
             }
@@ -87,7 +94,7 @@ impl Undertaking {
             progress.losses = losses;
             for (id, space) in &mut progress.spaces {
                 if self.chosen.contains_key(id) {
-                    space.begun_from.retain(|source| !self.sources.contains(source));
+                    space.begun_from.retain(|stage, _| !self.sources_of(id).any(|it| it.stages.contains(stage)));
                     space.is_restored = true;
                 } else if has_lost_more {
                     space.is_restored = false;
@@ -115,8 +122,8 @@ impl Progress {
             if deleted.contains(id) {
                 continue;
             }
-            if let Some(source) = begun_from.first() {
-                left.push(format!("the restore of {label} from {source} has not ended"));
+            if let Some(source) = begun_from.values().next() {
+                left.push(format!("the restore of {label} from {source}, as that was then, has not ended"));
             } else if !is_restored && closure.closes(id) {
                 left.push(format!("{label} is in the sources, and has not been restored"));
             }

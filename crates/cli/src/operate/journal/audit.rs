@@ -68,7 +68,7 @@ pub struct Audit<'a> {
     client: Client,
     journal: Journal,
     agreed: BTreeMap<SpaceId, State>,
-    /// The open spaces that can be read. The others count against the cluster's health anyway.
+    /// The open spaces that can be read, and can save. [`left_out`] has the others.
     spaces: Vec<SpaceSummary>,
     has_all_spaces: bool,
     deleted: Vec<SpaceSummary>,
@@ -81,7 +81,7 @@ impl<'a> Audit<'a> {
         client.avoided = survey.silent_in(&client.map());
         let (deleted, live): (Vec<_>, Vec<_>) = survey.spaces().into_iter().partition(|space| space.deleted);
         let (spaces, others): (Vec<_>, Vec<_>) =
-            live.into_iter().partition(|space| !space.closed && space.can_save && space.can_be_checked());
+            live.into_iter().partition(|space| !space.closed && can_be_compared(space));
         Ok(Self {
             folder,
             client,
@@ -257,6 +257,17 @@ impl<'a> Audit<'a> {
         );
         Loss { space: space.id, gap, advice }
     }
+}
+
+fn can_be_compared(space: &SpaceSummary) -> bool {
+    space.can_save && space.can_be_checked()
+}
+
+/// The open spaces that an [`Audit`] cannot compare, in words. They count against the cluster's health anyway.
+pub fn left_out(survey: &Survey) -> Vec<String> {
+    let spaces = survey.spaces().into_iter().filter(|space| !space.deleted && !space.closed && !can_be_compared(space));
+    let line = |space: SpaceSummary| format!("{} cannot be compared with the journal until it can save", space.label());
+    spaces.map(line).chain(survey.unheard_co_owners()).collect()
 }
 
 /// Fails if a space with this `excerpt` of its members has lost a rule of retention. An earlier one may keep less.

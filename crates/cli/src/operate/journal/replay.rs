@@ -5,12 +5,13 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_backup::{Entry, Gap, Intent, Journal, Reach};
-use instep_model::{ChangeId, Extension, Members, SpaceId, TreeId};
+use instep_model::{ChangeId, Extension, Members, SpaceId, TreeId, TypeName};
 use instep_net::{Client, ClientError, ClusterFolder};
 use instep_wire::Refusal;
 
 use super::{JournalFolder, SPACES_AT_ONCE, read};
 use crate::operate::retain::span;
+use crate::operate::survey::ClusterClock;
 use crate::output::{count, note};
 
 /// What the cluster has of a space's members.
@@ -107,6 +108,9 @@ impl Comparison<'_> {
             client.create_space(name).await?;
         }
         for Gap { intent, time_ms, .. } in gaps {
+            if let Intent::Retain { ty, rule: None } = &intent {
+                self.tell_time(members, ty).await?;
+            }
             let changes = match self.sign(members, &intent).await {
                 // The space has only just been made again. It is closed when it comes back, and this is run again then.
                 Err(ClientError::Refused(_, Refusal::NotDue)) if matches!(intent, Intent::CutOff { .. }) => continue,
@@ -122,6 +126,13 @@ impl Comparison<'_> {
                 JournalFolder::At(folder.0.clone()).record_all(&[entry])?;
             }
         }
+        Ok(())
+    }
+
+    /// Ahead of a lift, this puts later objects beyond any cutoff from before it, even if only devices still have the rule.
+    async fn tell_time(self, members: &Members, ty: &TypeName) -> Result<()> {
+        let now_ms = members.retention(ty).next_time_ms(ClusterClock::read(self.client).await?.now_ms());
+        self.client.extend(self.space, &Extension::Expire { ty: ty.clone(), now_ms, cutoff_ms: None }).await?;
         Ok(())
     }
 

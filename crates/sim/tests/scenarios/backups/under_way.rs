@@ -1,10 +1,11 @@
 //! A run that is under way when something happens must not spoil the restore of the runs before it.
 
-use instep_backup::BackupOptions;
+use instep_backup::{Archive, BackupOptions};
+use instep_disk::SimDisk;
 use instep_replica::Target;
 use instep_sim::{Crash, Meanwhile, Options, World, back_up, back_up_unchecked, restore, restore_until, secs};
 
-use super::{DAY_MS, objects, run, site};
+use super::{DAY_MS, objects, run, site, write_batch};
 use crate::fill;
 
 #[test]
@@ -57,4 +58,29 @@ fn a_restore_leaves_out_what_follows_a_payload_that_was_not_fetched_but_not_one_
         assert_eq!(outcome, if is_lost { (0, 1, 23) } else { (3, 0, 21) });
         assert!(restored.incomplete.is_empty());
     }
+}
+
+#[test]
+fn a_first_run_that_is_killed_at_any_write_leaves_no_part_that_passes_for_the_whole() {
+    let (mut world, space, _, writer, dest) = site(Options::large(3));
+    for _ in 0..4 {
+        write_batch(&mut world, writer, 80, 15_000);
+    }
+    let options = BackupOptions { commit_bytes: 1, ..BackupOptions::at(0) };
+    let partial = |until_ms| Archive::open(dest.shared()).unwrap().partial_spaces(until_ms).unwrap();
+    let mut parts = 0;
+    for writes in 0.. {
+        dest.rewind(&SimDisk::new(0));
+        dest.crash_after(writes);
+        if back_up(&mut world, &dest, &options).is_ok() {
+            break;
+        }
+        if (1..342).contains(&world.changes_in_backup(&dest).len()) {
+            parts += 1;
+            assert!(partial(u64::MAX).contains(&space));
+            run(&mut world, &dest, 1);
+            assert_eq!([DAY_MS - 1, DAY_MS].map(|until_ms| partial(until_ms).len()), [1, 0]);
+        }
+    }
+    assert!(parts > 0);
 }
