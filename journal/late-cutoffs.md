@@ -60,18 +60,35 @@ The opening alone proved too little: a tester edited an object between two resto
 
 An offer's later edits make no claims while an earlier one waits. Otherwise a sender that goes from owner to owner would hold itself up for ever.
 
+## The third design: a seal names what it covers
+
+Each mend of the second design had added a condition, and each condition had a hole: a restart forgot the opening, a large period could not be read, and a slow clock or an offline edit hid a later one. All were guesses at one question: does this period hold anything that the signer never saw?
+
+| question | chosen | rejected |
+|---|---|---|
+| how an owner knows that | the seal has each period's digest. That takes no clock and no memory, and holds for any size and any number of restores | digests that `cluster open` signs: every restore would change the space's digest. Closing the space for the operator to judge: far too costly for the usual case |
+| a backup that lacks a period's last writes | `cluster restore` tells the nodes the time of its backups, and they note the digests. Those count for later cutoffs | refusing always, which would bring expired objects back more often than before. The times of changes, which devices set. Nodes' folders, whose age nothing proves |
+| `--even-if-edited` | dated periods need no evidence, since the next `cluster expire` would take them | signing seals for those too, which would need all three owners |
+| an edit at another owner | a [freeze](../docs/internals/claims.md#freezes) that all three have answered | two owners in two-owner mode: the third could still call its edit saved. Holding the offer in the queue, which stops the space's other offers. Freezing at each offer, by which a refused cutoff could hold up writes for ever |
+| a device of 0.9.0 whose cutoff may not come back | it is never told to give it up, so it says that it is not in step | making it reload its members. Even a failed commit only adds to those in memory |
+
+The first build answered `Contested` during the freeze. A device that was enrolled behind the cutoff took that for a verdict on its appeal, and stayed shut out. A case showed it only by taking 30 s longer.
+
 ## Costs
 
 - Nothing expires while an owner is away, but under `--even-if-edited`.
 - A rule cannot be changed while an absent owner may hold its type's cutoff. Beside any absent owner a lift or a longer `keep` exits with 1, since that may run 0.9.0.
 - A cutoff takes one more edit, and two more reads at each owner. An interrupted run leaves writes to the due periods waiting until the next.
 - If a lost cutoff is refused, its objects are back until the next `cluster expire`, and the space can close a second time.
+- A lost cutoff waits for all three owners. Its device's `sync` waits with it, as does that of a device of 0.9.0 until a refused one's periods have expired again.
+- A seal takes 38 bytes more for each period.
 - `space retain` reads the whole membership.
 
 ## What is left
 
-- A returning cutoff still passes over an edit that another owner is saving at that moment, or that only an absent one has.
+- An owner that runs 0.9.0 heeds neither seals nor freezes.
+- An object cannot both keep a saved edit and stay deleted. Its period and all later ones stay, just as if the edit had come before the expiry.
 - Labels, and new or shorter rules, behind a refused cutoff are lost. If a lift is behind it, its objects are back for good. That is the price of never deleting an edit.
 - A lift that the journal repeats tells no time, since a second time would move the period of keyed writes.
-- Devices of 0.9.0 still use the oldest period after a lift, and show a given-up cutoff's periods only after a restart. Until then they say that they are in step.
+- Devices of 0.9.0 still use the oldest period after a lift.
 - A writer can hold back its type's expiry, by editing an old object or making undated ones, as honest devices do. Those objects have to stay. Later periods stay with them only because a cutoff covers all before it. One that leaves periods out would be a new critical edit, at which nodes of 0.9.0 stop serving the space. It has not been tried.

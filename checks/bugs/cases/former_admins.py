@@ -19,7 +19,7 @@ def _orders_back(rig: Rig, is_demoted_after_the_restore: bool) -> int:
     for device in (office, crew):
         device.sync()
         device.stop()
-    _restore_with_the_old_folder(rig)
+    _restore_with_the_old_folder(rig, edits=True)
     if is_demoted_after_the_restore:
         rig.revoke(rig.space, foreman)
     for device in (office, crew):

@@ -64,6 +64,13 @@ def _is_edit_saved(tablet: Device, reading: str, seconds: int = 5) -> bool:
     return bool(tablet.call("POST", path, {"n": time.time()})[1].get("saved"))
 
 
+def _edit_the_reading(rig: Rig) -> None:
+    editor = rig.device("editor")
+    reading = editor.ok("GET", f"{editor.base}/objects?type=reading")["objects"][0]["id"]
+    need(_is_edit_saved(editor, reading), "the edit is saved")
+    editor.wipe()
+
+
 def _rebuild_and_restore(rig: Rig, *more: str) -> bool:
     """Returns whether it was done. Only `--until` may be refused."""
     addresses = [node.address for node in rig.nodes]
@@ -255,6 +262,7 @@ def work_under_grants_behind_a_lost_cutoff_does_not_come_back(rig: Rig) -> Seen:
     shutil.rmtree(rig.cluster)
     copy.rename(rig.cluster)
     _rebuild_and_restore(rig)
+    _edit_the_reading(rig)
     for node in rig.nodes[-3:]:
         node.restart()
     rig.ready()

@@ -2,11 +2,11 @@
 
 import shutil
 
-from cases.seals import _due_reading, _expire, _rebuild_and_restore
+from cases.seals import _due_reading, _edit_the_reading, _expire, _rebuild_and_restore
 from catalogue import Seen, case
 from processes import Device
 from rig import Rig
-from waits import need, say, waited
+from waits import NEVER, need, say, waited
 
 
 def _back_up_and_expire(rig: Rig, tablet: Device) -> None:
@@ -16,11 +16,13 @@ def _back_up_and_expire(rig: Rig, tablet: Device) -> None:
     need(rig.is_control or "expired 1" in _expire(rig).out, "the reading expires")
 
 
-def _restore_with_the_old_folder(rig: Rig, restarts: bool = True) -> None:
-    """Nodes that have restarted since cannot judge the cutoff, and refuse it."""
+def _restore_with_the_old_folder(rig: Rig, restarts: bool = True, edits: bool = False) -> None:
+    """If the reading is edited, its lost cutoff is refused."""
     shutil.rmtree(rig.cluster)
     (rig.folder / "copy").rename(rig.cluster)
     _rebuild_and_restore(rig)
+    if edits:
+        _edit_the_reading(rig)
     if not restarts:
         return
     for node in rig.nodes[-3:]:
@@ -54,7 +56,7 @@ def _promotion(rig: Rig, is_stale_one_first: bool) -> tuple[int, str]:
     orders = [crew.save("order", {"n": number})["id"] for number in range(5)]
     crew.sync()
     crew.stop()
-    _restore_with_the_old_folder(rig)
+    _restore_with_the_old_folder(rig, edits=True)
     for device in (stale, crew) if is_stale_one_first else (crew, stale):
         _come_back(rig, device)
     newcomer = rig.device("newcomer")
@@ -76,3 +78,19 @@ def tablet_that_missed_a_promotion_undoes_it(rig: Rig) -> Seen:
     """The same, but that tablet returns last."""
     back, member = _promotion(rig, is_stale_one_first=False)
     return "writer" not in member, f"{back} of 5 saved orders are back; the crew is now: {member}"
+
+
+@case(30)
+def tablet_that_was_enrolled_after_a_lost_cutoff_stays_shut_out(rig: Rig) -> Seen:
+    """It alone holds the cutoff, which may come back. In the control nothing has expired."""
+    rig.start()
+    office = rig.device("office")
+    _back_up_and_expire(rig, office)
+    office.wipe()
+    crew = rig.device("crew")
+    crew.sync()
+    crew.stop()
+    _restore_with_the_old_folder(rig)
+    crew.start()
+    took = waited(lambda: crew.syncs(3), 20)
+    return took == NEVER, f"it syncs after {took:.1f} s"

@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Body, DeviceId, Kind, Payload, RetentionRule, Root, TypeName, TypeRights,
+    Body, DeviceId, Digest, Kind, Payload, RetentionRule, Root, TypeName, TypeRights,
     members::{EditTag, Seen},
 };
 
@@ -58,6 +58,8 @@ pub enum Extension {
         now_ms: u64,
         /// The periods that end by this time are sealed.
         end_ms: u64,
+        /// The ends and digests of those that have objects, and so what the cutoff is meant to delete.
+        digests: Vec<(u64, Digest)>,
     },
 }
 
@@ -69,6 +71,9 @@ pub struct UnknownExtension {
 }
 
 impl Extension {
+    /// How many periods a seal can name and stay inline.
+    pub const SEALED_DIGESTS: usize = 256;
+
     /// The extension as the payload of a change.
     pub fn payload(&self) -> Payload {
         let first = if matches!(self, Self::Label(_) | Self::Seal { .. }) { OPTIONAL } else { CRITICAL };

@@ -235,7 +235,7 @@ impl Members {
             Extension::Expire { ty, now_ms, cutoff_ms } if ty.is_plain() => {
                 self.retention.entry(ty).or_default().tell_time(now_ms, cutoff_ms.is_some());
             }
-            Extension::Seal { ty, now_ms, end_ms } if ty.is_plain() => {
+            Extension::Seal { ty, now_ms, end_ms, .. } if ty.is_plain() => {
                 self.retention.entry(ty).or_default().seal(now_ms, end_ms);
             }
             _ => {}

@@ -37,6 +37,11 @@ impl Node {
         self.saver.connected(conn, peer, dial, now);
     }
 
+    /// [`Saver::greeted`].
+    pub fn greeted(&mut self, conn: ConnId, capabilities: instep_wire::Capabilities) {
+        self.saver.greeted(conn, capabilities);
+    }
+
     /// [`Saver::dial_failed`].
     pub fn dial_failed(&mut self, dial: DialId, now: Now) {
         self.saver.dial_failed(dial, now);

@@ -371,6 +371,8 @@ pub enum AdminRequest {
     },
     /// Answered by [`AdminReply::PastLosses`].
     PastLosses,
+    /// Says that nothing in these closed spaces was saved after those times. Answered by [`AdminReply::Status`].
+    RestoredAsOf(BTreeMap<SpaceId, u64>),
 }
 
 /// The answer, in `ToDevice::Admin`.

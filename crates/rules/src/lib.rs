@@ -30,7 +30,7 @@ mod voting;
 
 pub use agreement::{Agreement, Step, Tally, Told, Witness};
 pub use claims::{Claimer, Contest};
-pub use cutoffs::Cutoff;
+pub use cutoffs::{Cutoff, PeriodState};
 pub use deletions::{Cause, Deletions, Departure, Listing, Reliance, Subject};
 pub use expiry::{Expiry, PeriodWatch};
 pub use holding::{Finding, Holders, Holding, Search};

@@ -54,7 +54,10 @@ impl Process {
     pub(crate) fn handle(&mut self, input: Input, now: Now) {
         match self {
             Self::Node(node) => match input {
-                Input::Connected { conn, peer, dial } => node.connected(conn, peer, dial.map(DialId), now),
+                Input::Connected { conn, peer, dial } => {
+                    node.connected(conn, peer, dial.map(DialId), now);
+                    node.greeted(conn, instep_wire::Capabilities::REVIVAL);
+                }
                 Input::OtherMap(map) => node.learn_map(*map, now),
                 Input::DialFailed(dial) => node.dial_failed(DialId(dial), now),
                 Input::Received(conn, frame) => node.received(conn, decoded(frame), now),

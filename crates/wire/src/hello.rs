@@ -26,7 +26,7 @@ impl Protocol {
     /// What this release can do in it. Add each new constant of [`Capabilities`] here.
     pub const fn capabilities(self) -> Capabilities {
         match self {
-            Self::Device => Capabilities::RENEWAL,
+            Self::Device => Capabilities::REVIVAL.and(Capabilities::RENEWAL),
             Self::Node => Capabilities::NONE,
         }
     }
@@ -42,6 +42,9 @@ pub struct Capabilities(u64);
 impl Capabilities {
     /// Those of 0.9.0, and of a peer whose hello has yet to come.
     pub const NONE: Self = Self(0);
+
+    /// A device that gives up a lost cutoff shows that cutoff's periods again.
+    pub const REVIVAL: Self = Self::bit(0);
 
     /// A device can move a refused repeat of a keyed write to its original's period.
     pub const RENEWAL: Self = Self::bit(8);

@@ -56,7 +56,7 @@ fn the_next_run_ends_the_seal_that_an_interrupted_one_has_left_on_an_edited_peri
     let ((client, space), ty) = (admin(&shell), "note".parse().unwrap());
     let retention = || block_on(client.members(space)).unwrap().retention(&ty).clone();
     let rule = retention().edit(&ty, Some(3_600_000), false, 1);
-    let seal = Extension::Seal { ty: ty.clone(), now_ms: clock_ms() - 20_000, end_ms: 0 };
+    let seal = Extension::Seal { ty: ty.clone(), now_ms: clock_ms() - 20_000, end_ms: 0, digests: Vec::new() };
     let time = Extension::Expire { ty: ty.clone(), now_ms: clock_ms() - 30_000, cutoff_ms: None };
     block_on(client.extend_by_all(space, &[rule, time, seal])).unwrap();
     assert_eq!(retention().sealed_ms(), Some(0));
@@ -130,9 +130,10 @@ fn a_type_that_fails_is_named_and_holds_up_no_other() {
         block_on(client.offer(space, &[record])).unwrap();
         let rule = Retention::default().edit(&ty, Some(3_600_000), even_if_edited, 1);
         let earlier = Extension::Expire { ty: ty.clone(), now_ms: 4_000_000, cutoff_ms: Some(500) };
-        block_on(
-            client.extend_by_all(space, &[rule, earlier, Extension::Seal { ty, now_ms: clock_ms(), end_ms: 1000 }]),
-        )
+        block_on(client.extend_by_all(
+            space,
+            &[rule, earlier, Extension::Seal { ty, now_ms: clock_ms(), end_ms: 1000, digests: Vec::new() }],
+        ))
         .unwrap();
     }
     drop(third);

@@ -9,7 +9,7 @@ use instep_model::{ChangeId, Deletion, DeviceId, Extension, Heads, Members, Role
 use instep_rules::Contest;
 use instep_wire::{ConnId, Now, Offered, Record, ShortName};
 
-use super::Intake;
+use super::{Intake, freezes::is_frozen};
 use crate::{
     driver::Remote,
     ledger::{Claim, ClaimId, Ledger},
@@ -97,12 +97,15 @@ impl Announced {
     /// Whether the `new` changes of one of the offer's batches may be logged.
     pub fn contest(&self, log: &mut Log, ledger: &Ledger, cleared: Clearance<'_>, new: &News<'_>) -> Contest {
         let space = cleared.space();
-        let is_being_deleted = |target| !ledger.claims.is_empty() && cleared.is_claimed(name_of_deletion(target));
+        let is_being_deleted = |target| cleared.is_claimed(name_of_deletion(target));
         let is_announced = |name| self.claims.iter().any(|claim| cleared.has_announced(ledger, *claim, name));
         let may_be_logged = |(record, _): &(&Record, _)| {
             // A space's members outlast its deletion, and a revocation must not wait.
             if !may_have_effect(record) {
-                return !is_being_deleted(space.0) && !is_being_deleted(record.change.tree().0);
+                return ledger.claims.is_empty()
+                    || !is_being_deleted(space.0)
+                        && !is_being_deleted(record.change.tree().0)
+                        && !is_frozen(cleared, &record.ty);
             }
             let Ok(members) = cleared.members(log) else { return false };
             Effect::of(space, &members.logged, record).is_none_or(|effect| {
@@ -155,8 +158,8 @@ impl Intake {
             let is_admin = |device| members.role(&device) == Some(Role::Admin);
             let is_vouched = || self.vouched.voucher(space, members, record).is_some();
             let Some(effect) = Effect::of(space, members, record).filter(|effect| match effect {
-                // Such a one is refused, and could be offered for ever.
-                Effect::CutsOff(_) if sender != change.author && !self.restored.is_known() => false,
+                // One that may come back gets a freeze first. Any other could be offered for ever.
+                Effect::CutsOff(ty) if sender != change.author && !self.freezes.has(space, ty) => false,
                 _ => is_admin(sender) || is_admin(change.author) || is_vouched(),
             }) else {
                 continue;

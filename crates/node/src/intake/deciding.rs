@@ -1,18 +1,21 @@
 //! Deciding on an offer that has had its round: whether it fits, whether its authors may write, and then logging it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{
-    Deletion, DeviceId, Extension, Kind, Members, NeededRights, OWNERS, Right, Role, SpaceId, limits::TYPES_PER_SPACE,
+    Deletion, DeviceId, Extension, Heads, Kind, Members, NeededRights, OWNERS, Right, Role, SpaceId,
+    limits::TYPES_PER_SPACE,
 };
 use instep_rules::{Contest, Safeguard};
 use instep_store::Result;
-use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
+use instep_wire::{Capabilities, ConnId, Now, Offered, Record, Refusal, Standing, Verdict};
 
 use super::{
     Intake, Load,
     announcing::Announced,
-    last_id, repeats,
+    last_id,
+    naming::KEPT,
+    repeats,
     retention::{self, Origin},
     run::Run,
     verdicts::{Decided, Ruling},
@@ -25,6 +28,9 @@ use crate::{
     ready::Ready,
     replication::{Clearance, Rebuff},
 };
+
+/// How long a device that has been denied may take to offer its members again.
+const APPEAL_PAUSE: Duration = Duration::from_secs(60);
 
 #[allow(clippy::large_enum_variant, reason = "nearly all are the first, and a box would be made for each change")]
 enum Outcome<'a> {
@@ -73,6 +79,8 @@ struct Terms<'a> {
     /// Whether `cluster restore` offers it, in a closed space.
     is_restore: bool,
     lacks_room: bool,
+    /// A device that has been denied offers its members in that way.
+    has_no_standing: bool,
 }
 
 impl Intake {
@@ -97,7 +105,16 @@ impl Intake {
         let outdated = standing.and_then(|seen| self.outdating(log, conn, space, seen));
         let brings_back = is_restore || standing.is_some_and(Standing::brings_back);
         let (clock_ms, lacks_room) = (self.wall_clock.time_ms(now), cleared.lacks_room(log, ledger, now));
-        let terms = Terms { conn, cleared, outdated, brings_back, clock_ms, is_restore, lacks_room };
+        let terms = Terms {
+            conn,
+            cleared,
+            outdated,
+            brings_back,
+            clock_ms,
+            is_restore,
+            lacks_room,
+            has_no_standing: standing.is_none(),
+        };
         for batch in offered.batches() {
             log.warm(space, done, offered.records[done..].iter());
             let plan = log.plan(space, batch, foresight.from(done));
@@ -202,6 +219,49 @@ impl Intake {
         })
     }
 
+    /// The verdict on a record that is brought back, if it is a cutoff whose periods may still be written to at some owner.
+    fn await_freeze(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        terms @ Terms { conn, cleared, clock_ms, has_no_standing, .. }: Terms<'_>,
+        record: &Record,
+        now: Now,
+    ) -> Result<Option<Verdict>> {
+        let space = cleared.space();
+        let members = &log.members(space)?.logged;
+        let Some((ty, cutoff)) = retention::new_cutoff(members, record) else { return Ok(None) };
+        let due_ms = members.retention(&ty).due_ms(clock_ms).unwrap_or(0);
+        let patience = if has_no_standing { APPEAL_PAUSE } else { KEPT };
+        if self.freezes.ensure(ledger, cleared, &ty, (cutoff.end_ms, due_ms), now + patience) {
+            return Ok(None);
+        }
+        // An owner is away for long, and revocations must not wait for it.
+        if ledger.pledges.binds(ledger.me(), ledger.place(space).owners()) {
+            self.close_for_stranded(log, ledger, ready, terms, now)?;
+        }
+        self.stranded.hold(conn, space, Some(record.change.id()));
+        // A device of 0.9.0 appeals again only if it is told this.
+        Ok(Some(if has_no_standing { Verdict::Unavailable } else { Verdict::Contested }))
+    }
+
+    /// Closes the space if it lacks what a connection's stranded edits would do.
+    fn close_for_stranded(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        Terms { conn, cleared, .. }: Terms<'_>,
+        now: Now,
+    ) -> Result<()> {
+        let space = cleared.space();
+        if !ledger.is_closed(space) && self.stranded.review(conn, space, &log.members(space)?.logged) {
+            returning::close_by_name(log, ledger, ready, space, now);
+        }
+        Ok(())
+    }
+
     fn decide<'a>(
         &mut self,
         log: &mut Log,
@@ -211,7 +271,7 @@ impl Intake {
         plan: Plan<'a>,
         now: Now,
     ) -> Result<Outcome<'a>> {
-        let Terms { conn, cleared, outdated, brings_back, clock_ms, is_restore, lacks_room } = terms;
+        let Terms { conn, cleared, outdated, brings_back, clock_ms, is_restore, lacks_room, .. } = terms;
         let space = cleared.space();
         let refuse = |why| Ok(Outcome::Then(Verdict::Refused(why)));
         let (new, orphan) = match plan {
@@ -227,6 +287,14 @@ impl Intake {
         // The space has been closed since this offer came. The admin's own edits help to check its members.
         if is_closed && !is_from_admin && !records().all(|it| it.ty.is_members() && it.change.author == admin) {
             return Ok(Outcome::Now(Verdict::Unavailable));
+        }
+        // Told that its parent is missing, the device would give the edit up.
+        if let Some(edit @ Record { ty, change, .. }) = orphan.filter(|record| record.ty.is_members())
+            && let Some(cutoff) = self.stranded.held(conn, space)
+            && !log.has_all(space, ty, change.tree(), &Heads::one(cutoff))?
+        {
+            self.stranded.note(conn, space, edit, false);
+            return Ok(Outcome::Now(Verdict::Contested));
         }
         let members = &log.members(space)?.logged;
         // Devices hold others' changes only once they are saved. So a writer that offers a former writer's change is
@@ -320,23 +388,31 @@ impl Intake {
                 _ => retention::refusal(log, &self.restored, space, record, origin, clock_ms)?,
             };
             match (refusal, origin) {
+                (None, Origin::BroughtBack(_)) => {
+                    if let Some(verdict) = self.await_freeze(log, ledger, ready, terms, record, now)? {
+                        return Ok(Outcome::Now(verdict));
+                    }
+                }
                 (None, _) => {}
                 // This node's clock may be the wrong one, and the device would give up all its later edits.
                 (Some(Refusal::AheadOfClock), Origin::BroughtBack(_)) => return Ok(Outcome::Now(Verdict::Unavailable)),
                 (Some(Refusal::NotDue), Origin::BroughtBack(_)) => {
-                    if !is_closed && self.stranded.review(conn, space, &log.members(space)?.logged) {
-                        returning::close_by_name(log, ledger, ready, space, now);
-                    }
-                    // It is for this reason alone that a device shows its later edits, and then asks again.
+                    self.close_for_stranded(log, ledger, ready, terms, now)?;
+                    // Such a device would go on hiding the periods, and say that it is in step. It waits for a later cutoff.
+                    let waits = !self.can(conn, Capabilities::REVIVAL);
+                    self.stranded.hold(conn, space, waits.then(|| record.change.id()));
                     return match ledger.is_closed(space) || !self.stranded.has_read_all(conn, space) {
                         true => Ok(Outcome::Now(Verdict::Unavailable)),
+                        false if waits => Ok(Outcome::Now(Verdict::Contested)),
+                        // It is for this reason alone that a device shows its later edits, and then asks again.
                         false => refuse(Refusal::NotPermitted),
                     };
                 }
                 (Some(why), _) => return refuse(why),
             }
         }
-        if !brings_back && self.renewers.contains(&conn) && repeats::start_a_second_object(log, space, &new)? {
+        // Any other sender could never save its edits of a second object.
+        if !brings_back && self.can(conn, Capabilities::RENEWAL) && repeats::start_a_second_object(log, space, &new)? {
             return refuse(Refusal::SecondObject);
         }
         if is_sealed {

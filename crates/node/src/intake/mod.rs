@@ -16,9 +16,11 @@
 mod announcing;
 mod answers;
 mod deciding;
+mod freezes;
 mod gathering;
 mod isolation;
 mod live_names;
+mod lost_cutoffs;
 mod naming;
 mod proofs;
 mod repeats;
@@ -42,11 +44,13 @@ use std::{
 use announcing::Announced;
 use answers::Answers;
 use deciding::Admitted;
+use freezes::Freezes;
 use gathering::{Gathered, Gathering};
 use instep_model::{ChangeId, DeviceId, Role, SecretKey, SpaceId};
-use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
+use instep_wire::{Capabilities, ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
 use live_names::LiveNames;
+use lost_cutoffs::Restored;
 use naming::Naming;
 use proofs::Proofs;
 use restorers::Restorers;
@@ -130,13 +134,14 @@ pub(crate) struct Intake {
     uploads: Uploads,
     naming: Naming,
     live_names: LiveNames,
-    restored: retention::Restored,
+    pub restored: Restored,
+    pub freezes: Freezes,
     doubts: Doubts,
     isolation: Isolation,
     vouched: Vouched,
     loads: BTreeMap<ConnId, Load>,
-    /// The senders that have [`instep_wire::Capabilities::RENEWAL`]. Any other could never save its edits of a second object.
-    pub renewers: BTreeSet<ConnId>,
+    /// What each sender has said that it can do.
+    pub capabilities: BTreeMap<ConnId, Capabilities>,
     total: Load,
     offered: BTreeSet<SpaceId>,
     /// The space that was last given its share.
@@ -300,7 +305,6 @@ impl Intake {
             if is_backlogged { 0 } else { replication.passed_round(ledger, &place) }
         };
         self.admitted = 0;
-        self.restored.has_lost_data |= ledger.losses.own.is_some();
         self.stranded.safeguards.retain(|space, _| ledger.is_closed(*space));
         let rounds: Vec<_> = self.waiting.keys().map(passed_round).collect();
         let ready_changes = |(queue, passed): (&VecDeque<Waiting>, &Round)| {
@@ -369,6 +373,10 @@ impl Intake {
         }
     }
 
+    fn can(&self, conn: ConnId, wanted: Capabilities) -> bool {
+        self.capabilities.get(&conn).is_some_and(|it| it.has(wanted))
+    }
+
     /// A full disk is named, so that the device can tell its user.
     fn why_not_now(&self) -> Rebuff {
         if self.is_disk_full { Rebuff::NoRoom } else { Rebuff::Unavailable }
@@ -405,7 +413,7 @@ impl Intake {
     /// Forgets a device. Returns the payloads that were wanted for its sake.
     pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
         self.loads.remove(&conn);
-        self.renewers.remove(&conn);
+        self.capabilities.remove(&conn);
         self.proofs.closed(conn);
         self.restorers.remove(conn);
         self.stranded.closed(conn);

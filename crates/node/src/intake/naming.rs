@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// How long after its batch's last offer a claim is closed, unless payloads are coming.
-const KEPT: Duration = LONGEST_WAIT.saturating_add(Duration::from_secs(5));
+pub(super) const KEPT: Duration = LONGEST_WAIT.saturating_add(Duration::from_secs(5));
 
 /// How long new first puts wait once their space has been opened, so that devices can first bring back the saved ones that it has lost.
 const HEAD_START: Duration = Duration::from_secs(120);
@@ -113,8 +113,7 @@ impl Naming {
 
 impl Intake {
     /// Notes that a `closure` has ended.
-    pub fn note_opening(&mut self, log: &Log, closure: &Closure, now: Now) {
-        self.restored.note_opening(log);
+    pub fn note_opening(&mut self, closure: &Closure, now: Now) {
         let (opened, until) = self.naming.opened.get_or_insert_default();
         opened.merge(closure);
         *until = now + HEAD_START;

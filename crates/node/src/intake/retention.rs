@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use instep_model::{DeviceId, Extension, Members, Prefix, RetentionRule, SpaceId, TypeName, limits::RETAINED_TYPES};
+use instep_model::{DeviceId, Extension, Members, RetentionRule, SpaceId, TypeName, limits::RETAINED_TYPES};
 use instep_rules::Cutoff;
-use instep_store::{Offset, Result};
+use instep_store::Result;
 use instep_wire::{Record, Refusal};
 
+use super::lost_cutoffs::Restored;
 use crate::log::Log;
 
 /// How far an admin's clock may be ahead of the node's, if a period is no shorter than that.
@@ -17,7 +18,7 @@ pub(super) fn is_edit(Record { ty, change, .. }: &Record) -> bool {
     let is_sound = |extension| match extension {
         Ok(Extension::Retain { ty, rule, .. }) => ty.is_plain() && rule.is_none_or(|rule| rule.keep_ms > 0),
         Ok(Extension::Expire { ty, now_ms, cutoff_ms }) => ty.is_plain() && cutoff_ms < Some(now_ms),
-        Ok(Extension::Seal { ty, now_ms, end_ms }) => ty.is_plain() && end_ms < now_ms,
+        Ok(Extension::Seal { ty, now_ms, end_ms, .. }) => ty.is_plain() && end_ms < now_ms,
         _ => false,
     };
     ty.is_members() && Extension::of(change).is_some_and(is_sound)
@@ -34,57 +35,11 @@ pub(super) enum Origin {
     BroughtBack(DeviceId),
 }
 
-/// Which part of the log a restore has brought. Only the process that has seen the loss and the opening can tell.
-#[derive(Default)]
-pub(super) struct Restored {
-    pub has_lost_data: bool,
-    end: Option<Offset>,
-}
-
-impl Restored {
-    pub fn note_opening(&mut self, log: &Log) {
-        if self.has_lost_data {
-            self.end.get_or_insert(log.end());
-        }
-    }
-
-    pub fn is_known(&self) -> bool {
-        self.end.is_some()
-    }
-
-    /// The end of each period of a type that the `cutoff` covers, and whether it may have been written to since.
-    fn periods(&self, log: &Log, space: SpaceId, ty: &TypeName, cutoff: Cutoff) -> Option<Vec<(u64, bool)>> {
-        let end = self.end?;
-        let unsaved = log.unsaved_to(log.end()).filter(|(it, _)| it.space == space);
-        let unsaved = BTreeSet::from_iter(unsaved.map(|(it, _)| &it.ty));
-        let is_written = |period| {
-            log.store.summary(space, period).changed > end
-                || unsaved.contains(period)
-                || may_be_edited_since(log, space, period, cutoff.now_ms).unwrap_or(true)
-        };
-        let periods =
-            log.types(space).filter(|it| it.plain_str() == ty.as_str() && it.period_end_ms() <= cutoff.end_ms);
-        Some(periods.map(|period| (period.period_end_ms(), is_written(period))).collect())
-    }
-}
-
-/// What a restore or a refill has brought may have been saved after an earlier restore. Only the edits' own times show that.
-fn may_be_edited_since(log: &Log, space: SpaceId, period: &TypeName, time_ms: u64) -> Result<bool> {
-    const MOST_OBJECTS: u64 = 16_384;
-    const MOST_READS: usize = 64;
-    if log.store.summary(space, period).trees > MOST_OBJECTS {
-        return Ok(true);
-    }
-    let edited =
-        log.store.scan(space, period, Prefix(0)).filter(|stub| !stub.as_ref().is_ok_and(|it| it.held.length == 1));
-    for (count, stub) in edited.enumerate() {
-        let stub = stub?;
-        let last = log.store.history(space, period, stub.id, &stub.held).next().transpose()?;
-        if count == MOST_READS || last.is_none_or(|last| last.change.time_ms >= time_ms) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+/// The record's cutoff and its type, if it deletes more than the `members` have.
+pub(super) fn new_cutoff(members: &Members, Record { change, .. }: &Record) -> Option<(TypeName, Cutoff)> {
+    let Extension::Expire { ty, now_ms, cutoff_ms } = Extension::of(change)?.ok()? else { return None };
+    let cutoff = Cutoff { now_ms, end_ms: cutoff_ms? };
+    (!cutoff.is_repeat(members.retention(&ty))).then_some((ty, cutoff))
 }
 
 /// The type whose named objects the record would doom.
@@ -115,12 +70,13 @@ pub(super) fn refusal(
         Some(Ok(Extension::Retain { ty, rule, .. })) => (ty, rule.map_or(0, |rule| rule.since_ms), None),
         Some(Ok(Extension::Expire { ty, now_ms, cutoff_ms })) => (ty, now_ms, cutoff_ms),
         Some(Ok(Extension::Seal { ty, now_ms, .. })) if is_brought_back => (ty, now_ms, None),
-        Some(Ok(Extension::Seal { ty, now_ms, end_ms })) => (ty, now_ms, Some(end_ms)),
+        Some(Ok(Extension::Seal { ty, now_ms, end_ms, .. })) => (ty, now_ms, Some(end_ms)),
         _ => return Ok(None),
     };
-    let periods = end_ms
-        .filter(|_| is_brought_back)
-        .and_then(|end_ms| restored.periods(log, space, &ty, Cutoff { now_ms, end_ms }));
+    let periods = match end_ms.filter(|_| is_brought_back) {
+        Some(end_ms) => restored.reach(log, space, &ty, Cutoff { now_ms, end_ms })?,
+        None => Vec::new(),
+    };
     let members = &log.members(space)?.logged;
     let retention = members.retention(&ty);
     if !is_brought_back && members.retentions().len() >= RETAINED_TYPES && !members.retentions().contains_key(&ty) {
@@ -129,7 +85,7 @@ pub(super) fn refusal(
     let is_allowed = |end_ms| match origin {
         Origin::Fresh => Cutoff { now_ms, end_ms }.may_be_made(retention),
         Origin::Replay => true,
-        Origin::BroughtBack(_) => Cutoff { now_ms, end_ms }.may_come_back(retention, periods.as_deref()),
+        Origin::BroughtBack(_) => Cutoff { now_ms, end_ms }.may_come_back(retention, &periods),
     };
     if !end_ms.is_none_or(is_allowed) {
         return Ok(Some(Refusal::NotDue));

@@ -3,6 +3,8 @@
 //! A device shows all its lost edits before it gives any up. If one of them would give or take a right, or keep objects for
 //! longer, the space is closed and `cluster open` signs that afresh. Only then is the device told to give them up. So
 //! nothing here has to outlast a restart: the device shows its edits again.
+//!
+//! The same is done for the edits behind a cutoff that has to wait long. Its device is not told to give any up.
 
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
@@ -30,6 +32,8 @@ struct Shown {
 #[derive(Default)]
 pub(crate) struct Stranded {
     shown: BTreeMap<SpaceId, Shown>,
+    /// The last lost cutoff that each connection has been told to offer again.
+    held: BTreeMap<(ConnId, SpaceId), ChangeId>,
     /// What each space has been closed for.
     pub safeguards: BTreeMap<SpaceId, Vec<Safeguard>>,
 }
@@ -55,6 +59,19 @@ impl Stranded {
         } else {
             shown.cut_short.insert(conn);
         }
+    }
+
+    /// Notes that a connection's lost cutoff waits, or with `None` that it does not.
+    pub(super) fn hold(&mut self, conn: ConnId, space: SpaceId, cutoff: Option<ChangeId>) {
+        match cutoff {
+            Some(cutoff) => self.held.insert((conn, space), cutoff),
+            None => self.held.remove(&(conn, space)),
+        };
+    }
+
+    /// The lost cutoff that a connection's later edits wait for, unless that has been logged since.
+    pub(super) fn held(&self, conn: ConnId, space: SpaceId) -> Option<ChangeId> {
+        self.held.get(&(conn, space)).copied()
     }
 
     /// Whether every edit that a connection has shown is accounted for. If not, its device must not give them up.
@@ -83,6 +100,7 @@ impl Stranded {
     }
 
     pub(super) fn closed(&mut self, conn: ConnId) {
+        self.held.retain(|(other, _), _| *other != conn);
         self.shown.retain(|_, shown| {
             shown.conns.remove(&conn);
             shown.cut_short.remove(&conn);

@@ -105,9 +105,15 @@ impl Log {
 
     /// Whether any logged edit of the space's members is as `wanted`. It reads them all.
     pub fn has_edit(&self, space: SpaceId, mut wanted: impl FnMut(&Change) -> bool) -> Result<bool> {
-        let mut has_one = self.unsaved_edits(space).any(&mut wanted);
-        self.read_saved_edits(space, |change| has_one |= wanted(change))?;
+        let mut has_one = false;
+        self.read_edits(space, |change| has_one |= wanted(change))?;
         Ok(has_one)
+    }
+
+    /// Reads all logged edits of the space's members.
+    pub fn read_edits(&self, space: SpaceId, mut take: impl FnMut(&Change)) -> Result<()> {
+        self.unsaved_edits(space).for_each(&mut take);
+        self.read_saved_edits(space, take)
     }
 
     fn unsaved_edits(&self, space: SpaceId) -> impl Iterator<Item = &Change> {

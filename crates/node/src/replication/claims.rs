@@ -6,11 +6,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
     time::Duration,
 };
 
-use instep_model::{Prefix, SpaceId};
+use instep_model::{NodeIndex, Prefix, SpaceId};
 use instep_rules::{Claimer, Contest};
 use instep_store::{Found, Offset};
 use instep_wire::{BootId, ConnId, Now, ShortName};
@@ -131,6 +132,12 @@ impl Claims {
         of_tree.filter(move |(_, claimed)| *claimed == name).map(|(id, _)| *id)
     }
 
+    /// The known claimed names that begin with one of these `trees`.
+    pub fn among(&self, space: SpaceId, trees: RangeInclusive<Prefix>) -> impl Iterator<Item = ShortName> {
+        let claims = self.by_name.range((space, *trees.start())..=(space, *trees.end()));
+        claims.flat_map(|(_, claims)| claims).map(|(_, name)| *name)
+    }
+
     fn contest(&self, id: ClaimId, claim: &Claim) -> Contest {
         let known = |name: &ShortName| self.by_name.get(&(claim.space, name.tree())).into_iter().flatten().copied();
         let contest = |name: &ShortName| Contest::of((id, *name), known(name).filter(|(other, _)| *other != id));
@@ -173,6 +180,22 @@ impl Replication {
         self.claims.open.contains(&id.number)
             && self.claims.to(space, name).any(|claim| claim == id)
             && self.is_checked(ledger, id, space)
+    }
+
+    /// Whether an own claim is open, and the log has all that either co-owner had logged before it heard of that.
+    pub(super) fn is_known_to_all(&self, ledger: &Ledger, id: ClaimId) -> bool {
+        let claim = ledger.claims.get(&id).filter(|_| self.claims.open.contains(&id.number));
+        claim.is_some_and(|claim| self.have_all_answered(ledger.me(), &ledger.place(claim.space), id))
+    }
+
+    /// The co-owners' votes in rounds that began after this node had heard of the claim.
+    fn answers(&self, me: NodeIndex, place: &Placement, id: ClaimId) -> impl Iterator<Item = (NodeIndex, &Pong)> {
+        let since = self.claims.heard[&id].round.max(self.claims.stage.1);
+        self.links.sources(me, place).filter_map(move |it| Some((it.peer, answer(it, place, since)?)))
+    }
+
+    fn have_all_answered(&self, me: NodeIndex, place: &Placement, id: ClaimId) -> bool {
+        !place.has_moved() && self.answers(me, place, id).count() == place.co_owners(me).count()
     }
 
     /// Whether another owner, or an earlier boot of this one, is known to claim this name.
@@ -261,8 +284,6 @@ impl Replication {
     /// Whether the log has all that will ever come of a claim.
     fn is_settled(&self, ledger: &Ledger, place: &Placement, id: ClaimId, own: &OwnClaims) -> bool {
         let me = ledger.me();
-        let since = self.claims.heard[&id].round.max(self.claims.stage.1);
-        let answers = || self.links.sources(me, place).filter_map(|it| Some((it.peer, answer(it, place, since)?)));
         let by_word = |claims: &OwnClaims| {
             if claims.boot != id.boot {
                 // It votes with this node, so it has read the third owner too, unless the two are pledged.
@@ -274,13 +295,13 @@ impl Replication {
                 Claimer::HasClosed
             }
         };
-        let claimer = match answers().find(|(peer, _)| *peer == id.owner) {
+        let claimer = match self.answers(me, place, id).find(|(peer, _)| *peer == id.owner) {
             Some((_, pong)) => by_word(&pong.claims),
             None if id.owner == me => by_word(own),
             None if place.is_owner(id.owner) => Claimer::MayLog,
             None => Claimer::HasLeft,
         };
-        claimer.settles_claim(!place.has_moved() && answers().count() == place.co_owners(me).count())
+        claimer.settles_claim(self.have_all_answered(me, place, id))
     }
 }
 

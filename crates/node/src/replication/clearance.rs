@@ -4,8 +4,10 @@
 //! not saved, and lack some that are. So [`Replies`] takes a verdict from the store only with a [`Clearance`], and the
 //! feed reaches the store only by one.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
-use instep_model::{ChangeId, ClusterMap, SpaceId};
+use instep_model::{ChangeId, ClusterMap, Prefix, SpaceId};
 use instep_rules::Contest;
 use instep_store::{Result, Store};
 use instep_wire::{
@@ -66,6 +68,16 @@ impl<'a> Clearance<'a> {
     /// Whether any owner is known to claim this name.
     pub fn is_claimed(self, name: ShortName) -> bool {
         self.replication.claims.to(self.space(), name).next().is_some()
+    }
+
+    /// The names that any owner is known to claim, of those that begin with one of these `trees`.
+    pub fn claimed_among(self, trees: RangeInclusive<Prefix>) -> impl Iterator<Item = ShortName> {
+        self.replication.claims.among(self.space, trees)
+    }
+
+    /// [`Replication::is_known_to_all`].
+    pub fn is_known_to_all(self, ledger: &Ledger, claim: ClaimId) -> bool {
+        self.replication.is_known_to_all(ledger, claim)
     }
 
     /// [`Replication::is_claimed_elsewhere`].

@@ -205,8 +205,8 @@ impl Saver {
         if capabilities != Capabilities::NONE {
             self.capabilities.insert(conn, capabilities);
         }
-        if capabilities.has(Capabilities::RENEWAL) && self.devices.contains_key(&conn) {
-            self.intake.renewers.insert(conn);
+        if self.devices.contains_key(&conn) {
+            self.intake.capabilities.insert(conn, capabilities);
         }
     }
 

@@ -334,6 +334,10 @@ impl Saver {
             Ok(AdminRequest::Roster { spaces, after }) => {
                 Ok(AdminReply::Roster(roster(&mut self.log, &self.ledger, &self.replication, &spaces, after)))
             }
+            Ok(AdminRequest::RestoredAsOf(spaces)) => {
+                self.intake.restored.note(&self.log, &self.ledger, spaces);
+                Ok(status(self))
+            }
             Ok(AdminRequest::Open(opened)) => {
                 self.replication.change_losses(
                     &self.log,

@@ -29,7 +29,7 @@ impl Saver {
             return;
         }
         if closure.is_empty() {
-            self.intake.note_opening(&self.log, &self.enforced, self.now);
+            self.intake.note_opening(&self.enforced, self.now);
         }
         self.enforced.clone_from(closure);
         self.ready.persist_ledger();

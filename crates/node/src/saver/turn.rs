@@ -142,6 +142,7 @@ impl Saver {
             return;
         }
         self.sync_log();
+        self.intake.freezes.advance(&mut self.ledger, &mut self.replication, beat, now);
         self.replication.send_out(&mut self.log, &self.ledger, &mut self.ready, self.barriers.are_awaited(), self.now);
         self.intake.close_claims(&mut self.replication, beat, now);
         if beat {

@@ -1,17 +1,19 @@
 //! Which rules, cutoffs and periods an owner takes. Its clock starts at 1970 here.
 
+mod lost_cutoffs;
+
 use instep_model::{
     Change, Extension, Heads, Members, Payload, RetentionRule, Role, Root, SecretKey, SpaceId, TypeName,
     limits::TYPES_PER_SPACE,
 };
 use instep_node::{AdminReply, AdminRequest};
 use instep_rules::Safeguard;
-use instep_wire::{Record, Refusal, Verdict};
+use instep_wire::{Capabilities, ConnId, Record, Refusal, Verdict};
 
 use crate::{
     claims::edit_after,
     client::{child, first, first_put, writer},
-    network::{Cluster, admin, key, seconds},
+    network::{Cluster, admin, far, key, seconds},
 };
 
 struct Operator {
@@ -20,6 +22,7 @@ struct Operator {
     last_edit: Record,
     /// The one that it offers to.
     node: usize,
+    capabilities: Capabilities,
 }
 
 fn photo() -> TypeName {
@@ -36,7 +39,7 @@ fn expire(now_ms: u64, cutoff_ms: Option<u64>) -> Extension {
 }
 
 fn seal(now_ms: u64, end_ms: u64) -> Extension {
-    Extension::Seal { ty: photo(), now_ms, end_ms }
+    Extension::Seal { ty: photo(), now_ms, end_ms, digests: Vec::new() }
 }
 
 impl Operator {
@@ -45,15 +48,22 @@ impl Operator {
         let space = cluster.create_space("depot");
         let last_edit = cluster.client.set_role(space, &key(9), Some(Role::Reader));
         cluster.save(0, space, std::slice::from_ref(&last_edit));
-        Self { cluster, space, last_edit, node: 0 }
+        Self { cluster, space, last_edit, node: 0, capabilities: Capabilities::REVIVAL }
     }
 
     fn offer(&mut self, edit: &Extension) -> Verdict {
         self.offer_as(&admin(), &edit_after(&self.last_edit, edit))
     }
 
+    fn connect(&mut self, sender: &SecretKey) -> ConnId {
+        let conn = self.cluster.connect(self.node, sender.id());
+        self.cluster.machines[self.node].node.as_mut().unwrap().greeted(far(conn), self.capabilities);
+        conn
+    }
+
     fn offer_as(&mut self, sender: &SecretKey, record: &Record) -> Verdict {
-        let conn = self.cluster.offer_as(sender, self.node, self.space, std::slice::from_ref(record));
+        let conn = self.connect(sender);
+        self.cluster.offer_on(conn, self.space, std::slice::from_ref(record));
         self.cluster.until("the verdict", seconds(5), |it| it.verdict(conn, record).is_some());
         self.cluster.verdict(conn, record).unwrap()
     }

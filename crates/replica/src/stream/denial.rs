@@ -120,7 +120,7 @@ impl Admission {
         let Some(denial) = self.0.as_mut().filter(|denial| !denial.appealed.is_empty()) else { return };
         // Verdicts on the outbox come in between, and say nothing of the appeal.
         for (id, verdict) in verdicts {
-            let is_put_off = matches!(verdict, Verdict::Unavailable | Verdict::Crowded);
+            let is_put_off = matches!(verdict, Verdict::Unavailable | Verdict::Crowded | Verdict::Contested);
             if denial.appealed.remove(id) && is_put_off {
                 return denial.appealed.clear();
             }

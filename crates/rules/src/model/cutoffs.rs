@@ -7,7 +7,7 @@ use instep_model::{
     Body, Change, ChangeId, DeviceId, Extension, Heads, Kind, Members, Retention, Signature, SpaceId, TypeName,
 };
 
-use crate::{Cutoff, Safeguard};
+use crate::{Cutoff, PeriodState, Safeguard};
 
 const KEEP_MS: u64 = 100;
 const STEPS: usize = 10;
@@ -107,8 +107,8 @@ impl World {
             return true;
         };
         let periods = self.spared.iter().filter(|_| self.flaw != Some(Flaw::RuleIsEnough));
-        let periods = Vec::from_iter(periods.map(|period| (period.period_end_ms(), true)));
-        Cutoff { now_ms, end_ms }.may_come_back(self.retention(), Some(&periods))
+        let periods = Vec::from_iter(periods.map(|period| (period.period_end_ms(), PeriodState::Other)));
+        Cutoff { now_ms, end_ms }.may_come_back(self.retention(), &periods)
     }
 
     /// Returns whether a lift that the device holds is in force afterwards.

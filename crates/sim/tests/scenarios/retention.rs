@@ -439,10 +439,13 @@ fn a_restored_cluster_gets_its_cutoff_back_from_a_tablet_which_takes_nothing_exp
 }
 
 #[test]
-fn a_tablet_shows_the_objects_of_a_lost_cutoff_that_restarted_nodes_cannot_judge_until_they_expire_again() {
+fn a_tablet_shows_the_objects_of_a_lost_cutoff_that_nodes_cannot_judge_until_they_expire_again() {
     let (mut world, writer, [node, ..]) = depot(Options::small(9));
+    // Edits count under this rule, and no seal tells what the cutoff was meant to delete.
+    retain(&mut world, writer.space, "photo", false);
     let old = fill(&mut world, writer, "photo", 10, None);
     world.settle();
+    expire(&mut world, writer.space);
     let disks = world.back_up_cluster();
     expire_all(&mut world, writer.space);
     let young = fill(&mut world, writer, "photo", 3, None);

@@ -127,7 +127,7 @@ impl Babbler {
             0 => Extension::DeleteSpace,
             1 => Extension::Label(self.several(|it| (key(9).id(), "\0".repeat(it.below(500))))),
             2 | 3 => Extension::Expire { ty, now_ms: self.number(), cutoff_ms: self.one_in(2).then(|| self.number()) },
-            4 => Extension::Seal { ty, now_ms: self.number(), end_ms: self.number() },
+            4 => Extension::Seal { ty, now_ms: self.number(), end_ms: self.number(), digests: Vec::new() },
             _ => {
                 let rule = RetentionRule { keep_ms: self.number(), since_ms: self.number(), even_if_edited: false };
                 Extension::Retain { ty, rule: self.one_in(2).then_some(rule), replaces: Vec::new() }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow, bail};
 use instep_backup::{Entry, Intent, Journal};
-use instep_model::{ChangeId, Extension, Retention, SpaceId, TypeName};
+use instep_model::{ChangeId, Digest, Extension, Retention, SpaceId, TypeName};
 use instep_net::{Client, ClientError, Periods};
 use instep_node::{AdminReply, AdminRequest};
 use instep_rules::{Expiry, PeriodWatch};
@@ -25,8 +25,8 @@ type RollCall = OnceCell<Result<bool, ClientError>>;
 pub struct Finding {
     retention: Retention,
     pub expiry: Expiry,
-    /// How many objects each period has.
-    objects: BTreeMap<u64, u64>,
+    /// The digest of each period, and how many objects it has.
+    periods: BTreeMap<u64, (Digest, u64)>,
 }
 
 impl Finding {
@@ -34,7 +34,14 @@ impl Finding {
         let (retention, states) = (periods.members.retention(ty).clone(), periods.of(ty));
         let digests = states.iter().map(|(end_ms, state)| (*end_ms, state.digest, state.trees));
         let expiry = watch.look(&retention, digests, clock.now_ms());
-        Self { retention, expiry, objects: states.iter().map(|(end_ms, state)| (*end_ms, state.trees)).collect() }
+        let periods = states.iter().map(|(end_ms, state)| (*end_ms, (state.digest, state.trees))).collect();
+        Self { retention, expiry, periods }
+    }
+
+    /// Announces a cutoff of the periods that end by `end_ms`.
+    fn seal(&self, ty: &TypeName, now_ms: u64, end_ms: u64) -> Extension {
+        let digests = self.periods.range(..=end_ms).map(|(end_ms, (digest, _))| (*end_ms, *digest));
+        Extension::Seal { ty: ty.clone(), now_ms, end_ms, digests: digests.take(Extension::SEALED_DIGESTS).collect() }
     }
 
     /// Lets nothing expire beyond what an `earlier` look has found.
@@ -44,7 +51,7 @@ impl Finding {
     }
 
     pub fn objects_in(&self, periods: &[u64]) -> u64 {
-        periods.iter().map(|end_ms| self.objects[end_ms]).sum()
+        periods.iter().map(|end_ms| self.periods[end_ms].1).sum()
     }
 }
 
@@ -168,7 +175,7 @@ impl Signer<'_> {
                 // A seal that no cutoff can follow would only have writes wait.
                 let all_know_seals = roll_call.get_or_init(|| self.call_the_roll(space)).await;
                 if *all_know_seals.as_ref().map_err(|absent| anyhow!("{UNSEEN_EDITS}: {absent}"))? {
-                    self.client.extend(space, &Extension::Seal { ty: ty.clone(), now_ms, end_ms }).await?;
+                    self.client.extend(space, &finding.seal(ty, now_ms, end_ms)).await?;
                     ends_seal = true;
                 }
                 let by_owner = self.client.periods_by_owner(space).await;
