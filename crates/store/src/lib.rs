@@ -38,6 +38,7 @@ mod spare;
 mod spot;
 mod store;
 mod stub;
+mod sums;
 mod sweep;
 mod table;
 mod upgrade;

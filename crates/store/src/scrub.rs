@@ -17,6 +17,7 @@ use crate::{
     locked,
     spot::Spots,
     stub::{Edition, tree_key, tree_of},
+    sums::Sums,
     table::Cursor,
 };
 
@@ -59,6 +60,7 @@ pub(crate) struct Scrub {
     /// The slow pass is at the first type whose number is at least this.
     next_type: u64,
     pub spots: Spots,
+    pub sums: Sums,
     /// Whether the commit log has a damaged record, which every opening would meet until a flush retires it.
     pub lost_commit: bool,
     /// See [`StoreOf::has_lost_metadata`].
@@ -385,6 +387,7 @@ impl<S: Side> StoreOf<S> {
             return self.sweep_content(budget).map(|()| false);
         } else if !S::IS_NODE {
             self.check_spots()?;
+            self.check_sums()?;
         }
         while *budget > 0 && !self.scrub.alerted {
             if !self.scrub.long.is_empty() {
@@ -401,6 +404,7 @@ impl<S: Side> StoreOf<S> {
                     self.index.put_number(Section::ScrubMark, 0, 0);
                 }
                 self.scrub.next_type = 0;
+                self.scrub.sums.steps = 0;
                 return Ok(true);
             };
             if self.check_type(number, budget, &mut Quiet { content: true })? {

@@ -108,7 +108,9 @@ pub struct TypeState {
     pub content: Content,
     /// Where the content is. A node has none.
     pub files: Option<Arc<Segments>>,
+    /// The tallies of the scrub's slow pass, and of its check of the sum.
     pub recount: Option<Box<Recount>>,
+    pub sum_check: Option<Box<Recount>>,
 }
 
 impl TypeState {
@@ -126,7 +128,14 @@ impl TypeState {
             content,
             files: None,
             recount: None,
+            sum_check: None,
         }
+    }
+
+    /// The tallies that have got beyond `tree`, and so have to follow its stub.
+    pub fn tallies_of(&mut self, tree: TreeId) -> impl Iterator<Item = &mut Tally> {
+        let recounts = self.recount.iter_mut().chain(&mut self.sum_check);
+        recounts.filter(move |recount| tree < recount.next).map(|recount| &mut recount.tally)
     }
 
     pub fn digest(&self) -> Digest {
@@ -167,6 +176,7 @@ impl TypeState {
             content,
             files: None,
             recount: None,
+            sum_check: None,
         })
     }
 }

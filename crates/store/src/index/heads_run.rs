@@ -129,13 +129,14 @@ impl Store {
             stubs.overlays_may_have(&start) && stubs.overlays_have(&start)
         };
         let Some(state) = index.catalog.get(number).filter(|state| !state.has_twins) else { return Ok(false) };
-        // The scrub's tally has to follow all of them, or none.
-        let tallied = state.recount.as_ref().map_or(0, |recount| run.trees.partition_point(|it| it.0 < recount.next));
+        // Each of the scrub's tallies has to follow all of them, or none.
+        let recounts = state.recount.iter().chain(&state.sum_check);
+        let mut tallied = recounts.map(|recount| run.trees.partition_point(|it| it.0 < recount.next));
         if !stubs.is_growing_in(&run.file)
             || !index.runs_are_as_in(run.era, &ranks)
             || index.is_alarmed()
             || stubs.grown_ranks().any(|taken| overlap(&taken, &ranks))
-            || (1..run.trees.len()).contains(&tallied)
+            || tallied.any(|trees| (1..run.trees.len()).contains(&trees))
             || run.trees.iter().any(is_in_overlay)
         {
             return Ok(false);
@@ -145,8 +146,10 @@ impl Store {
         let Some(state) = index.edit(number) else { return Ok(false) };
         state.hash = Some(hash.into());
         state.digest = OnceLock::new();
-        for recount in state.recount.iter_mut().filter(|_| tallied > 0) {
-            recount.tally.hash.finish().add(&run.terms);
+        if let Some(first) = run.trees.first() {
+            for tally in state.tallies_of(first.0) {
+                tally.hash.finish().add(&run.terms);
+            }
         }
         // Opening could not work out the hash from this commit.
         index.settle_next();

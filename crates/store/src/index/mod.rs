@@ -314,8 +314,8 @@ impl Index {
             }
             state.digest = OnceLock::new();
         }
-        if let Some(recount) = state.recount.as_mut().filter(|recount| id < recount.next) {
-            recount.tally.count(old, new);
+        for tally in state.tallies_of(id) {
+            tally.count(old, new);
         }
         Ok(())
     }

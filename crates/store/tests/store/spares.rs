@@ -344,9 +344,7 @@ fn spot_checks_find_the_ruined_content_of_a_small_type_beside_a_large_one() {
     }
 }
 
-/// A known issue: see journal/bugs/wrong-stub-keeps-a-device-out-of-step.md.
 #[test]
-#[should_panic(expected = "the wrong stub waits for the slow pass")]
 fn one_wrong_stub_among_many_is_found_within_a_hundred_steps() {
     let (mut store, log) = (device(&SimDisk::new(0), 1 << 20), ty("log"));
     let ids = Vec::from_iter((0..20_000).map(|number| store.insert(&root(&log, number), head(1)).unwrap()));
@@ -355,6 +353,21 @@ fn one_wrong_stub_among_many_is_found_within_a_hundred_steps() {
         _ = store.scrub(48).unwrap();
     }
     assert!(store.needs_scrub() || !store.take_damage().is_empty(), "the wrong stub waits for the slow pass");
+}
+
+#[test]
+fn a_long_pass_checks_the_sums_again_and_again_and_writes_meanwhile_raise_no_doubt() {
+    let (mut store, log) = (device(&SimDisk::new(0), 1 << 20), ty("log"));
+    let ids = Vec::from_iter((0..5000).map(|number| store.insert(&root(&log, number), head(1)).unwrap()));
+    store.commit().unwrap();
+    for step in 0..2100 {
+        _ = store.insert(&root(&log, 7 * step), head(2)).unwrap();
+        store.remove(SPACE, &log, ids[step as usize]).unwrap();
+        store.commit().unwrap();
+        assert!(!store.scrub(1).unwrap() && !store.needs_scrub());
+    }
+    store.harm(SPACE, &log, &ids[4999..], instep_store::Half::Stub, instep_store::Harm::Garble).unwrap();
+    assert!((0..2100).any(|_| !store.scrub(1).unwrap() && store.needs_scrub()));
 }
 
 /// A store with one run of metadata in two groups, its keys, and that run's path and length.
