@@ -13,6 +13,8 @@ The first ends in 44 s. The second has to take all that trails, and needs minute
 
 **Cost.** Live changes wait during such a comparison's answers, and during such a `sync`. A new device that writes before its first round can be sent those writes back in full.
 
-**Left.** With no `sync`, nothing pauses the feed, and a widening still fetches nothing for as long as the type's content trails.
+**With no `sync`,** nothing paused the feed, and a widening still fetched nothing for as long as the type's content trailed. Now one sweep goes ahead of a feed that has not gained for 30 s. It ignores the trees that turn pending meanwhile, or those would take the whole link.
+The device cannot tell which pending trees the feed is going to bring, so those in the sweep come twice, and the type's new content waits. That happens once in a session, and only if the type has not been whole since the session began or the type was selected.
+To compare the number pending with the feed's backlog would need no wait. But that backlog is a guess for old changes, and edits of a few objects soon outgrow any widening.
 
 **Tests.** `moving_goals::…` in the simulator, and the three cases of `sync` in `returning.py`.

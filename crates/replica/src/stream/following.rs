@@ -55,7 +55,7 @@ impl Followed {
         self.token
     }
 
-    /// Whether nothing is fetched for now, because the feed has more to bring.
+    /// Whether the feed has more to bring, so that as a rule nothing is fetched.
     pub fn is_flowing(&self) -> bool {
         self.content_flowing
     }
@@ -72,7 +72,7 @@ impl Followed {
 
     /// Whether content may be fetched now.
     pub(super) fn may_fill(&self) -> bool {
-        self.has_heads() && !self.content_flowing
+        self.has_heads() && (!self.content_flowing || self.filler.overtakes_feed())
     }
 
     /// Whether the heads of every tree cover all changes up to this place in the feed.
@@ -380,6 +380,7 @@ impl Following {
                 }
                 let followed = self.types.entry(ty.clone()).or_default();
                 followed.content_flowing = behind > 0;
+                followed.filler.note_feed(if cursor.content.is_some() { behind } else { 0 }, now);
                 if state.is_some() {
                     followed.stated_at.clone_from(&cursor.heads);
                     let token = position.goal.as_ref().filter(|_| is_for_goal).map_or(0, |goal| goal.token);

@@ -238,9 +238,7 @@ fn a_far_tablet_that_keeps_editing_a_busy_on_demand_object_keeps_up() {
     world.settle();
 }
 
-/// An open bug: see journal/bugs/sync-never-ends-on-a-link-slower-than-the-space.md.
 #[test]
-#[should_panic(expected = "the widening has stopped")]
 fn a_widening_goes_on_without_a_sync_while_its_types_content_trails() {
     let mut story = Story::new(&["order"]);
     let readings = story.save("reading", 750, 200);

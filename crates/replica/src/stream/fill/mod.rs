@@ -5,6 +5,7 @@
 
 mod guesses;
 mod parts;
+mod trail;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -16,7 +17,7 @@ use instep_model::{ChangeId, Prefix, Since, TreeId, TypeName};
 use instep_wire::{Backoff, Fetch, Now, TreeRef, limits::PULL_TREES};
 
 pub(super) use self::guesses::Guesses;
-use self::{guesses::NAMED_HEADS, parts::Parts};
+use self::{guesses::NAMED_HEADS, parts::Parts, trail::Trail};
 use super::{
     Line,
     following::Followed,
@@ -68,6 +69,7 @@ pub(super) struct Filler {
     unexplained_since: Option<Now>,
     /// Sweeps since the hints last accounted for everything.
     sweeps: u32,
+    trail: Trail,
     /// Running means of what an answer takes.
     tree_bytes: usize,
     page_bytes: usize,
@@ -88,6 +90,7 @@ impl Default for Filler {
             eager: true,
             unexplained_since: None,
             sweeps: 0,
+            trail: Trail::default(),
             tree_bytes: 512,
             page_bytes: 64 << 10,
         }
@@ -99,6 +102,17 @@ impl Filler {
     pub fn search(&mut self) {
         self.eager = true;
         self.sweeps = 0;
+        self.trail.is_swept = false;
+    }
+
+    /// Takes in a frame of the feed, after which so many changes are `trailing`.
+    pub fn note_feed(&mut self, trailing: u64, now: Now) {
+        self.trail.note(trailing, now);
+    }
+
+    /// Whether it fetches although the feed has more to bring.
+    pub fn overtakes_feed(&self) -> bool {
+        self.trail.is_overtaken()
     }
 
     /// The trees that are known to be on their way, or about to be asked for.
@@ -147,6 +161,12 @@ impl Filler {
     /// Starts a sweep if `pending` trees are more than are accounted for, and have been for long enough.
     fn consider_sweep(&mut self, core: &mut Core, pending: usize, downloading: usize) {
         if self.sweep.is_some() || self.pages > 0 || !self.ranges.is_empty() {
+            return;
+        }
+        let is_overtaking = self.overtakes_feed();
+        self.trail.is_swept |= pending == 0 || !self.eager && self.hints.is_empty() && self.asked.is_empty();
+        // The feed explains the rest.
+        if is_overtaking && !self.eager {
             return;
         }
         if pending <= self.hints.len() + self.asked.len() + downloading {
@@ -287,7 +307,7 @@ impl Filler {
         match demand {
             Demand::Pending { tree, is_busy, is_wanted, .. } => {
                 let comes_in_a_page = self.paging && self.sweep.is_some_and(|next| next <= tree.prefix());
-                if is_busy || is_wanted || !comes_in_a_page {
+                if is_wanted || !self.overtakes_feed() && (is_busy || !comes_in_a_page) {
                     self.pressing |= is_busy;
                     self.hint(tree);
                 }
