@@ -40,7 +40,7 @@ With three times the pulls that a node can read, it did its full work but ended 
 Sharing had a second price, which was read from the code and not measured. A tablet that gets under 300 kB/s races its node, and names a relay that has lost as slow. After three it stays with an owner, which is the bottleneck.
 A tablet that queues is owed nothing, and so does not race.
 
-## Starved nodes still collapse
+## Starved nodes still collapsed
 
 Six nodes shared one core, on a machine with a load of 40 to 180. 900 tablets each widened by 275,000 trees within 150 s, at 200 changes a second to that type. Writes stopped at 170 s, and the run gave up at 290 s.
 Rows were not all run side by side, and the last run of the first row shared the busiest spell with the last row.
@@ -61,7 +61,32 @@ Runs that gave up with real tablets unfinished also report `wrong_content`. That
 - A relay's six requests wait behind all the pages that its owner's own devices want. Relays fetched under one page a second for a minute.
 - A wait for pages is no backlog, so everybody is admitted during one.
 
-The last two rows came too late for the release. Try them next, with relays' pages first in line, and pages ahead of pulls.
+## Pages pay for their pulls
+
+A model testing overload made that a case, and found the `wrong_content` to be the checker's error. Three owners share one core, and 450 tablets widen by 200,000 objects while that type gets 3,000 changes a second for 30 s.
+
+**Cause.** An edge's life went by the clock and by the share of the type that had changed. Neither counts the devices, and each of those pulls that share for itself. A page of 390 trees takes 4 ms to make, and a pull 3 ms to read.
+So to spare an owner one pass of 2 s, each of 150 tablets had it read up to half of the type. And the slower that made the node, the longer the edge lived.
+
+**Fix.** Types have no edges any more, and no clock takes part. Each page adds up the pulls that it causes, and is made anew once those have cost as much as that does, as in renting skis. So pulls cannot outgrow pages, and after the last write a page is made at most once.
+A page's edge is taken when its job begins, since all who wait for it would pull what changes while it is in line. It goes to relays in a field that pages did not use, so a relay knows how stale its copy is.
+
+Each of these was run once, on a machine with a load of 30 to 90. The crowd takes 30 core-seconds on a quiet type.
+
+| a tree in a pull counts as | core-seconds after the last write | the last tablet ends after it |
+|---|---|---|
+| before | 61, and then the run gave up | hardly any has |
+| 1 in a page | 39 | 44 s |
+| **2** | 36 | 42 s |
+| 8 | 41 | 48 s |
+
+So the weight hardly matters. With 1,500 changes a second for 150 s, all tablets end while the writes go on. Before, hardly any had a minute after them.
+
+**Cost.** A lone device can get a page of which half is stale, where that was an eighth. A small crowd on a very busy type has more pages made. The rates at full size have not been measured again.
+
+**What it does not change.** A node that is offered more than it can send shares its time, so all end late. With 900 tablets on six nodes and one core, which that crowd fills to 83% on a quiet type, 500 changes a second left 347 unfinished a minute after the writes. The nodes then still served 1.1M trees a second over the run, against 2.2M for each core-second on a quiet type.
+
+**Tests.** `a_starved_node_…` in `crates/feed/tests/widening.rs`, `relays::serving::a_relay_does_not_keep_pages_for_good…` in the simulator, and `overload/widenings_on_starved_owners…`.
 
 ## Not built
 

@@ -34,14 +34,14 @@ impl Connection {
             unreachable!("the request is for a page");
         };
         let key = space.place(ty).map(|place| {
-            // A busy type's edge may move on faster than its pages are made.
-            let to = match request.awaited_edge.filter(|(log, _)| *log == space.log.id) {
-                Some((_, edge)) => edge,
-                // A relay has heard of every revocation before its newest cut.
-                None => space.log.place_of(runs.stored.page_edge(space, place, space.cuts.newest()?.offset, now))?,
-            };
             let form = Form::Page(space.log.id, first, last);
-            Some(Key { space: space.id, place, form, from: 0, to, piece_bytes: page_bytes })
+            let key = |to| Key { space: space.id, place, form, from: 0, to, piece_bytes: page_bytes };
+            Some(match request.awaited_edge.filter(|(log, _)| *log == space.log.id) {
+                // The next edition may be due by now, but one wait is enough.
+                Some((_, awaited)) => key(awaited),
+                // A relay has heard of every revocation before its newest cut.
+                None => runs.choose_page(space, key(space.log.place_of(space.cuts.newest()?.offset)?), None, now),
+            })
         });
         let answer = match key {
             None => ToDevice::Page { request: id, batch: Default::default(), rest: None },

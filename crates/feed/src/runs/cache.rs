@@ -147,6 +147,15 @@ impl Runs {
         Some(kept.run.clone())
     }
 
+    /// The key of the page for a device or a `relay` that wants one `as_of` a cut.
+    pub fn choose_page(&mut self, space: &Space, as_of: Key, relay: Option<NodeIndex>, now: Now) -> Key {
+        let choice = self.stored.choose_page(space, as_of, relay, now);
+        if choice.is_outdated {
+            self.memory_bytes -= self.kept.remove(&choice.key).map_or(0, |kept| kept.run.memory_bytes());
+        }
+        choice.key
+    }
+
     /// Has a device's `request` wait for a page that is not at hand. The end of that turns up in `paged`.
     pub fn await_page(&mut self, key: Key, conn: ConnId, channel: Channel, request: RequestId) {
         self.stored.want(key, Some(Asker::Request(conn, channel, request)));

@@ -36,7 +36,7 @@ pub(crate) enum Form {
     Stubs(LogId, Slice),
     /// Stored: as `Content`, but only the next block of the changes up to `to`. Its last piece says how far that goes.
     Stored(LogId, Option<DeviceId>),
-    /// Stored: the histories up to `to` of the trees from one prefix through another, in order of id.
+    /// Stored: the histories up to about `to` of the trees from one prefix through another, in order of id.
     Page(LogId, Prefix, Prefix),
 }
 

@@ -17,7 +17,7 @@ pub(crate) struct Piece {
     pub batch: Bytes,
     /// How far it goes: for heads and pages the last prefix, and otherwise the offset.
     pub through: u64,
-    /// The cursor for that offset, once a session has needed it.
+    /// The cursor for that offset, once a session has needed it. Of a page: its edge.
     pub cut: OnceLock<Cut>,
 }
 

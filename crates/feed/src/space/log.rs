@@ -33,6 +33,11 @@ impl SourceLog {
         Some(self.base.saturating_add(place.checked_sub(self.from)?))
     }
 
+    /// The same, with a guess for a place from before then.
+    pub fn about_offset_of(&self, place: Offset) -> Offset {
+        self.base.saturating_add(place).saturating_sub(self.from)
+    }
+
     /// The place in the log of a reader that is at `offset` here, and has this `cursor`.
     pub fn place_of_reader(&self, offset: Offset, cursor: &Cut) -> Option<Offset> {
         let is_at_start = offset == 0 && cursor.0.is_empty();

@@ -65,8 +65,8 @@ impl Feed {
                 if key.form.is_page() {
                     // Relays share the owner's pages, unless those follow a revocation that they may not have heard of.
                     let newest = space.cuts.newest().filter(|_| space.types[MEMBERS].changed <= key.to);
-                    let limit = newest.map_or(key.to, |newest| newest.offset);
-                    key.to = self.runs.stored.page_edge(space, key.place, limit, self.now);
+                    let to = newest.map_or(key.to, |newest| newest.offset);
+                    key = self.runs.choose_page(space, Key { to, ..key }, Some(relay), self.now);
                 }
                 self.runs.want_for_relay(key, relay, request);
             }

@@ -14,7 +14,7 @@ use crate::runs::{Key, Run};
 
 const FOLDER: &str = "cache";
 /// A run is dropped once it has not been used for this long.
-const LIFE: Duration = Duration::from_secs(3600);
+pub(super) const LIFE: Duration = Duration::from_secs(3600);
 /// A file counts for at least this much, which bounds their number and the memory that lists them.
 const LEAST_FILE_BYTES: u64 = 64 << 10;
 /// While this much waits for the disk, further runs are not cached.

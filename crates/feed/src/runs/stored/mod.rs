@@ -6,7 +6,7 @@
 mod block;
 mod directory;
 mod disk_cache;
-mod edges;
+mod editions;
 mod fetching;
 mod page;
 mod paging;

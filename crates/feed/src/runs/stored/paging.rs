@@ -3,18 +3,19 @@
 use std::time::Duration;
 
 use instep_model::SpaceId;
-use instep_wire::Now;
+use instep_store::Offset;
+use instep_wire::{Cut, Now, Position};
 
 use super::{
     disk_cache::DiskCache,
-    edges::Edges,
+    editions::Editions,
     page::{Plan, Stale},
 };
 use crate::{
     jobs::{Jobs, Work},
     runs::{Form, Key, Run},
     seam::Source,
-    space::Spaces,
+    space::{LogId, MEMBERS, Spaces},
 };
 
 pub(super) struct Building;
@@ -29,10 +30,15 @@ impl Work for Building {
     const PATIENCE: Duration = Duration::from_secs(10);
 }
 
+/// The place in its owner's log up to which a page has all changes.
+pub(super) fn edge_of(page: &Run) -> Option<Offset> {
+    Some(page.pieces[0].cut.get()?.0.first()?.offset)
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Paging {
     pub jobs: Jobs<Building>,
-    pub edges: Edges,
+    pub editions: Editions,
 }
 
 impl Paging {
@@ -45,23 +51,29 @@ impl Paging {
         cache: &mut DiskCache,
         now: Now,
     ) -> Option<()> {
-        let &Key { form: Form::Page(_, first, last), space, place, to: edge, piece_bytes, .. } = key else {
+        let &Key { form: Form::Page(LogId { node, boot }, first, last), space, place, to, piece_bytes, .. } = key
+        else {
             return None;
         };
-        let ty = &spaces.peek(space)?.types.get(place)?.ty;
+        let followed = spaces.peek(space)?;
+        // All who have waited for it would pull what has changed meanwhile. But a relay may not have heard of a revocation.
+        let newest = followed.cuts.newest().filter(|_| followed.types[MEMBERS].changed <= to);
+        let edge = newest.map_or(to, |newest| newest.offset.max(to));
         let store = source.store(space).ok().filter(|_| edge <= source.frontier(space))?;
-        let plan = Plan::new(store, space, ty, (first, last), edge);
-        let stale = self.stale_key(key, cache).and_then(|stale| Some((cache.read(&stale, now)?, stale.to)));
+        let plan = Plan::new(store, space, &followed.types.get(place)?.ty, (first, last), edge);
+        let read = self.stale_key(key, cache).and_then(|stale| cache.read(&stale, now));
         self.jobs.start((key.clone(), Vec::new()), now, move || {
-            plan.make(stale.and_then(|(read, edge)| Some(Stale { page: read()?, edge })), piece_bytes)
+            let stale = read.and_then(|read| read()).and_then(|page| Some(Stale { edge: edge_of(&page)?, page }));
+            let mut page = plan.make(stale.filter(|stale| stale.edge <= edge), piece_bytes)?;
+            page.pieces[0].cut = Cut([Position { node, boot, offset: edge }].into_iter().collect()).into();
+            Ok(page)
         });
         Some(())
     }
 
     /// The latest cached page of the same range. Those before it leave the cache.
     fn stale_key(&self, key: &Key, cache: &mut DiskCache) -> Option<Key> {
-        let earlier = self.edges.before(key.space, key.place, key.to).map(|to| Key { to, ..*key });
-        let mut cached = Vec::from_iter(earlier.filter(|earlier| cache.has(earlier)));
+        let mut cached = Vec::from_iter(self.editions.before(key).filter(|earlier| cache.has(earlier)));
         let latest = cached.pop();
         for older in &cached {
             cache.remove(older);
@@ -71,6 +83,6 @@ impl Paging {
 
     pub fn forget(&mut self, is_chosen: impl Fn(SpaceId, usize) -> bool) {
         self.jobs.forget(|key| is_chosen(key.space, key.place));
-        self.edges.forget(is_chosen);
+        self.editions.forget(is_chosen);
     }
 }

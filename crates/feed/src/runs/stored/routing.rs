@@ -7,11 +7,16 @@ use std::{
 };
 
 use instep_disk::{Disk, Job};
-use instep_model::{NodeIndex, Prefix, SpaceId};
-use instep_store::Offset;
+use instep_model::{NodeIndex, SpaceId};
 use instep_wire::{Channel, ConnId, Now, RequestId};
 
-use super::{directory::Directories, disk_cache::DiskCache, fetching::Fetching, paging::Paging};
+use super::{
+    directory::Directories,
+    disk_cache::DiskCache,
+    editions::Choice,
+    fetching::Fetching,
+    paging::{Paging, edge_of},
+};
 use crate::{
     config::Config,
     jobs::{Ended, Jobs, Work},
@@ -23,9 +28,6 @@ use crate::{
 
 /// No further page is taken on while so many runs are wanted.
 const MOST_WANTED: usize = 4096;
-/// A node is behind with an edge while more of its pages wait to be made or fetched. A device that is limited by
-/// its link asks for one at a time.
-const FEW_PAGES: usize = 3;
 
 /// Who waits for a stored run.
 #[derive(Debug, Clone, Copy)]
@@ -128,16 +130,13 @@ impl Stored {
         self.wanted.len() >= MOST_WANTED
     }
 
-    /// The edge for pages of a type that may go as far as the cut at `limit`.
-    pub fn page_edge(&mut self, space: &Space, place: usize, limit: Offset, now: Now) -> Offset {
-        let has_backlog = |edge| {
-            let Some(to) = space.log.place_of(edge) else { return false };
-            let page = |prefix| Form::Page(space.log.id, prefix, prefix);
-            let bound = |prefix| Key { space: space.id, place, form: page(prefix), from: 0, to, piece_bytes: 0 };
-            let wanted = self.wanted.range(bound(Prefix::MIN)..bound(Prefix::MAX)).map(|(key, _)| key);
-            wanted.filter(|key| key.space == space.id && !self.cache.has(key)).nth(FEW_PAGES).is_some()
-        };
-        self.paging.edges.choose(space, place, limit, has_backlog, now)
+    /// The edition for a device or a `relay` that wants a page `as_of` a cut.
+    pub fn choose_page(&mut self, space: &Space, as_of: Key, relay: Option<NodeIndex>, now: Now) -> Choice {
+        let choice = self.paging.editions.choose(space, as_of, relay, now);
+        if choice.is_outdated {
+            self.cache.remove(&choice.key);
+        }
+        choice
     }
 
     /// Pages get one job at a time while the node `is_short_of_time`.
@@ -193,6 +192,10 @@ impl Stored {
     }
 
     fn cache_and_finish(&mut self, key: Key, run: Run, now: Now) {
+        if key.form.is_page() {
+            // An owner of 0.9.0 does not say where its pages end.
+            self.paging.editions.note_edge(&key, edge_of(&run).unwrap_or(key.to));
+        }
         let run = Arc::new(run);
         self.cache.put(&key, &run, now);
         self.finish(key, Outcome::Ready(run));
@@ -317,6 +320,7 @@ impl Stored {
 
     pub fn tidy(&mut self, config: &Config, now: Now) {
         self.directories.tidy(config.directory_bytes, now);
+        self.paging.editions.tidy(now);
     }
 
     pub fn needs_tidying(&self) -> bool {

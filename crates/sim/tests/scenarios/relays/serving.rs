@@ -242,6 +242,33 @@ fn a_relay_fetches_the_pages_of_a_quiet_type_once_for_all_who_widen_together_or_
 }
 
 #[test]
+fn a_relay_does_not_keep_pages_for_good_that_were_stale_when_it_got_them() {
+    let mut hot = HotSpace::new();
+    let parts = hot.add_parts();
+    for owner in hot.world.owners(hot.space) {
+        let tablet = hot.world.join(hot.space, &[]);
+        hot.world.reach_only(tablet, owner);
+        hot.world.sync(tablet);
+        hot.widen_by_parts(&[tablet]);
+        hot.world.crash(tablet, instep_sim::Crash::Kill);
+    }
+    for part in &parts[..400] {
+        hot.world.edit(hot.writer, *part);
+    }
+    hot.write_for(5);
+    let reader = hot.readers_of_one_relay()[0];
+    let pulls = [(); 5].map(|()| {
+        hot.world.select(reader, &["order"]);
+        hot.write_for(2);
+        let before = hot.world.traffic(reader).pulls;
+        hot.widen_by_parts(&[reader]);
+        hot.world.traffic(reader).pulls - before
+    });
+    // The pages count too.
+    assert!(pulls[0] > 8 && pulls[4] == 8, "{pulls:?}");
+}
+
+#[test]
 fn a_widening_pulls_what_has_changed_since_its_pages_and_a_damaged_cache_costs_it_only_time() {
     let mut hot = HotSpace::new();
     let parts = hot.add_parts();
