@@ -44,12 +44,8 @@ The second try is not: a conflict would end although nobody had written its fiel
 
 ### A field that has changed back
 
-All hold the row *Monday*. The office puts *Tuesday*. An offline laptop then puts *Monday*, alone or beside a change of another field. The value stays *Tuesday*, with no conflict. That is still so, and `an_offline_put_of_a_field_that_has_changed_back_counts_or_is_a_side` is expected to fail.
-
-- **If the whole row is equal,** the laptop's state and call are those of any repeated import. The manual promises that those write nothing. A model that reviewed this showed that the device could note each such row locally, and write it only if its catch-up brings an older put. But that is a write long after the call, of a row that is mostly just stale. It was not built.
-- **If another field differs,** the history is byte for byte that of two devices which change one field each. The manual promises that both stay, with no conflict. Unlike a twin, this put has not written the field, so it has no side to show.
-
-So no fix keeps the promises of 0.9.0. A version field does not mend it either: only that field shows a conflict.
+All hold the row *Monday*. The office puts *Tuesday*. An offline laptop then puts *Monday*, alone or beside a change of another field. Its state and call are those of any repeated import, or of two devices which change one field each.
+We first took that for a proof that nothing can be done. A model that reviewed it showed that this is the same choice as above, so it [shows a conflict now](bugs/changed-back-field-loses-unseen.md), and the value is as before.
 
 ## One key, two objects under retention
 

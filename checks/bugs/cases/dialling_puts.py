@@ -70,3 +70,25 @@ def a_lone_commands_put_of_a_pending_order_is_lost_unseen(rig: Rig) -> Seen:
     ran = rig.attempt("put", "-", *words, given=json.dumps(ROW).encode())
     laptop.restart()
     return _verdict(laptop, order, ran.code == 0)
+
+
+@case(20)
+def a_put_of_a_pending_order_is_lost_unseen_while_its_first_dial_hangs(rig: Rig) -> Seen:
+    """The laptop starts on a link with round trips of 3 s. In the control the order was never closed."""
+    rig.start()
+    link = Link(rtt=0.05)
+    office, laptop = rig.device("office"), rig.device("laptop", link=link)
+    path = f"{office.base}/named/job/A-17"
+    order = office.ok("PUT", f"{path}?wait=saved", {"state": "open", "due": 1})["id"]
+    laptop.sync()
+    laptop.ok("PUT", "/v1/pace", {"pace": "thrifty"})
+    head = office.edit(order, os.urandom(100_000))["change"]
+    if not rig.is_control:
+        head = office.ok("PUT", f"{path}?wait=saved", {"state": "closed", "due": 1})["change"]
+    until(lambda: laptop.get(order)["heads"] == [head], "the laptop has heard of the last change")
+    laptop.stop()
+    link.rtt = 3
+    laptop.start()
+    is_taken = laptop.call("PUT", path, ROW)[0] == 200
+    link.rtt = 0.05
+    return _verdict(laptop, order, is_taken)

@@ -10,12 +10,17 @@ use std::{
 use instep_model::{Name, Right, Root, TreeId, TypeName};
 use instep_replica::{Pace, Put, Puts, Staged};
 
-use crate::{ChangeInfo, Entry, Error, Result, Space, State, Written, batch::Batch};
+use crate::{
+    ChangeInfo, Entry, Error, Result, Space, State, Written,
+    batch::{Batch, wall_clock_ms},
+};
 
 /// How often a batch is prepared again because one of its objects has just come from elsewhere, or been erased.
 const TRIES: usize = 8;
 /// How long a batch waits in all for pending objects that are on their way.
 const ARRIVAL_PATIENCE: Duration = Duration::from_secs(5);
+/// How many unchanged rows are noted under one hold of the lock.
+const NOTES_AT_ONCE: usize = 256;
 
 /// What has become of one row of [`Space::put_all_named`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -69,6 +74,9 @@ impl Space {
     /// It writes only the fields that differ from the earlier puts that this device holds, and removes those that the row
     /// has lost. So putting a row again undoes no edit, and writes nothing: it gives the last put. A row that has changed
     /// fails with [`Error::Deleted`] if its object is deleted, and any row with [`Error::Erased`] if that is erased.
+    ///
+    /// If the device had missed an older put that has changed a field, and the row has the earlier value, that shows as a
+    /// conflict once the device has caught up.
     ///
     /// A device that reaches a node, at a live pace, waits up to 5 s for a pending object. If that stays pending, the put fails with
     /// [`Error::NotHeld`]. An offline device cannot fetch, so it takes a row that differs from the puts that it holds.
@@ -127,8 +135,8 @@ impl Space {
     ) -> Result<Option<HashMap<&'a Name, PutRow>>> {
         let (driver, space) = (&*self.driver, self.id());
         let device = driver.read(|replica| Ok(replica.id()))?;
-        let (mut batch, mut written) = (Batch::new(driver, space), HashMap::new());
-        let (mut changed, mut new, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut batch, mut written, time_ms) = (Batch::new(driver, space), HashMap::new(), wall_clock_ms());
+        let (mut changed, mut new, mut same, mut bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
         let mut arrivals = Arrivals { patience: ARRIVAL_PATIENCE, is_offline: None };
         for Row { name, object, json } in rows {
             let object = *object;
@@ -152,9 +160,13 @@ impl Space {
             if json.len() > instep_model::limits::INLINE_PAYLOAD_BYTES {
                 batch.expect_large_payload()?;
             }
+            let heads = earlier.heads().clone();
             match driver.stager.put((space, ty, name), json.as_bytes(), earlier)? {
                 Put::Same(_) if is_pending(&entry) => return Err(pending(name)),
-                Put::Same(last) => _ = written.insert(*name, PutRow::unchanged((&last).into())),
+                Put::Same(last) => {
+                    written.insert(*name, PutRow::unchanged((&last).into()));
+                    same.push((object, heads));
+                }
                 Put::Deleted(last) => _ = written.insert(*name, PutRow::passed_over((&last).into())),
                 Put::Write(staged) => {
                     bytes += staged.most_record_bytes();
@@ -168,6 +180,9 @@ impl Space {
                     new.extend(is_new.then_some(object));
                 }
             }
+        }
+        for some in same.chunks(NOTES_AT_ONCE) {
+            driver.update(|core, now| Ok(core.replica.note_same_puts(space, some, time_ms, now)?))?;
         }
         if changed.is_empty() {
             // The last put may still be waiting for its fsync.

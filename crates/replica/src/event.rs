@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use instep_disk::Job;
-use instep_model::{ChangeId, NodeInfo, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, Heads, NodeInfo, SpaceId, TreeId, TypeName};
 use instep_wire::ConnId;
 
 /// One thing for the driver to do.
@@ -65,6 +65,20 @@ pub enum Event {
         ty: TypeName,
         /// The objects. One may be named twice.
         objects: Vec<TreeId>,
+    },
+    /// The device has written a change by itself, which shows as a conflict what one of its puts has lost to an older put.
+    /// It can be read at once, so it is told ahead of all other output.
+    LateSide {
+        /// Its space.
+        space: SpaceId,
+        /// Its commit.
+        commit: Commit,
+        /// Its object.
+        object: TreeId,
+        /// The change.
+        change: ChangeId,
+        /// The changes that it follows.
+        parents: Heads,
     },
     /// A local change is fsynced on two owners. After a restart this may be told again.
     Saved {

@@ -86,6 +86,10 @@ pub(crate) enum Table {
     BackedUp = b'K',
     /// A big-endian number; a saved write to an on-demand type that no backup is known to have.
     Backstop = b'~',
+    /// A named object; the heads and the time of this device's last put of it, unless that was its first.
+    LastPuts = b'T',
+    /// Such an object, and no value. It has got an older put since, which has yet to be reviewed.
+    UncheckedPuts = b'U',
     /// No name. Only 0.8.0 has written it, and it is only ever removed.
     Born = b'y',
 }
@@ -106,7 +110,7 @@ impl Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 30] = [
+    pub const OF_A_SPACE: [Self; 32] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -136,6 +140,8 @@ impl Table {
         Self::SaveProofs,
         Self::BackedUp,
         Self::Backstop,
+        Self::LastPuts,
+        Self::UncheckedPuts,
         Self::Born,
     ];
 

@@ -429,6 +429,9 @@ impl World {
             Event::SyncStuck { space, object, .. } => {
                 self.apps.entry(Tablet { host, space }).and_modify(|app| app.stuck_on = Some(object));
             }
+            Event::LateSide { space, commit, object, change, parents } => {
+                self.note_late_side(Tablet { host, space }, commit, Written { object, change, parents });
+            }
             Event::Barrier { space } => self.check_fetches(Tablet { host, space }),
             Event::Refused { space, change, .. } => {
                 // Its lost parent can have come back, and put it in the outbox again, before the sync's end is durable.

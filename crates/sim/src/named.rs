@@ -1,7 +1,10 @@
 //! Puts of named objects.
 
+use std::io::Read;
+
+use bytes::Bytes;
 use instep_model::{Root, TreeId};
-use instep_replica::{Edit, Error, Put, Puts, Result, Staged, Written};
+use instep_replica::{Commit, Edit, Error, Put, Puts, Replica, Result, Staged, Written};
 
 use crate::{Tablet, World, app::type_name};
 
@@ -22,19 +25,39 @@ impl World {
             let history = replica.history(tablet.space, object, Some(object.as_change()), usize::MAX)?;
             earlier = Puts::of::<Error>(object, &history.items, |_| panic!("a row is small"))?;
         }
-        let Put::Write(Staged { target, mut contents }) =
-            replica.stager().put((tablet.space, &ty, &name), row.as_bytes(), earlier)?
-        else {
-            return Ok(None);
+        let (heads, time_ms) = (earlier.heads().clone(), self.time_ms(tablet));
+        let edit = match replica.stager().put((tablet.space, &ty, &name), row.as_bytes(), earlier)? {
+            Put::Write(Staged { target, mut contents }) => Edit { target, content: contents.remove(0) },
+            Put::Same(_) => {
+                self.call(tablet, |replica, now| {
+                    replica.note_same_puts(tablet.space, &[(object, heads)], time_ms, now)
+                })?;
+                return Ok(None);
+            }
+            Put::Deleted(_) => return Ok(None),
         };
-        let (edit, time_ms) = (Edit { target, content: contents.remove(0) }, self.time_ms(tablet));
         let made = self.call(tablet, |replica, now| {
             let (commit, mut written) = replica.write(tablet.space, vec![edit], time_ms, now)?;
-            let written = written.remove(0);
-            let mut payload = Vec::new();
-            std::io::Read::read_to_end(&mut replica.payload(tablet.space, object, written.change)?, &mut payload)?;
-            Ok((commit, written, payload.into()))
+            with_payload(replica, tablet, commit, written.remove(0))
         });
         self.note_write(tablet, &ty, made).map(Some)
     }
+
+    /// Records a change that a device has written by itself.
+    pub(crate) fn note_late_side(&mut self, tablet: Tablet, commit: Commit, written: Written) {
+        let ty = self.record.trees[&written.object].ty.clone();
+        let made = with_payload(self.replica(tablet), tablet, commit, written);
+        self.note_write(tablet, &ty, made).expect("a change that has just been written can be read");
+    }
+}
+
+fn with_payload(
+    replica: &Replica,
+    tablet: Tablet,
+    commit: Commit,
+    written: Written,
+) -> Result<(Commit, Written, Bytes)> {
+    let mut payload = Vec::new();
+    replica.payload(tablet.space, written.object, written.change)?.read_to_end(&mut payload)?;
+    Ok((commit, written, payload.into()))
 }

@@ -141,6 +141,8 @@ impl Waiters {
                 self.publish(space, Event::Dropped { object, change });
                 self.end(Topic::Saved(change), || Err(instep_replica::Error::Erased(object).into()));
             }
+            // `Changed` and `Saved` follow, as for any write.
+            Told::LateSide { .. } => {}
             Told::Erasure { space } => self.signal.derivations.note_erasure(space),
             Told::Progress { space } => {
                 if let Ok(status) = replica.status(space, now) {

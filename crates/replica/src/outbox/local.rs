@@ -37,6 +37,8 @@ pub(crate) struct Local {
     /// The trees with queued or refused changes of which the open commit has heard that they are erased.
     pub(super) maybe_erased: BTreeSet<TreeId>,
     pub(super) purges: AwaitedPurges,
+    /// The objects that have got an older put than the device's last.
+    pub(super) unchecked_puts: BTreeSet<TreeId>,
     /// Memory does not match the store, and reading it again has failed.
     pub(super) must_reload: bool,
     /// The cluster has said for good that the device is no member.
@@ -63,6 +65,7 @@ impl Local {
             next_expired_key: None,
             maybe_erased: BTreeSet::new(),
             purges: AwaitedPurges::default(),
+            unchecked_puts: BTreeSet::new(),
             must_reload: false,
             is_denied: false,
             newly_saved: Vec::new(),
@@ -77,6 +80,7 @@ impl Local {
         self.load_backstop(core)?;
         self.load_dropped_payloads(core)?;
         self.load_expired(core)?;
+        self.load_unchecked_puts(core)?;
         core.room.note_outbox(self.id, self.outbox.claim, false);
         for (ty, _) in core.store.types(self.id) {
             self.reclaim.note(ty, !self.trees.selects(ty));
@@ -237,6 +241,7 @@ impl Local {
                 self.outbox.note_stored(tree, &change);
                 self.pardon(core, change)?;
             }
+            Gain::Put { tree, time_ms } => self.note_arrived_put(core, tree, time_ms)?,
             Gain::Shown { tree, change, parents } => {
                 if self.outbox.trees.contains_key(&tree) {
                     self.note_shown(parents.iter().copied().chain([change]));

@@ -5,12 +5,12 @@ use std::{
     ops::Range,
 };
 
-use instep_model::{Change, ChangeId, Heads, Right, TreeId, TypeName, limits::PARENTS};
+use instep_model::{Change, ChangeId, Heads, Mark, Right, TreeId, TypeName, limits::PARENTS};
 use instep_payload::Lease;
 use instep_store::device::Store;
 use instep_wire::Record;
 
-use super::{Lane, Overlay, Queued, Seq, Unconfirmed, batches::Binder, encode_record, put_record};
+use super::{Lane, Overlay, PutNote, Queued, Seq, Unconfirmed, batches::Binder, encode_record, put_record};
 use crate::{
     Commit, Content, Edit, Error, Event, Result, Target, Written, core::Core, meta::undamaged, outbox::Local,
     stage::Signed, view::is_erased,
@@ -25,6 +25,8 @@ struct Batch {
     trees: BTreeMap<TreeId, (TypeName, Overlay)>,
     /// The tree of each change so far.
     ids: foldhash::HashMap<ChangeId, TreeId>,
+    /// The objects whose puts do not follow all that is held.
+    unchecked_puts: Vec<TreeId>,
     leases: Vec<Lease>,
     binder: Binder,
 }
@@ -63,6 +65,7 @@ impl Local {
             Ok(())
         })?;
         core.expect_writes();
+        self.unchecked_puts.extend(batch.unchecked_puts);
         self.forget_confirmed(core);
         self.unconfirmed.push(Unconfirmed::new(commit, first..self.outbox.next_seq(Lane::Local), batch.leases));
         self.outbox.batches.bind(&batch.binder);
@@ -219,6 +222,10 @@ impl Local {
         put_record(&mut core.store, self.id, seq, &encoded)?;
         let queued = Queued::written(self.id, record, encoded.len());
         overlay.add(&queued);
+        if matches!(record.change.mark, Some(Mark::Put(_))) {
+            let note = PutNote { heads: Heads::one(id), time_ms: record.change.time_ms };
+            batch.unchecked_puts.extend(note.store(&mut core.store, self.id, tree, &overlay.held)?.then_some(tree));
+        }
         batch.binder.add(seq, &queued);
         batch.queued.push((seq, queued));
         Ok(())

@@ -20,8 +20,8 @@ use crate::{
 };
 
 /// Removing all their records can take more than a full disk's reserve. They then go once there is room.
-const LONG_TABLES: [Table; 6] =
-    [Table::Keys, Table::Pins, Table::Discarded, Table::DiscardedApart, Table::Changed, Table::Erased];
+const LONG_TABLES: [Table; 7] =
+    [Table::Keys, Table::Pins, Table::Discarded, Table::DiscardedApart, Table::Changed, Table::Erased, Table::LastPuts];
 
 /// A space that has been left, and whose large payloads are still here.
 #[derive(Debug)]

@@ -1,6 +1,6 @@
 //! The calls that write, and those that ask what has become of a write.
 
-use instep_model::{ChangeId, Right, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, Heads, Right, SpaceId, TreeId, TypeName};
 use instep_wire::Now;
 
 use super::Replica;
@@ -21,6 +21,19 @@ impl Replica {
     ) -> Result<(Commit, Vec<Written>)> {
         let (space, core) = self.enter(space, now)?;
         space.local_mut().write(core, edits, time_ms)
+    }
+
+    /// Notes that the rows of these objects were put again, each as it is at the given heads. If the device later gets an
+    /// older put that has changed such a row, it shows that as a conflict. A put that writes a change needs no such call.
+    pub fn note_same_puts(
+        &mut self,
+        space: SpaceId,
+        objects: &[(TreeId, Heads)],
+        time_ms: u64,
+        now: Now,
+    ) -> Result<Commit> {
+        let (space, core) = self.enter(space, now)?;
+        space.local_mut().note_same_puts(core, objects, time_ms)
     }
 
     /// Begins a write that is too long for one call of [`Replica::write`]. Add to it, call [`Replica::store_slice`]

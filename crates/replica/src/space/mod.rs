@@ -4,6 +4,7 @@
 //! All syncing runs in [`Space::guarded`]: if anything fails before the commit, store and memory go back to the last one.
 
 mod offering;
+mod put_review;
 #[cfg(test)]
 mod tests;
 mod untold;
@@ -14,7 +15,7 @@ use instep_model::{Selection, SpaceId, TreeId, TypeName};
 use instep_store::Damage;
 use instep_wire::{ConnId, Now, PayloadKey, ToDevice};
 
-use self::untold::Untold;
+use self::{put_review::PutReview, untold::Untold};
 use crate::{
     Barrier, Commit, Pace, Passage, Result, Retry, Status, SyncToken,
     core::{Core, Level},
@@ -49,6 +50,7 @@ pub(crate) struct Space {
     save_checks: SaveChecks,
     monitor: Monitor,
     untold: Untold,
+    put_review: Option<PutReview>,
     bookmarks: Bookmarks,
     /// Syncing rests after the store has failed.
     rest: Outage,
@@ -67,6 +69,7 @@ impl Space {
             save_checks: SaveChecks::default(),
             monitor: Monitor::default(),
             untold: Untold::default(),
+            put_review: None,
             bookmarks: Bookmarks::default(),
             rest: Outage::default(),
         }
@@ -138,6 +141,7 @@ impl Space {
         }
         self.local.reclaim_payloads(core);
         self.local.clear_up_expired(core);
+        self.review_puts(core);
         self.untold.tell_slice(core, &self.local);
         self.syncs.report_barriers(core, &self.local, &self.stream);
         if self.local.take_moved() {
@@ -415,6 +419,7 @@ impl Space {
     fn take_idle_beat(&mut self, core: &Core, message: &ToDevice) -> bool {
         let is_idle = self.monitor.has_told_in_step()
             && self.local.outbox().changes.is_empty()
+            && !self.local.has_unchecked_puts()
             && !self.syncs.are_waiting()
             && !self.syncs.hold_the_inbox();
         let Some(current_at) = is_idle.then(|| self.stream.take_idle_beat(core, message)).flatten() else {

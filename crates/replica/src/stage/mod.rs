@@ -1,6 +1,7 @@
 //! Payloads on their way in and out. All of this blocks on the disk, and none of it needs the replica.
 
 mod edit;
+mod late_side;
 mod named;
 mod periods;
 mod row_text;
@@ -23,6 +24,7 @@ use instep_payload::{Draft, Files, Lease, Reader};
 use rand::rngs::StdRng;
 
 pub use self::edit::{Edit, Target, Written};
+pub(crate) use self::late_side::Missed;
 pub use self::named::{Put, Puts};
 pub use self::row_text::row_of_first_put;
 pub(crate) use self::sign::Signed;

@@ -20,14 +20,14 @@ use crate::{ChangeInfo, Error, Result, Stager, Target, Written};
 /// What the held puts of a named object have come to.
 #[derive(Debug, Default)]
 pub struct Puts {
-    row: Json,
+    pub(super) row: Json,
     /// Of those that are not first changes.
-    operations: HashSet<OperationId>,
-    /// The put to wait for: the last that is unsaved, or else the last that has an effect.
+    pub(super) operations: HashSet<OperationId>,
+    /// The put to wait for: of those that have an effect, the last that is unsaved, or else the last.
     last: Option<Written>,
     /// Who has made the puts that give `row`: the first puts, or else the last later one and its twins.
     authors: HashSet<DeviceId>,
-    is_deleted: bool,
+    pub(super) is_deleted: bool,
     heads: Heads,
 }
 
@@ -36,7 +36,8 @@ pub struct Puts {
 pub enum Put {
     /// This write.
     Write(Staged),
-    /// Nothing, since the puts so far give the same row. Once this one is saved, all are.
+    /// Nothing, since the puts so far give the same row. Once this one is saved, all are. See
+    /// [`Replica::note_same_puts`](crate::Replica::note_same_puts).
     Same(Written),
     /// It cannot be done, since the row differs and the object is deleted. This is the last put.
     Deleted(Written),
@@ -60,9 +61,6 @@ impl Puts {
                 _ => continue,
             };
             let written = Written { object, change: change.id, parents: change.parents.clone() };
-            if !change.saved {
-                last_unsaved = Some(written.clone());
-            }
             let has_effect = operation.is_none_or(|operation| puts.operations.insert(operation));
             if has_effect {
                 let bytes = change.inline.clone().map_or_else(|| read(change), Ok)?;
@@ -71,6 +69,9 @@ impl Puts {
                 }
                 if operation.is_some() {
                     puts.authors.clear();
+                }
+                if !change.saved {
+                    last_unsaved = Some(written.clone());
                 }
                 last_operation = operation;
                 puts.last = Some(written);
@@ -81,6 +82,11 @@ impl Puts {
         }
         puts.last = last_unsaved.or(puts.last);
         Ok(puts)
+    }
+
+    /// The heads of the history that they are in.
+    pub fn heads(&self) -> &Heads {
+        &self.heads
     }
 
     /// Whether the row that they come to is one that only other devices than this have put.

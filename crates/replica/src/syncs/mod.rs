@@ -9,6 +9,7 @@ mod last_step;
 mod look_ups;
 mod losses;
 mod owed;
+mod reviews;
 mod save_checks;
 mod sent_look_up;
 
@@ -26,6 +27,7 @@ use self::{
     look_ups::{LookUps, Reach},
     losses::Losses,
     owed::{Backlog, Owed, Trend},
+    reviews::{ReviewNumber, Reviews},
 };
 pub(crate) use self::{deletions::Deletions, save_checks::SaveChecks};
 use crate::{
@@ -56,6 +58,9 @@ struct Waiter {
     /// Its own earlier writes are numbered below this.
     writes: Seq,
     owed: BTreeMap<TypeName, Owed>,
+    /// The review of the puts that have arrived for it, once that is asked for.
+    review: Option<ReviewNumber>,
+    is_reviewed: bool,
     looked_at: Now,
     trend: Trend,
     content_told: bool,
@@ -82,6 +87,7 @@ pub(crate) struct Syncs {
     look_ups: LookUps,
     echoes: Echoes,
     losses: Losses,
+    pub reviews: Reviews,
 }
 
 /// # For the application
@@ -95,6 +101,8 @@ impl Syncs {
             barrier: None,
             writes: local.outbox().next_seq(Lane::Local),
             owed: BTreeMap::new(),
+            review: None,
+            is_reviewed: false,
             looked_at: core.clock.now,
             trend: Trend::default(),
             content_told: false,
@@ -393,6 +401,28 @@ impl Syncs {
         }
     }
 
+    /// Has a sync that has all that it was owed wait for the review of unchecked puts, and then for what that has written.
+    fn is_reviewed(&mut self, core: &mut Core, local: &Local, waiter: &mut Waiter) -> bool {
+        if waiter.is_reviewed {
+            return true;
+        }
+        if local.has_unchecked_puts() {
+            let review = *waiter.review.get_or_insert_with(|| self.reviews.ask());
+            if !self.reviews.has_ended(review) {
+                return false;
+            }
+        }
+        waiter.is_reviewed = true;
+        // A paused feed would not echo those changes.
+        if waiter.is_closing || self.reviews.written_below <= waiter.writes {
+            return true;
+        }
+        waiter.writes = self.reviews.written_below;
+        waiter.has_saved = false;
+        core.clock.again();
+        false
+    }
+
     /// Tells what has become true for one sync, and says whether it is over.
     fn advance_waiter(
         &mut self,
@@ -457,6 +487,9 @@ impl Syncs {
                 self.last_step.hold();
                 core.clock.again();
             }
+            return Ok(false);
+        }
+        if !self.is_reviewed(core, local, waiter) {
             return Ok(false);
         }
         // It ends only with all types at one cut, and all the content for that, and so never on a part of a batch.

@@ -1,7 +1,7 @@
 //! Which changes join a tree's held content: those whose author was allowed to write, whose parents are held, and whose
 //! large payload is on the disk. The others wait in the `downloads`.
 
-use instep_model::{Change, Kind, Payload, TypeName};
+use instep_model::{Change, Kind, Mark, Payload, TypeName};
 use instep_store::{Fit, Stub, Tip};
 use instep_wire::{PayloadKey, TreeRef};
 
@@ -130,6 +130,9 @@ impl Trees {
             }
         }
         self.gains.push_back(Gain::Stored { tree: stub.id, change: change.id() });
+        if matches!(change.mark, Some(Mark::Put(_))) {
+            self.gains.push_back(Gain::Put { tree: stub.id, time_ms: change.time_ms });
+        }
         Ok(())
     }
 

@@ -56,6 +56,8 @@ pub(crate) enum Gain {
     Entry { tree: TreeId, known: Heads },
     /// A tree's held content has a further change.
     Stored { tree: TreeId, change: ChangeId },
+    /// That change is a later put, with this time.
+    Put { tree: TreeId, time_ms: u64 },
     /// A tree's known heads cover a change and its parents, although its content does not show that.
     Shown { tree: TreeId, change: ChangeId, parents: Heads },
 }

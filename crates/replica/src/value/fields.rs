@@ -161,10 +161,14 @@ impl Field {
     fn each_value_below<'a>(&'a self, path: &mut Vec<&'a str>, visit: &mut dyn FnMut(&[&'a str], &'a Write)) {
         for (name, field) in &self.below {
             path.push(name);
-            match field.writes.values().max_by_key(|write| write.clock.place) {
-                Some(Write { value: Some(value), .. }) if matches!(**value, Json::Null) => {}
-                Some(write @ Write { value: Some(_), .. }) => visit(path, write),
-                _ => field.each_value_below(path, visit),
+            let last = field.writes.values().max_by_key(|write| write.clock.place);
+            let value = last.and_then(|write| write.value.as_deref());
+            if let Some(write) = last.filter(|_| value.is_some_and(|value| *value != Json::Null)) {
+                visit(path, write);
+            }
+            // A field lists what its own replacement has wiped out, until one above it is replaced.
+            if value.is_none() || field.last_replacement.is_none() {
+                field.each_value_below(path, visit);
             }
             path.pop();
         }

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use instep_model::{ChangeId, OperationId, TreeId};
-use instep_replica::Conflict;
-use instep_sim::{Options, Tablet, World, ms};
+use instep_replica::{ChangeInfo, Conflict};
+use instep_sim::{Crash, Options, Tablet, World, ms};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
 
@@ -79,6 +79,8 @@ struct Change {
     feed: Vec<Value>,
     /// What its author was shown.
     conflicts_before: Vec<Conflict>,
+    /// Whether its device has written it by itself. That overwrites nothing, and has to show only against older puts.
+    is_late_side: bool,
 }
 
 impl Change {
@@ -120,10 +122,10 @@ impl View<'_> {
 
     /// A write is in the value or in a conflict, or was overwritten or settled by one who had seen it or an equal write.
     fn is_lost(&self, change: &Change, path: &[String], part: &Value) -> bool {
-        if at(&self.value, path) == part || !showing(&self.conflicts, path, part).is_empty() {
+        if change.is_late_side || at(&self.value, path) == part || !showing(&self.conflicts, path, part).is_empty() {
             return false;
         }
-        let writers = || self.held.iter().copied().filter(|it| it.writes(path));
+        let writers = || self.held.iter().copied().filter(|it| !it.is_late_side && it.writes(path));
         let is_equal = |it: &Change| at(&it.patch, path) == part && !change.past.contains(&it.id);
         let is_repeat = |it: &Change| it.is_twin_of(change) || (is_equal(it) && it.is_put() && change.is_put());
         let repeats = Vec::from_iter(writers().filter(|it| is_repeat(it)));
@@ -135,7 +137,10 @@ impl View<'_> {
 
     /// Whether a put's value is neither there nor in a conflict, although only older puts have written that field.
     fn has_lost_to_older_puts(&self, put: &Change, path: &[String], part: &Value) -> bool {
-        let mut rivals = self.held.iter().filter(|it| it.id != put.id && it.writes(&path[..1]));
+        let mut rivals = self
+            .held
+            .iter()
+            .filter(|it| it.id != put.id && it.writes(&path[..1]) && (put.is_late_side || !it.is_late_side));
         put.is_put()
             && rivals.all(|it| it.is_put() && it.time_ms < put.time_ms)
             && at(&self.value, path) != part
@@ -219,7 +224,33 @@ impl Yard {
             self.world.reconnect(tablet);
             self.world.sync(tablet);
             self.world.isolate(tablet);
+            for name in names() {
+                self.note_late_sides(tablet, &name);
+            }
         }
+    }
+
+    /// Takes in the changes that a device has written by itself.
+    fn note_late_sides(&mut self, tablet: Tablet, name: &str) {
+        let object = self.object(name);
+        let history = self.world.replica(tablet).history(tablet.space, object, Some(object.as_change()), usize::MAX);
+        for change in history.map(|page| page.items).unwrap_or_default() {
+            if !self.changes.contains_key(&change.id) {
+                self.note_late_side(change);
+            }
+        }
+    }
+
+    /// It stands for the row of its parents.
+    fn note_late_side(&mut self, side: ChangeInfo) {
+        let past = side.parents.iter().flat_map(|id| self.changes[id].past.iter().chain([id]));
+        let past = BTreeSet::from_iter(past.copied());
+        let seen = View { held: past.iter().map(|id| &self.changes[id]).collect(), ..View::default() };
+        let feed = seen.one_feed().unwrap_or_else(|| vec![json!(self.changes.len())]);
+        let (id, patch) = (side.id, serde_json::from_slice(&side.inline.unwrap()).unwrap());
+        let (operation, time_ms, conflicts_before) = (side.operation, side.time_ms, Vec::new());
+        self.changes
+            .insert(id, Change { id, past, patch, operation, time_ms, feed, conflicts_before, is_late_side: true });
     }
 
     fn object(&self, name: &str) -> TreeId {
@@ -255,8 +286,19 @@ impl Yard {
             let history = self.world.replica(tablet).history(tablet.space, object, None, usize::MAX).unwrap();
             let made = history.items.into_iter().find(|change| change.id == id).unwrap();
             let (patch, operation) = (serde_json::from_slice(&made.inline.unwrap()).unwrap(), made.operation);
-            self.changes
-                .insert(id, Change { id, past, patch, operation, time_ms: made.time_ms, feed, conflicts_before });
+            self.changes.insert(
+                id,
+                Change {
+                    id,
+                    past,
+                    patch,
+                    operation,
+                    time_ms: made.time_ms,
+                    feed,
+                    conflicts_before,
+                    is_late_side: false,
+                },
+            );
         }
 
         let after = self.view(tablet, name);
@@ -281,7 +323,8 @@ impl Yard {
 
     /// Syncs all, checks that they agree, and gives each object's view.
     fn finish(&mut self) -> Vec<View<'_>> {
-        self.sync(&[self.tablets, self.tablets].concat());
+        // The second round can make a device write a late side.
+        self.sync(&[self.tablets; 3].concat());
         let agreed_view = |name: String| {
             let [view, others @ ..] = self.tablets.map(|tablet| self.view(tablet, &name));
             view.check();
@@ -381,9 +424,7 @@ fn importers_that_keep_pace_or_catch_up_make_no_conflict() {
     }
 }
 
-/// An open bug: the device cannot tell a field that has changed back from one that it has no news of.
 #[test]
-#[should_panic(expected = "Monday is lost unseen")]
 fn an_offline_put_of_a_field_that_has_changed_back_counts_or_is_a_side() {
     let mut yard = yard_with(json!({"due": "Monday"}));
     let [office, laptop, _] = yard.tablets;
@@ -391,6 +432,74 @@ fn an_offline_put_of_a_field_that_has_changed_back_counts_or_is_a_side() {
     yard.call_each(laptop, &Call::Put(json!({"due": "Monday", "state": "closed"})));
     let counts_or_shows = |view: &View| view.value["due"] == "Monday" || !view.conflicts.is_empty();
     assert!(yard.finish().iter().all(counts_or_shows), "Monday is lost unseen");
+}
+
+/// The sides of an object's conflicts, with their paths.
+fn sides(view: &View) -> String {
+    let sides = |it: &Conflict| String::from_iter(it.values.iter().map(|side| format!(" {}", side.value)));
+    String::from_iter(view.conflicts.iter().map(|it| format!("{}{}", it.path, sides(it))))
+}
+
+#[test]
+fn a_row_that_is_put_again_after_an_unseen_put_is_a_side_until_it_is_put_once_more() {
+    let [monday, tuesday] = ["Monday", "Tuesday"].map(|due| json!({"due": due, "state": "open"}));
+    let mut yard = yard_with(monday.clone());
+    let [office, laptop, crew] = yard.tablets;
+    yard.call_each(office, &Call::Put(tuesday));
+    yard.call_each(crew, &Call::Edit(json!({"state": "started"})));
+    yard.sync(&[office, crew]);
+    yard.call_each(laptop, &Call::Put(monday.clone()));
+    yard.world.run_for(ms(100));
+    yard.world.crash(laptop, Crash::Kill);
+    yard.world.start(laptop);
+
+    // One sync is enough for the laptop to write its sides and have them saved.
+    yard.sync(&[laptop, office]);
+    for view in names().map(|name| yard.view(office, &name)) {
+        assert_eq!(view.value, json!({"due": "Tuesday", "state": "started"}));
+        assert_eq!(sides(&view), r#"/due "Monday" "Tuesday""#);
+    }
+    yard.call_each(laptop, &Call::Put(monday));
+    for view in yard.finish() {
+        assert_eq!((view.value["due"].as_str(), view.held.len(), sides(&view).as_str()), (Some("Monday"), 5, ""));
+    }
+}
+
+#[test]
+fn so_it_is_for_each_older_put_that_is_saved_only_later() {
+    let row = json!({"due": "Monday", "state": "open"});
+    let mut yard = yard_with(row.clone());
+    let [office, first, second] = yard.tablets;
+    yard.call_each(first, &Call::Put(json!({"due": "Tuesday", "state": "open"})));
+    yard.call_each(second, &Call::Put(json!({"due": "Monday", "state": "closed"})));
+    yard.call_each(office, &Call::Put(row));
+    yard.sync(&[office, first, office, second, office]);
+    for view in names().map(|name| yard.view(office, &name)) {
+        assert_eq!(sides(&view), r#"/due "Monday" "Tuesday"/state "open" "closed""#);
+    }
+}
+
+#[test]
+fn a_row_that_is_put_again_writes_nothing_beside_edits_and_newer_puts() {
+    let mut yard = yard_with(json!({"due": "Monday"}));
+    let [office, laptop, crew] = yard.tablets;
+    yard.call_each(crew, &Call::Edit(json!({"due": "never"})));
+    yard.call_each(office, &Call::Put(json!({"due": "Monday", "van": 1})));
+    yard.call_each(laptop, &Call::Put(json!({"due": "Monday"})));
+    yard.call_each(office, &Call::Put(json!({"due": "Monday", "van": 2})));
+    yard.sync(&[office, crew]);
+    assert!(yard.finish().iter().all(|view| view.held.len() == 4 && view.conflicts.is_empty()));
+}
+
+#[test]
+fn a_value_that_is_wiped_twice_at_different_depths_is_a_side() {
+    let mut yard = Yard::new(0);
+    for (tablet, name) in yard.tablets.into_iter().zip(["ada", "ada", "ben"]) {
+        yard.call_each(tablet, &Call::Put(json!({"crew": {"lead": {"name": name}}})));
+    }
+    yard.call_each(yard.tablets[0], &Call::Edit(json!({"crew": {"lead": null}})));
+    yard.call_each(yard.tablets[1], &Call::Edit(json!({"crew": null})));
+    assert!(yard.finish().iter().all(|view| sides(view).contains("ben")));
 }
 
 #[test]

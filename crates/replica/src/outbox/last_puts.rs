@@ -1,0 +1,105 @@
+//! The time of the device's last put of each named object, so that an older put which arrives later cannot beat it unseen.
+//!
+//! A put writes only what differs from the puts that are held. If another device has changed a field meanwhile, and the
+//! row has its old value, that part of the row is not written. So each later put leaves a note, even if it has written nothing.
+//! An object that then gets an older put is *unchecked*, until a review has looked at what that has changed.
+
+use std::{collections::BTreeSet, ops::Bound};
+
+use instep_model::{Heads, SpaceId, TreeId};
+use instep_store::device::Store;
+use serde::{Deserialize, Serialize};
+
+use super::Local;
+use crate::{
+    Commit, Edit, Event, Output, Result, Written,
+    core::Core,
+    meta::{self, Table, undamaged},
+};
+
+/// The row that the puts up to these `heads` give was put at this time.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PutNote {
+    pub heads: Heads,
+    pub time_ms: u64,
+}
+
+impl PutNote {
+    /// Says whether the object is unchecked, since its `held` heads have moved on while the put was prepared.
+    pub(super) fn store(&self, store: &mut Store, space: SpaceId, object: TreeId, held: &Heads) -> Result<bool> {
+        Table::LastPuts.put(store, space, &object.0, self)?;
+        let is_unchecked = *held != self.heads;
+        if is_unchecked {
+            Table::UncheckedPuts.put(store, space, &object.0, &())?;
+        }
+        Ok(is_unchecked)
+    }
+}
+
+impl Local {
+    pub(super) fn load_unchecked_puts(&mut self, core: &Core) -> Result<()> {
+        self.unchecked_puts = BTreeSet::new();
+        for record in Table::UncheckedPuts.scan(&core.store, self.id) {
+            self.unchecked_puts.extend(record?.0.try_into().map(TreeId));
+        }
+        Ok(())
+    }
+
+    /// Notes puts that have written nothing. Each object comes with the heads whose row was put.
+    pub fn note_same_puts(&mut self, core: &mut Core, objects: &[(TreeId, Heads)], time_ms: u64) -> Result<Commit> {
+        core.check_disk()?;
+        let mut unchecked = Vec::new();
+        let (commit, ()) = core.transact(|core| {
+            for (object, heads) in objects.iter().cloned() {
+                let (ty, stub) = self.locate(core, object)?;
+                let held = self.entry(ty, object, stub).held_heads;
+                let is_unchecked = PutNote { heads, time_ms }.store(&mut core.store, self.id, object, &held)?;
+                unchecked.extend(is_unchecked.then_some(object));
+            }
+            Ok(())
+        })?;
+        self.unchecked_puts.extend(unchecked);
+        Ok(commit)
+    }
+
+    /// Takes in that the open commit stores a later put with this time.
+    pub(super) fn note_arrived_put(&mut self, core: &mut Core, object: TreeId, time_ms: u64) -> Result<()> {
+        if self.last_put(core, object)?.is_some_and(|last| time_ms < last.time_ms) && self.unchecked_puts.insert(object)
+        {
+            Table::UncheckedPuts.put(&mut core.store, self.id, &object.0, &())?;
+        }
+        Ok(())
+    }
+
+    pub fn next_unchecked_put(&self, after: Bound<TreeId>) -> Option<TreeId> {
+        self.unchecked_puts.range((after, Bound::Unbounded)).next().copied()
+    }
+
+    pub fn has_unchecked_puts(&self) -> bool {
+        !self.unchecked_puts.is_empty()
+    }
+
+    /// An object's note, unless damage has taken it.
+    pub fn last_put(&self, core: &Core, object: TreeId) -> Result<Option<PutNote>> {
+        let stored = undamaged(core.store.meta(&Table::LastPuts.key(self.id, &object.0)))?.flatten();
+        Ok(stored.and_then(|stored| meta::decode(&stored).ok()))
+    }
+
+    pub fn note_checked(&mut self, core: &mut Core, objects: &[TreeId]) -> Result<()> {
+        core.commit(|core| {
+            objects.iter().try_for_each(|it| Table::UncheckedPuts.remove(&mut core.store, self.id, &it.0))
+        })?;
+        for object in objects {
+            self.unchecked_puts.remove(object);
+        }
+        Ok(())
+    }
+
+    /// Writes a [late side](crate::Stager::late_side). As any put, it becomes its object's last.
+    pub fn write_late_side(&mut self, core: &mut Core, side: Edit, time_ms: u64) -> Result<()> {
+        let (commit, mut written) = self.write(core, vec![side], time_ms)?;
+        let Written { object, change, parents } = written.remove(0);
+        core.outputs.push_front(Output::Event(Event::LateSide { space: self.id, commit, object, change, parents }));
+        Ok(())
+    }
+}

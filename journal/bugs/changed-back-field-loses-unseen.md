@@ -1,0 +1,22 @@
+# A put loses a field that has changed back, with no conflict
+
+**Found by** a model testing writes. A model testing the clients found the same loss where a device's first dial takes over 5 s, so that it takes the put of a pending object as if it were offline.
+
+**Symptom.** All hold *Monday*. The office puts *Tuesday*. An offline laptop then puts *Monday*. The value stays *Tuesday*, and nothing shows that the newest row had something else.
+
+**Cause.** A put writes only what differs from the puts that its device holds.
+
+**Fix.** Each put but an object's first leaves a local note of its time and heads. If the device later stores an older put of that object, it writes a *late side*: a twin of that put, with the note's time and parents, and the values that its row has lost.
+A later twin has no effect in any release, and [is a side](late-put-loses-unseen.md) wherever it has lost to an older put. A `sync` waits for that change.
+
+| not chosen | why |
+|---|---|
+| writing the row as an ordinary put | a row that is only stale would win half of the time, and undo edits |
+| writing the whole row at once when offline | every repeated import would write a change for each row |
+| waiting longer for the dial | a device can be wrong about its network at any time-out |
+| dropping the note once the device has caught up | that was built first. It misses an older put that is saved later, as of a second offline laptop |
+
+**Cost.** An importer that repeats a stale file after another has put the new one, and before it has heard of that, now causes conflicts. So do two devices that put different fields of a row without seeing each other; both fields still stay.
+An unchanged row writes about 100 bytes on the device, which stay for each object, so it can fail on a full disk. Each put that arrives costs a look-up. Only upgraded devices write or show such sides, and a clock that is behind by more than the time between the two puts hides them.
+
+**Tests.** `an_offline_put_of_a_field_that_has_changed_back…`, `a_row_that_is_put_again_after_an_unseen_put…` and the two after it in `names::promises`, whose random histories check late sides too; `dialling_puts/a_put_of_a_pending_order_is_lost_unseen_while_its_first_dial_hangs`.
