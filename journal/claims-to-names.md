@@ -31,5 +31,5 @@ An earlier disk, or a node that has slept through two moves, can bring back a pu
 
 ## Left
 
-- The evidence is one follower's. One that runs 0.9.0, or does not have the saved put yet, still takes the lapsed one.
+- A follower that runs 0.9.0 takes a lapsed put. So does one that has lost its data at the same time as the shipper.
 - In two-owner mode a claim outlasts its maker's crash until the third owner is back or replaced. The put may have been shipped to that one alone, and a disk cannot prove otherwise, since any start may be on an old copy. A tester has pointed out a way that is untried: ship such a put to the third only once the partner has it.

@@ -13,3 +13,13 @@
 **Wrong guesses,** found by a model testing the fix. The restore left out that put's whole batch, with 20 saved sign-offs. A follower objected to a deletion only once it had recovered, so none did after a power cut. And a former admin's grant was not named at all.
 
 **Test.** `claims::an_earlier_disk_brings_back_no…` in the node, and the cases `a_saved_sign_off_changes…` and `…slept_through_two_moves`.
+
+## An owner that lacks the saved put
+
+It took the rival, since it saw none. Now a shipper says whether it has a sign of an earlier disk, and a follower then objects to any create-only put that it lacks. The salvage takes that put back only if it may be a last copy.
+
+Asking both co-owners before shipping was thought through and not built. One of them can log a rival just after its answer, and a dead one would hold up the shipper's other groups.
+
+**Cost.** A node on a copied folder refills if a co-owner lacks a create-only put of that folder's last second, and is not just reading it from the third.
+
+**Test.** `claims::an_owner_that_lacks_the_saved_put…` in the node.

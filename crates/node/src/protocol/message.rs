@@ -104,8 +104,8 @@ pub(crate) enum Message {
     Entered(Box<View>),
     /// Both, with the sender's boot: claims to names. Its own come before any later `Ping`, and all before any later `Pong`.
     Claims { boot: BootId, claims: Vec<(ClaimId, Arc<Claim>)> },
-    /// Shipper, before any `Ship`: unsaved records whose claims may have been forgotten.
-    Doubts(Vec<Doubt>),
+    /// Shipper, before any `Ship`: unsaved records whose claims may have been forgotten, and whether it has any sign of that.
+    Doubts { records: Vec<Doubt>, has_sign: bool },
     /// Follower, last: it has gone on without this one, so the shipper has to give it up.
     Lapsed(Doubt),
     /// What the sender knows of the backup, for a follower that is new or has lost its disk.

@@ -63,13 +63,13 @@ impl Doubt {
 impl Replication {
     /// Names those records on a stream that has just begun.
     pub(super) fn tell_doubts(&self, log: &Log, ledger: &Ledger, ready: &mut Ready, conn: ConnId) {
-        // A follower that lacks a deletion or an edit may only be behind, so that takes a sign that its claim can have gone.
-        let may_be_forgotten = ledger.lossy || self.suspects_loss || self.doubted.has_slept;
+        // A follower that lacks a record may only be behind, so that takes a sign that its claim can have gone.
+        let has_sign = ledger.lossy || self.suspects_loss || self.doubted.has_slept;
         let doubts = log.unsaved_to(self.doubted.end).filter_map(|(logged, change)| Doubt::of(logged, change));
-        for some in Vec::from_iter(doubts.filter(|doubt| may_be_forgotten || doubt.stake == Stake::TakesName))
+        for some in Vec::from_iter(doubts.filter(|doubt| has_sign || doubt.stake == Stake::TakesName))
             .chunks(DOUBTS_PER_MESSAGE)
         {
-            ready.send(conn, &Message::Doubts(some.to_vec()));
+            ready.send(conn, &Message::Doubts { records: some.to_vec(), has_sign });
         }
     }
 
@@ -80,12 +80,14 @@ impl Replication {
         ledger: &Ledger,
         ready: &mut Ready,
         PeerConn { conn, peer }: PeerConn,
-        doubts: &[Doubt],
+        (doubts, has_sign): (&[Doubt], bool),
         now: Now,
     ) {
         for doubt in doubts {
-            match self.has_lapsed(log, ledger, peer, doubt) {
+            match self.has_lapsed(log, ledger, peer, doubt, has_sign) {
                 Ok(false) => continue,
+                // The third owner may be about to bring it.
+                Ok(true) if doubt.stake == Stake::TakesName && self.is_behind_third(ledger, peer, doubt, now) => {}
                 Ok(true) => ready.send(conn, &Message::Lapsed(doubt.clone())),
                 Err(error) => tracing::debug!(%error, "cannot check a peer's unsaved records"),
             }
@@ -93,7 +95,19 @@ impl Replication {
         }
     }
 
-    fn has_lapsed(&self, log: &mut Log, ledger: &Ledger, shipper: NodeIndex, doubt: &Doubt) -> Result<bool> {
+    fn is_behind_third(&self, ledger: &Ledger, shipper: NodeIndex, doubt: &Doubt, now: Now) -> bool {
+        let place = ledger.place(doubt.space);
+        self.links.sources(ledger.me(), &place).any(|it| it.peer != shipper && it.is_lively(now) && it.is_catching_up())
+    }
+
+    fn has_lapsed(
+        &self,
+        log: &mut Log,
+        ledger: &Ledger,
+        shipper: NodeIndex,
+        doubt: &Doubt,
+        has_sign: bool,
+    ) -> Result<bool> {
         let is_claimed = || {
             let mut claims = ledger.claims.iter();
             claims.any(|(id, claim)| {
@@ -101,9 +115,11 @@ impl Replication {
             })
         };
         // A node that has lost data may lack even a saved record.
-        let has_gone_on = || !ledger.lossy && !log.has_nothing_of(doubt.space) && !is_claimed();
+        let may_object = !ledger.lossy && !log.has_nothing_of(doubt.space);
+        let has_gone_on = || may_object && !is_claimed();
         let is_overtaken = match doubt.stake {
-            Stake::TakesName => doubt.has_rival(log)?,
+            // The other two may have saved a rival without this node, whatever claim that still knows of.
+            Stake::TakesName => has_sign && may_object || doubt.has_rival(log)?,
             Stake::Deletes => has_gone_on(),
             Stake::EditBy(author) => has_gone_on() && !log.members(doubt.space)?.logged.may_write(&author, &doubt.ty),
         };

@@ -222,8 +222,8 @@ impl Saver {
                 self.enforce_closure();
             }
             Message::Claims { boot, claims } => replication.hear_claims(ledger, boot, claims, now),
-            Message::Doubts(doubts) => {
-                replication.hear_doubts(log, ledger, ready, PeerConn { conn, peer: lane.0 }, &doubts, now)
+            Message::Doubts { records, has_sign } => {
+                replication.hear_doubts(log, ledger, ready, PeerConn { conn, peer: lane.0 }, (&records, has_sign), now)
             }
             // A node that has dated writes by an earlier run must not learn of one that began before those.
             Message::Backups(runs) => {

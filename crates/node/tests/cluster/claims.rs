@@ -53,6 +53,32 @@ fn an_earlier_disk_brings_back_no_put_or_deletion_that_the_cluster_has_gone_on_w
 }
 
 #[test]
+fn an_owner_that_lacks_the_saved_put_takes_no_rival_from_an_earlier_disk() {
+    let (mut cluster, space, _) = with_permits();
+    let [rival, saved] = ["{}", "{ }"].map(|row| first_put(space, "permit", "track-7", row));
+    cluster.crash_with(&admin(), 0, space, &rival);
+    let earlier = cluster.machines[0].disk.snapshot();
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.until_ready();
+    cluster.run(seconds(2));
+    cluster.isolate(2);
+    let conn = cluster.offer_as(&writer(), 1, space, std::slice::from_ref(&saved));
+    cluster.until("the name is taken", seconds(5), |it| it.verdict(conn, &saved) == Some(Verdict::Saved));
+    cluster.run(seconds(5));
+
+    cluster.rewind(0, &earlier);
+    cluster.blocked.clear();
+    cluster.isolate(1);
+    cluster.start(0);
+    cluster.run(seconds(10));
+    cluster.blocked.clear();
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 1);
+    assert!((0..3).all(|node| cluster.shows(node, space, &saved) && !cluster.shows(node, space, &rival)));
+}
+
+#[test]
 fn a_put_whose_name_is_still_free_is_saved_when_its_owner_returns() {
     let (mut cluster, space, _) = with_permits();
     let hidden = first_put(space, "permit", "track-7", "{}");
