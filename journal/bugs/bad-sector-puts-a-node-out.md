@@ -11,6 +11,7 @@ An extent began at any offset of the log, so each of its pages lay in two blocks
 
 **What failed.** Writing the page whole passed on the simulated disk and did nothing on a real one, which wrapped the error of a write and so hid its number. Only the faulty block device showed that.
 
-**Left.** An extent that 0.7.0 installed inside a page still bears only four scattered pages in a mebibyte. That ends once it is packed, or the node refills. `parity::a_copy_that_0_7_0_began_inside_a_page…` in `crates/store` is expected to fail.
+**Then.** An extent that 0.7.0 had installed inside a page still bore only four scattered pages in a mebibyte until it was packed, which in a short log was never. The census now has it packed at once, with all of the first segment that follows it.
+Decoding each half of a block by itself would need no rewrite, but the symbols at the page's edge have a byte on either side. The test is `parity::a_copy_that_0_7_0_began_inside_a_page…` in `crates/store`.
 
 **Test.** `parity` and `single_files` in `crates/node/tests/cluster`.

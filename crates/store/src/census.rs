@@ -292,6 +292,9 @@ impl Census {
             freed.remove(&space);
             self.due.insert(start, 0);
         }
+        if log.log.segments().has_unaligned_extent() {
+            self.due.insert(0, 0);
+        }
         let is_last_segment_due = self.due.files.contains_key(&log.log.segments().last_start());
         let has_new_due_files = std::mem::take(&mut self.due.has_grown);
         Counted {

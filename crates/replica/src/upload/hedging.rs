@@ -12,7 +12,11 @@ use crate::{links::Links, outage::Outage};
 
 /// With no verdict for this long plus twice the usual wait, small changes go to the next owner too.
 const HEDGE_AFTER: Duration = Duration::from_millis(400);
-/// The same, if the node has sent nothing else either. A killed process is silent until the system has freed its memory,
+/// A longer wait counts as usual only for [`SLOW_CLUSTER_FOR`] after another owner has been no quicker. Otherwise a node that
+/// slows down by degrees would teach the device to wait for it.
+const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(300);
+const SLOW_CLUSTER_FOR: Duration = Duration::from_secs(30);
+/// As [`HEDGE_AFTER`], if the node has sent nothing else either. A killed process is silent until the system has freed its memory,
 /// and only then are its connections reset.
 const MUTE_AFTER: Duration = Duration::from_millis(150);
 /// So little is across any link within that time, and a lag.
@@ -54,6 +58,8 @@ pub(super) struct Hedging {
     /// The last answer, or the first offer after a lull.
     progress_at: Now,
     usual_wait: Duration,
+    /// Until when all owners are taken to be slow.
+    slow_until: Now,
     /// The connection of the last verdict, and how much had been sent on it up to the offer.
     answered: Option<(ConnId, u64)>,
     /// How long a node last took to ask for a payload.
@@ -123,6 +129,9 @@ impl Hedging {
     }
 
     pub fn note_answer(&mut self, now: Now) {
+        if self.stalls > 0 && now > self.progress_at + LONGEST_USUAL_WAIT {
+            self.slow_until = now + SLOW_CLUSTER_FOR;
+        }
         self.progress_at = now;
         self.stalls = 0;
     }
@@ -196,7 +205,9 @@ impl Hedging {
     /// How long to wait for the answer to what was `sent`, if a node is allowed `slack`.
     fn patience(&self, links: &Links, slack: Duration, sent: &Sent) -> Duration {
         let (lag, logging) = (links.lag(), CHANGE_TIME * (sent.size.changes as u32 - 1));
-        ((slack + logging + 2 * self.usual_wait.max(lag)) * (1 << self.stalls.min(5))).min(LONGEST_HEDGE + 4 * lag)
+        let longest = if sent.at < self.slow_until { Duration::MAX } else { LONGEST_USUAL_WAIT };
+        ((slack + logging + 2 * self.usual_wait.min(longest).max(lag)) * (1 << self.stalls.min(5)))
+            .min(LONGEST_HEDGE + 4 * lag)
     }
 
     /// Keeps or makes the connection to the keeper, and gives that up if it has failed. A silent network looks the same,

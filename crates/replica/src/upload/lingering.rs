@@ -3,12 +3,15 @@
 //! A node with a slow disk is heard, and calls itself sound. Its co-owners have followed any upload that took long, so
 //! little goes up twice. If the next owner is no quicker, it is the cluster that is slow, and the device learns to wait.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use instep_wire::{ConnId, Now, PayloadKey};
 
 use super::{Io, Sent, Uploader};
-use crate::{links::Links, outbox::Outbox};
+use crate::{
+    links::Links,
+    outbox::{Outbox, Seq},
+};
 
 /// What a node gets for its own fsyncs and the second copy, beside twice the usual wait. It fsyncs a long payload as that
 /// comes, so length adds nothing.
@@ -21,7 +24,9 @@ const MOST_DOUBLINGS: u32 = 9;
 pub(super) struct Progress {
     /// When it was last known to wait for the link or for its turn.
     pub moving_at: Now,
-    /// The connection and the place of its last byte, if it has one payload and that byte is sent.
+    /// Once one of its large payloads is sent, the changes whose own are not.
+    unsent: Option<BTreeSet<Seq>>,
+    /// The connection and the place of its last byte, once all are.
     end: Option<(ConnId, u64)>,
 }
 
@@ -77,11 +82,15 @@ impl Uploader {
     /// Notes that the last byte of a payload has just been sent on `conn`.
     pub fn note_whole(&mut self, links: &Links, outbox: &Outbox, key: &PayloadKey, conn: ConnId, now: Now) {
         let (main, place) = (links.main_of(conn), links.open.get(&conn).map(|link| link.place()));
-        for last in outbox.with_payload(key).map(|seq| outbox.last_of(seq)) {
-            if self.offers.sent_on(last, main).is_some_and(|sent| sent.size.changes == 1)
+        for (seq, last) in outbox.with_payload(key).map(|seq| (seq, outbox.last_of(seq))) {
+            if self.offers.sent_on(last, main).is_some()
                 && let Some(progress) = self.offers.progress_mut(last)
             {
-                *progress = Progress { moving_at: now, end: place.map(|place| (conn, place)) };
+                let has_payload = |seq: &Seq| outbox.changes.get(seq).is_some_and(|queued| queued.large.is_some());
+                let unsent = progress.unsent.get_or_insert_with(|| outbox.members(last).filter(has_payload).collect());
+                unsent.remove(&seq);
+                progress.end = place.filter(|_| unsent.is_empty()).map(|place| (conn, place));
+                progress.moving_at = now;
             }
         }
     }

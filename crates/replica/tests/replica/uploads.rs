@@ -251,6 +251,67 @@ fn a_photo_leaves_an_owner_whose_disk_is_slow_while_further_ones_go_up() {
 }
 
 #[test]
+fn so_does_a_batch_with_photos() {
+    for sizes in [[300_000, 100], [200_000, 100_000]] {
+        let mut depot = Depot::new(3);
+        let (crew, home, world) = (depot.crew, depot.home(), &mut depot.world);
+        world.hold_jobs(home, Some(PUBLISHING));
+        let mut changes = Vec::new();
+        for _ in 0..24 {
+            let edits = sizes.map(|bytes| (Target::Create(ty("order")), Some(bytes)));
+            changes.push(world.write_batch(crew, edits.to_vec()).unwrap()[1].change);
+            world.run_for(ms(500));
+            let late = changes.iter().rev().skip(4).position(|change| !world.is_saved(*change));
+            assert_eq!(late, None, "a batch has waited for over 2.5 s");
+        }
+    }
+}
+
+/// Makes a small write while these owners' disks stand still for `delay`. Gives how long it took, unless they went on first.
+fn save_beside_slow_disks(depot: &mut Depot, slow: &[instep_sim::Host], delay: Duration) -> Option<Duration> {
+    let world = &mut depot.world;
+    for node in slow {
+        world.set_disk_stalled(*node, true);
+    }
+    let change = world.try_create(depot.crew, "order", Some(2000)).unwrap().change;
+    let took = world.run_until(delay, |world| world.is_saved(change));
+    for node in slow {
+        world.set_disk_stalled(*node, false);
+    }
+    world.wait_saved(change);
+    world.run_for(ms(100));
+    took
+}
+
+#[test]
+fn small_writes_leave_an_owner_whose_disk_slows_down_by_degrees() {
+    let mut depot = Depot::new(3);
+    let home = depot.home();
+    for delay_ms in [100, 200, 350, 600, 1000, 1600, 2500] {
+        for _ in 0..12 {
+            let took = save_beside_slow_disks(&mut depot, &[home], ms(delay_ms)).unwrap_or(ms(delay_ms));
+            assert!(took < ms(1300), "a write has taken {took:?}");
+        }
+    }
+}
+
+#[test]
+fn small_writes_seldom_go_twice_to_owners_that_are_all_slow_and_leave_one_that_stays_so() {
+    let mut depot = Depot::new(3);
+    let (home, owners) = (depot.home(), depot.world.owners(depot.space));
+    let sent = [100, 200, 350, 600, 1000, 1600, 2000, 2000].map(|delay_ms| {
+        let before = depot.world.traffic(depot.crew).bytes_up;
+        for _ in 0..30 {
+            save_beside_slow_disks(&mut depot, &owners, ms(delay_ms));
+        }
+        depot.world.traffic(depot.crew).bytes_up - before
+    });
+    assert!(sent.iter().all(|bytes| *bytes < sent[0] * 4 / 3), "{sent:?}");
+    let took = Vec::from_iter((0..30).map(|_| save_beside_slow_disks(&mut depot, &[home], secs(2))));
+    assert!(took[20..].iter().all(|took| took.is_some_and(|took| took < ms(1300))), "{took:?}");
+}
+
+#[test]
 fn photos_do_not_keep_going_up_twice_to_owners_that_are_all_slow() {
     let Depot { mut world, crew, space, .. } = Depot::new(4);
     let mut sent = Vec::new();

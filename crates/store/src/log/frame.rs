@@ -155,8 +155,10 @@ impl<'a> View<'a> {
         let Holder::Raw(raw) = &place.holder else { return Ok(None) };
         let Raw { bytes: file, parity, .. } = &**raw;
         let (start, mut mended) = (offset - raw.start, Mended::default());
+        let is_closed = self.segments.place(Offset::MAX - 1).holder.start() != Some(raw.start);
+        let final_len = is_closed.then(|| file.stored_end()).transpose()?;
         let record = self.read_record(place.origin, offset, |bytes| {
-            parity.work_out(file, start..start + bytes.len() as u64, &mut mended)?;
+            parity.work_out(file, final_len, start..start + bytes.len() as u64, &mut mended)?;
             mended.apply(start, bytes);
             Ok(())
         })?;

@@ -6,6 +6,7 @@
 
 mod files;
 mod frame;
+mod locating;
 mod names;
 mod node_files;
 mod pack;

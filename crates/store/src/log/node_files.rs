@@ -13,7 +13,7 @@ use std::{
     },
 };
 
-use instep_disk::Disk;
+use instep_disk::{Disk, PAGE_BYTES};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
@@ -323,6 +323,12 @@ impl NodeFiles {
     /// The first extent that ends after `offset`.
     pub fn extent_from(&self, offset: Offset) -> Option<Range<Offset>> {
         self.state().extent_from(offset)
+    }
+
+    /// Whether the first segment still has an extent that 0.7.0 began inside a page. Each bad page there takes two blocks of parity.
+    pub fn has_unaligned_extent(&self) -> bool {
+        let (Holder::Raw(_), end) = self.holder_at(0) else { return false };
+        self.state().extents.values().any(|start| *start < end && !start.is_multiple_of(PAGE_BYTES))
     }
 
     /// Where the last extent ends.

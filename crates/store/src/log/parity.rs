@@ -15,7 +15,7 @@ use std::{
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Segments;
+use super::{Segments, locating};
 use crate::{
     Offset, locked,
     table::{seal, unseal},
@@ -24,7 +24,7 @@ use crate::{
 const BLOCK_BYTES: usize = 4096;
 /// A stripe is this many blocks of the log, and any so many of them can be worked out again.
 const DATA_BLOCKS: usize = 256;
-const PARITY_BLOCKS: usize = 8;
+pub(super) const PARITY_BLOCKS: usize = 8;
 pub const STRIPE_BYTES: u64 = (DATA_BLOCKS * BLOCK_BYTES) as u64;
 /// How many bytes it covers, a check of each block, and a checksum.
 const HEAD_BYTES: usize = 4 * (1 + DATA_BLOCKS + PARITY_BLOCKS) + 8;
@@ -62,6 +62,15 @@ pub fn encode(salt: u64, stripe: u64, bytes: &[u8]) -> io::Result<Vec<u8>> {
     seal(&mut stored, 0, salt ^ stripe);
     stored.extend(parity);
     Ok(stored)
+}
+
+/// The XOR of each block of `parity` and the one that `data` gives.
+pub(super) fn differences(data: &[impl AsRef<[u8]>], parity: &[impl AsRef<[u8]>]) -> io::Result<Vec<Vec<u8>>> {
+    let mut blocks = reed_solomon_simd::encode(data.len(), PARITY_BLOCKS, data).map_err(io::Error::other)?;
+    for (byte, stored) in blocks.iter_mut().flatten().zip(parity.iter().flat_map(AsRef::as_ref)) {
+        *byte ^= stored;
+    }
+    Ok(blocks)
 }
 
 /// The parity of one file of a log, whose offsets count from that file's start. Any thread may mend with it, and one at a time may write it.
@@ -221,15 +230,29 @@ impl Parity {
         self.files.sync(self.at(stripes.start)..self.at(stripes.end))
     }
 
-    /// Works out the bad blocks of each stripe in which `range` of the `log` has one, as far as that can be done.
-    pub fn work_out(&self, log: &Segments, range: Range<Offset>, mended: &mut Mended) -> io::Result<()> {
+    /// Works out the bad blocks of each stripe in which `range` of the `log` has one, as far as that can be done. A file that
+    /// takes no more records has a `final_len`.
+    pub fn work_out(
+        &self,
+        log: &Segments,
+        final_len: Option<u64>,
+        range: Range<Offset>,
+        mended: &mut Mended,
+    ) -> io::Result<()> {
         for stripe in range.start / STRIPE_BYTES..range.end.div_ceil(STRIPE_BYTES) {
             let start = stripe * STRIPE_BYTES;
             let is_tried = mended.0.range(start..start + STRIPE_BYTES).next().is_some();
             if is_tried || locked(&self.hopeless).contains(&stripe) {
                 continue;
             }
-            let Some(head) = self.head(stripe)? else { continue };
+            let Some(head) = self.head(stripe)? else {
+                if let Some(len) = self.len_without_head(stripe, final_len)?
+                    && !self.work_out_without_head(log, stripe, len, mended)?
+                {
+                    locked(&self.hopeless).insert(stripe);
+                }
+                continue;
+            };
             let first = range.start.saturating_sub(start) as usize / BLOCK_BYTES;
             let end = head.len.min(((range.end - start).min(STRIPE_BYTES) as usize).next_multiple_of(BLOCK_BYTES));
             let mut bytes = vec![0; end.saturating_sub(first * BLOCK_BYTES)];
@@ -262,8 +285,42 @@ impl Parity {
         Ok(true)
     }
 
+    /// How much a stripe covers whose head is lost. That is not known of the one that grows, whose parity may even be of
+    /// records that the log has lost and replaced.
+    fn len_without_head(&self, stripe: u64, final_len: Option<u64>) -> io::Result<Option<usize>> {
+        let len = match final_len {
+            Some(len) if self.reaches(stripe)? => len.saturating_sub(stripe * STRIPE_BYTES).min(STRIPE_BYTES),
+            None if self.head(stripe + 1)?.is_some() => STRIPE_BYTES,
+            _ => 0,
+        };
+        Ok(Some(len as usize).filter(|len| *len > 0))
+    }
+
+    /// Returns whether it has worked out any block.
+    fn work_out_without_head(&self, log: &Segments, stripe: u64, len: usize, mended: &mut Mended) -> io::Result<bool> {
+        let (start, parity) = (stripe * STRIPE_BYTES, self.parity_blocks(stripe)?);
+        let mut bytes = vec![0; len.next_multiple_of(BLOCK_BYTES)];
+        log.read(start, &mut bytes[..len])?;
+        let (data, parity) = (bytes.as_chunks_mut::<BLOCK_BYTES>().0, parity.as_chunks::<BLOCK_BYTES>().0);
+        let Some([bad_data, bad_parity]) = locating::bad_blocks(data.len(), &differences(data, parity)?) else {
+            return Ok(false);
+        };
+        let sound_data = data.iter().enumerate().filter(|(at, _)| !bad_data.contains(at));
+        let sound_parity = parity.iter().enumerate().filter(|(at, _)| !bad_parity.contains(at));
+        let found = reed_solomon_simd::decode(data.len(), PARITY_BLOCKS, sound_data, sound_parity);
+        for (at, block) in found.map_err(io::Error::other)? {
+            data[at].copy_from_slice(&block);
+        }
+        // The parity may be from when the stripe was shorter. What came later then looks as if it should be zeros.
+        let end = bytes[..len].iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
+        let blocks = bytes[..end].chunks(BLOCK_BYTES).enumerate().filter(|(at, _)| bad_data.contains(at));
+        let before = mended.0.len();
+        mended.0.extend(blocks.map(|(at, block)| (start + (at * BLOCK_BYTES) as u64, block.to_vec())));
+        Ok(mended.0.len() > before)
+    }
+
     /// Works out the end of a pack of `len` bytes, for a stripe whose head is lost. One burst can take both, since the head
-    /// follows the data. Nothing then tells which blocks are bad, so it tries ever more of the last ones, with as many of the
+    /// follows the data. Eight bad blocks cannot be located, so it tries ever more of the last ones, with as many of the
     /// last parity blocks, until one try `is_right`.
     pub fn work_out_end(
         &self,

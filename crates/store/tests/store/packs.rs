@@ -463,17 +463,21 @@ fn a_burst_of_up_to_eight_pages_over_the_end_of_a_short_pack_and_its_parity_is_m
     }
 }
 
-/// See journal/bugs/two-bad-pages-cost-a-pack.md.
 #[test]
-#[should_panic = "two bad pages are mended"]
 fn a_bad_page_is_mended_although_the_head_of_its_stripe_is_bad_too() {
     let disk = long_log(MIB / 2);
     pack_all(&open(&disk, MIB / 2));
     let (path, len) = files(&disk, "log/pack-").remove(0);
+    let sound = disk.read(&path).unwrap().unwrap();
     for page in [0, len / PAGE - 8] {
         disk.flip_byte(&path, page * PAGE);
     }
     assert_eq!(sweep(&open(&disk, MIB / 2)).damaged, [], "two bad pages are mended");
+    for page in [0, 3, 4, 9, 15, len / PAGE - 9, len / PAGE - 8] {
+        disk.open(&path).unwrap().write_at(page * PAGE, &[0; PAGE as usize]).unwrap();
+    }
+    assert_eq!(sweep(&open(&disk, MIB / 2)).damaged, [], "and so are seven");
+    assert!(disk.read(&path).unwrap().unwrap() == sound);
 }
 
 #[test]

@@ -70,8 +70,8 @@ fn more_is_left_as_damage_and_keeps_its_parity_for_when_some_reads_again() {
     assert!(disk.read(LOG).unwrap().unwrap() == sound);
 }
 
-/// Zeroes scattered `pages` in one stripe of a copy. As in 0.7.0, no padding parts it from the `earlier` records.
-fn assert_unpadded_copy_is_mended(earlier: u64, pages: u64) {
+/// A log that ends with a copy, that copy's path, and its bytes. As in 0.7.0, no padding parts it from the `earlier` records.
+fn with_unpadded_copy(earlier: u64) -> (SimDisk, Store, String, Vec<u8>) {
     let (disk, copy) = (SimDisk::new(0), covered().1);
     let mut store = open(&disk);
     append(&mut store, earlier, "y");
@@ -81,7 +81,12 @@ fn assert_unpadded_copy_is_mended(earlier: u64, pages: u64) {
     disk.replace(&extent, &copy).unwrap();
     let store = open(&disk);
     assert_eq!((sweep(&store).covered, sound_records(&store)), (store.log_end(), earlier as usize + 800));
+    (disk, store, extent, copy)
+}
 
+/// Zeroes scattered `pages` in one stripe of such a copy.
+fn assert_unpadded_copy_is_mended(earlier: u64, pages: u64) {
+    let (disk, store, extent, copy) = with_unpadded_copy(earlier);
     let file = disk.open(&extent).unwrap();
     for page in 0..pages {
         file.write_at((10 + 20 * page) * BLOCK, &[0; BLOCK as usize]).unwrap();
@@ -96,13 +101,68 @@ fn a_copy_bears_eight_bad_pages_in_a_stripe_if_it_begins_at_a_page_and_four_if_n
     assert_unpadded_copy_is_mended(1, 4);
 }
 
-/// An open bug: see journal/bugs/bad-sector-puts-a-node-out.md.
 #[test]
-#[should_panic(expected = "parity does not mend 5 pages")]
-fn a_copy_that_0_7_0_began_inside_a_page_bears_eight_too() {
-    for pages in 5..=8 {
-        assert_unpadded_copy_is_mended(1, pages);
+fn a_copy_that_0_7_0_began_inside_a_page_is_packed_at_once() {
+    fn run<T>((job, ticket): (instep_disk::Job, instep_disk::Ticket<instep_store::Result<T>>)) -> T {
+        job.run();
+        ticket.take().unwrap().unwrap()
     }
+    for (earlier, is_due) in [(0, false), (1, true)] {
+        let (disk, mut store, extent, _) = with_unpadded_copy(earlier);
+        while let Some(counted) = run(store.census_job(1 << 30, Default::default())).filter(|it| it.has_due_files) {
+            if counted.is_last_segment_due {
+                store.close_segment();
+            }
+            assert_ne!(run(store.pack_job(1 << 30)), instep_store::Packed::Nothing);
+        }
+        assert_eq!(disk.read(&extent).unwrap().is_none(), is_due, "the copy that bears only four bad pages is gone");
+        drop(store);
+        assert_eq!(sound_records(&open(&disk)), earlier as usize + 800);
+    }
+}
+
+const PARITY: &str = "store/parity/00000000";
+
+/// Zeroes the head of a stripe's parity, and `blocks` of the log. Gives what a sweep then finds damaged.
+fn sweep_without_head(store: &Store, disk: &SimDisk, stripe: u64, blocks: &[u64]) -> Vec<std::ops::Range<u64>> {
+    disk.open(PARITY).unwrap().write_at(stripe * (1068 + 8 * BLOCK), &[0; 1068]).unwrap();
+    for block in blocks {
+        disk.open(LOG).unwrap().write_at(stripe * STRIPE + block * BLOCK, &[0; BLOCK as usize]).unwrap();
+    }
+    sweep(store).damaged
+}
+
+#[test]
+fn seven_bad_blocks_of_a_segment_are_mended_without_the_head_of_their_stripe() {
+    let (disk, sound) = covered();
+    let mut store = open(&disk);
+    store.close_segment();
+    for stripe in 0..3 {
+        assert_eq!(sweep_without_head(&store, &disk, stripe, &[0, 1, 9, 20, 30, 40, 50]), []);
+    }
+    assert!(disk.read(LOG).unwrap().unwrap() == sound);
+}
+
+/// An open bug: see journal/bugs/two-bad-pages-cost-a-pack.md.
+#[test]
+#[should_panic(expected = "the newest stripe is not mended")]
+fn a_bad_block_of_the_growing_stripe_is_mended_without_its_head_too() {
+    let (disk, _) = covered();
+    let store = open(&disk);
+    assert_eq!(sweep_without_head(&store, &disk, 1, &[5]), []);
+    assert_eq!(sweep_without_head(&store, &disk, 2, &[5]), [], "the newest stripe is not mended");
+}
+
+#[test]
+fn parity_without_a_head_wipes_no_record_that_came_after_it() {
+    let (disk, covered) = covered();
+    let mut store = open(&disk);
+    append(&mut store, 3, "y");
+    store.close_segment();
+    let sound = disk.read(LOG).unwrap().unwrap();
+    let last_block = (covered.len() as u64 - 2 * STRIPE) / BLOCK;
+    assert_eq!(sweep_without_head(&store, &disk, 2, &[last_block - 1]), []);
+    assert!(disk.read(LOG).unwrap().unwrap() == sound);
 }
 
 #[test]

@@ -135,7 +135,7 @@ impl Pack {
             return Ok(bytes);
         }
         let (parity, mut mended) = (self.parity(len), parity::Mended::default());
-        parity.work_out(&self.file, range.clone(), &mut mended)?;
+        parity.work_out(&self.file, Some(len), range.clone(), &mut mended)?;
         // Only the trailer is sure to lie in such a burst.
         if range.end == len {
             let is_right = |guess: &parity::Mended| {
