@@ -19,7 +19,8 @@ Listing every space that had ever moved away needed no reading, but would have m
 **And again.** The space's large payloads were still removed at the instant of the move, so such a folder had each photo's record and no photo. They now go last: the census makes each file due that names one,
 however little of it is dead, and reports the spaces for which none is left. Waiting for the scrub would have kept them, and their room, for a day beyond any erasure's reach.
 That costs earlier rewriting of those files, behind erasures, and the payloads' room comes back seconds to hours later. At first a full disk freed them first. It need not, since it packs with its reserve, as for an erasure.
-But a model testing that fix showed that a disk whose reserve is taken too then never got its room back. So they do go first once a write has failed for lack of room, and a copy from that moment lacks them (`full_moves/…`).
+But a model testing that fix showed that a disk whose reserve is taken too then never got its room back. For a while they then went first again, and a copy from that moment lacked them.
+Now they never do. A [second reserve](full-disks-free-nothing.md) serves that disk (`full_moves/…`), and if that is taken too the node waits for room (`a_former_owner_without_a_byte_to_spare…`).
 
 **Left.** What the node had freed before its folder was copied is not in the copy, and no order of freeing can change that. A node that learns only from its peers that its disk is old does not look.
 

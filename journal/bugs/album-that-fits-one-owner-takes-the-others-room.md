@@ -28,6 +28,6 @@ And a yes kept no room: two albums that each fitted filled both owners between t
 and each node keeps their room (`payload/src/fetcher/claims.rs`). The tests are `an_album_that_fits_on_one_owner_alone_is_not_sent_on_a_new_link…` and `of_albums_that_each_fit…`.
 
 **Left.** That room is kept only [while the payloads move](slow-albums-undo-each-other.md), since a co-owner is not told when a batch is given up. So batches on links that break for over 15 s can still fill a disk between them.
-Beside a dead owner, that room stays taken until one of them can end, or the owner is back or replaced (`half_an_album_gives_way_beside_a_dead_owner`, which is expected to fail).
+That room is [freed beside a dead owner too](uploads-without-their-batch-keep-room.md).
 
 **Cost.** Two messages to each co-owner for each such question, and a round trip between nodes before a batch's upload. On a nearly full disk, a batch that is given up can turn others away for 15 s.

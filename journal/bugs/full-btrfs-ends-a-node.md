@@ -15,6 +15,7 @@ A ledger whose times show that the folder is a copy is left for the next start, 
 **Wrong guess.** Five attempts with three running nodes did not show it. `strace` showed the ledger's writes failing all along, but a node only has to stop for one that a peer is about to rely on.
 With three owners up, a clean stop makes none.
 
-**Left.** A snapshot shares the file's blocks, so the first write after one needs room once. ZFS has no such mark.
+**Again.** A snapshot shares the file's blocks, so the first write after one needs room, and ZFS has no such mark. Nothing that rests on the write has left the node, so it need not stop: it now gives up its reserves and writes again every 200 ms.
+Meanwhile it counts as full and as hung, so peers and devices go on without it. The test is `health::a_node_whose_ledger_finds_no_room…`. A start on such a disk still fails until there is room.
 
 **Test.** `file_systems/full_btrfs_ends_a_node_when_another_restarts` in checks/bugs. 0.8.0 stops.

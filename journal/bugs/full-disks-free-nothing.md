@@ -13,4 +13,10 @@ Peers' changes may take a quarter of the reserve. Indexing the deletion without 
 
 **Cost.** Up to 128 MiB more of reserve, on a disk with under 8 GiB free.
 
-**Left.** A node that has restarted since the batch, with more than that free, has forgotten it. An owner with more unsaved than its peers' quarter still waits.
+**Again.** The reserve is given up when the disk fills, so whatever filled it could take that too, long before anybody deleted. It was also too short to write a pack again on a disk of gigabytes, and a restart forgot the longest batch.
+Now a second file, as long as the longest pack, goes only when a write fails while the log has something to free. The census finds the longest batch.
+Writing the pack into that file would beat even a program that takes all room at once, but only for the first pack, since the room that it frees goes the same way.
+
+**Cost.** 6 MiB more, or up to 1% of the disk and 86 MiB, on a disk with under 8 GiB free.
+
+**Left.** A program that takes all room the moment that it is freed. And an owner with more unsaved than its peers' quarter still waits.

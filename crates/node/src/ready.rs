@@ -23,7 +23,7 @@ use crate::{
 pub(crate) enum Persist {
     /// It goes on, since the fact only spares work after a restart.
     BestEffort,
-    /// It stops, and nothing that is held ever leaves.
+    /// It waits if the disk is full. Otherwise it stops, and nothing that is held ever leaves.
     Required,
 }
 

@@ -29,6 +29,7 @@ pub struct Files {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) leases: Arc<Leases>,
     pub(crate) reserve: Arc<Reserve>,
+    pub(crate) packing_reserve: Arc<Reserve>,
     state: Arc<Mutex<State>>,
     /// On a device, what tells this opening from others.
     opening: Option<u64>,
@@ -160,7 +161,8 @@ impl Files {
         Ok(Self {
             disk,
             leases: Arc::default(),
-            reserve: Arc::default(),
+            reserve: Arc::new(Reserve::of(0)),
+            packing_reserve: Arc::new(Reserve::for_packing(0)),
             state: Arc::default(),
             opening: None,
             keeps_damaged: false,
@@ -182,7 +184,11 @@ impl Files {
 
     /// Has payloads leave so many `bytes` to other writes, even under a quota that shows only when a write fails.
     pub fn with_reserve(self, bytes: u64) -> Self {
-        Self { reserve: Arc::new(Reserve::of(bytes)), ..self }
+        Self {
+            reserve: Arc::new(Reserve::of(bytes)),
+            packing_reserve: Arc::new(Reserve::for_packing(bytes / 2)),
+            ..self
+        }
     }
 
     /// Frees those bytes, since such a write has failed. No further payload is kept until they can be set aside again.

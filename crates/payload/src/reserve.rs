@@ -3,6 +3,8 @@
 //! Payloads leave a disk its headroom. But many quotas show only when a write fails, and payloads that each fit would
 //! use one up to its last byte. So none is published unless a file of no meaning is there too, and that file is removed
 //! when the log finds no room. On a disk that another program has filled, it leaves room to revoke and to delete.
+//!
+//! Whatever fills the disk may take that room too. So a second file goes only when a step that frees more has found none.
 
 use std::{
     io,
@@ -17,6 +19,7 @@ use instep_disk::{Disk, File};
 use instep_model::chunk_hash;
 
 const PATH: &str = "payload-reserve";
+const PACKING_PATH: &str = "packing-reserve";
 /// A disk that says it has less to spare than this many reserves is near a limit that shows, so it is given none.
 const LEAST_SPARE_FACTOR: u64 = 4;
 /// Its bytes repeat only after this many, or a file system that compresses would count next to nothing.
@@ -24,6 +27,7 @@ const BLOCK_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 pub(crate) struct Reserve {
+    path: &'static str,
     pub bytes: u64,
     is_there: AtomicBool,
     /// Held by the job that is writing it. It has the last length that has not fitted, which is not tried again.
@@ -32,7 +36,11 @@ pub(crate) struct Reserve {
 
 impl Reserve {
     pub fn of(bytes: u64) -> Self {
-        Self { bytes, ..Self::default() }
+        Self { path: PATH, bytes, ..Self::default() }
+    }
+
+    pub fn for_packing(bytes: u64) -> Self {
+        Self { path: PACKING_PATH, bytes, ..Self::default() }
     }
 
     /// Whether the disk has so much room by its own word that only a quota can make a write fail.
@@ -48,10 +56,10 @@ impl Reserve {
         }
         // A release that comes meanwhile takes this back.
         self.is_there.store(true, Ordering::SeqCst);
-        if disk.open(PATH).and_then(|file| file.len()).is_ok_and(|len| len >= self.bytes) {
+        if disk.open(self.path).and_then(|file| file.len()).is_ok_and(|len| len >= self.bytes) {
             return Ok(());
         }
-        disk.create(PATH).and_then(|file| Self::fill(&*file, 0..self.bytes)).inspect_err(|_| self.remove(disk))
+        disk.create(self.path).and_then(|file| Self::fill(&*file, 0..self.bytes)).inspect_err(|_| self.remove(disk))
     }
 
     /// Makes the file longer than usual, by the whole blocks in `extra_bytes`, if that takes at most half of the spare room.
@@ -61,7 +69,7 @@ impl Reserve {
         if wanted == self.bytes || wanted == *too_long {
             return Ok(());
         }
-        let file = disk.open(PATH)?;
+        let file = disk.open(self.path)?;
         let len = file.len()?;
         if len >= wanted || wanted - len > disk.room().spare_bytes() / 2 {
             return Ok(());
@@ -88,14 +96,14 @@ impl Reserve {
 
     /// Removes the file, and returns its length.
     pub fn give_up(&self, disk: &dyn Disk) -> u64 {
-        let Ok(bytes) = disk.open(PATH).and_then(|file| file.len()) else { return 0 };
+        let Ok(bytes) = disk.open(self.path).and_then(|file| file.len()) else { return 0 };
         self.remove(disk);
         bytes
     }
 
     fn remove(&self, disk: &dyn Disk) {
         // If this fails, the next failed write brings another try.
-        _ = disk.remove(PATH);
+        _ = disk.remove(self.path);
         self.is_there.store(false, Ordering::SeqCst);
     }
 }
@@ -105,5 +113,18 @@ impl crate::Files {
     pub fn extend_reserve(&self, extra_bytes: u64) {
         // Nothing depends on it.
         _ = self.reserve.extend(&*self.disk, extra_bytes);
+    }
+
+    /// Makes the second reserve, with at least `bytes` if that leaves enough room. It is slow.
+    pub fn keep_packing_reserve(&self, bytes: u64) {
+        let (reserve, disk) = (&self.packing_reserve, &*self.disk);
+        let extra_bytes = bytes.saturating_sub(reserve.bytes).next_multiple_of(BLOCK_BYTES as u64);
+        // Nothing depends on it.
+        _ = reserve.ensure(disk).and_then(|()| reserve.extend(disk, extra_bytes));
+    }
+
+    /// Returns how much that frees.
+    pub fn give_up_packing_reserve(&self) -> u64 {
+        self.packing_reserve.give_up(&*self.disk)
     }
 }

@@ -17,7 +17,7 @@ use instep_disk::{Job, Ticket};
 use instep_model::{SpaceId, TypeName};
 
 use crate::{
-    DurableLog, Error, Offset, Result, Store, locked,
+    DurableLog, Error, Offset, Result, Store, Ties, locked,
     log::{Contents, Holder, Pack},
     packing::is_aged,
     scan::Scanned,
@@ -50,6 +50,8 @@ pub struct Counted {
     pub has_due_files: bool,
     /// Whether the search for erased records takes a further census. Packs can be made in between.
     pub is_searching: bool,
+    /// The length of the longest batch in the segments that it has read.
+    pub longest_batch_bytes: u64,
 }
 
 /// Only jobs lock it, and only one of those is out at a time.
@@ -104,11 +106,14 @@ struct Pass {
 struct Segment {
     counted: Range<Offset>,
     contents: Contents,
+    /// Where the last batch starts, and the length of the longest.
+    batch_start: Offset,
+    longest_batch_bytes: u64,
 }
 
 impl Segment {
     fn at(start: Offset) -> Self {
-        Self { counted: start..start, contents: Contents::default() }
+        Self { counted: start..start, contents: Contents::default(), batch_start: start, longest_batch_bytes: 0 }
     }
 
     /// Reads on as far as `end`.
@@ -119,6 +124,12 @@ impl Segment {
         {
             if let Some(body) = frame.body {
                 self.contents.count(body).ok();
+            }
+            if !frame.body.is_some_and(|body| Ties::split(body[0]).1.to_previous) {
+                self.batch_start = frame.offset;
+            }
+            if frame.body.is_some() {
+                self.longest_batch_bytes = self.longest_batch_bytes.max(frame.end.saturating_sub(self.batch_start));
             }
             self.counted.end = frame.end;
         }
@@ -274,7 +285,7 @@ impl Census {
         let mut usage = self.packs.as_ref().map(|packs| packs.usage.clone()).unwrap_or_default();
         let (mut freed, mut naming) =
             self.packs.as_ref().map(|it| (it.occasion.departed.clone(), it.naming.clone())).unwrap_or_default();
-        for (start, Segment { counted, contents }) in &self.segments {
+        for (start, Segment { counted, contents, .. }) in &self.segments {
             naming.extend(named_in(contents, &freed).into_iter().map(|space| (*start, space)));
             if let percent @ DEAD_PERCENT.. = tally(log, &mut usage, contents, sum(contents), counted.end) {
                 self.due.insert(*start, percent);
@@ -304,6 +315,7 @@ impl Census {
             is_last_segment_due,
             has_due_files: !self.due.files.is_empty(),
             is_searching,
+            longest_batch_bytes: self.segments.values().map(|it| it.longest_batch_bytes).max().unwrap_or(0),
         }
     }
 }

@@ -268,6 +268,11 @@ impl Store {
         Job::new(PACK_JOB, move || pack(&log, &folder, &mut locked(&census), offset))
     }
 
+    /// The most that a pack takes on a disk of this size, unless it has a longer batch.
+    pub fn longest_pack_bytes(&self, room: Room) -> u64 {
+        piece_bytes(&self.index.folder, Room { free_bytes: u64::MAX, ..room }) * 4 / 3
+    }
+
     /// Where the log's closed files end.
     pub fn closed_log_end(&self) -> Offset {
         self.side.log.segments().last_start()

@@ -56,6 +56,7 @@ struct State {
     capacity_bytes: Option<u64>,
     /// Whether the capacity does not show in [`Disk::room`].
     is_quota: bool,
+    copies_on_write: bool,
 }
 
 impl SimDisk {
@@ -79,6 +80,7 @@ impl SimDisk {
             ruined_path: None,
             capacity_bytes: None,
             is_quota: false,
+            copies_on_write: false,
         })))
     }
 
@@ -184,6 +186,11 @@ impl SimDisk {
         let mut state = locked(&self.0);
         state.capacity_bytes = Some(bytes);
         state.is_quota = true;
+    }
+
+    /// Has a write need room for the bytes that it overwrites too, as on ZFS.
+    pub fn copy_on_write(&self) {
+        locked(&self.0).copies_on_write = true;
     }
 
     /// Whether it has a capacity or a quota.
@@ -472,6 +479,7 @@ impl File for SimFile {
             return Err(crate::forgiving::bad_sector());
         }
         let room = (content.visible.len() as u64).saturating_add(free).saturating_sub(offset);
+        let room = if state.copies_on_write { room.min(free) } else { room };
         let fits = room.min(bytes.len() as u64) as usize;
         content.write(offset as usize, &bytes[..fits]);
         if fits < bytes.len() {

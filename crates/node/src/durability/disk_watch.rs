@@ -27,6 +27,8 @@ pub(crate) struct DiskWatch {
     disk: Arc<dyn Disk>,
     /// The fsyncs that are out, each with when it is overdue.
     out: Vec<(Now, Ticket<()>)>,
+    /// Since when the ledger has waited for room. The node can do no more then than if the write hung.
+    pub full_since: Option<Now>,
     probe: Option<Ticket<io::Result<()>>>,
     probe_at: Now,
     health: Health,
@@ -34,7 +36,14 @@ pub(crate) struct DiskWatch {
 
 impl DiskWatch {
     pub fn new(disk: Arc<dyn Disk>, now: Now) -> Self {
-        Self { disk, out: Vec::new(), probe: None, probe_at: now + PROBE_AFTER, health: Health::Sound }
+        Self {
+            disk,
+            out: Vec::new(),
+            full_since: None,
+            probe: None,
+            probe_at: now + PROBE_AFTER,
+            health: Health::Sound,
+        }
     }
 
     /// As of the last [`DiskWatch::look`].
@@ -57,7 +66,8 @@ impl DiskWatch {
     /// Judges the disk anew. It fails if the folder is gone.
     pub fn look(&mut self, now: Now) -> io::Result<Health> {
         self.out.retain(|(_, ticket)| ticket.take().is_none());
-        self.health = match self.out.iter().filter_map(|(due, _)| now.checked_sub(*due)).max() {
+        let dues = self.out.iter().map(|(due, _)| *due).chain(self.full_since.map(|since| since + LOG_PATIENCE));
+        self.health = match dues.filter_map(|due| now.checked_sub(due)).max() {
             None => Health::Sound,
             Some(overdue) if overdue < HUNG_AFTER => Health::Stalled,
             Some(_) => Health::Hung,

@@ -63,23 +63,28 @@ impl RoomWatch {
         }
         self.has_met_quota = is_roomy && (self.has_met_quota || is_disk_failing);
         let pause = if is_roomy && log.end() == synced { IDLE_PAUSE } else { BUSY_PAUSE };
-        if self.job.is_some() || now < at + pause {
+        if self.job.is_some() || now < at + if log.freeing.lacks_room { BUSY_PAUSE } else { pause } {
             return None;
         }
         let (disk, files, synced, has_met_quota) =
             (self.disk.clone(), self.files.clone(), log.synced(), self.has_met_quota);
-        let batch_bytes = log.longest_batch_bytes;
+        let (batch_bytes, pack_bytes) = (log.longest_batch_bytes, log.store.longest_pack_bytes(room));
+        let is_freeing_stuck = std::mem::take(&mut log.freeing.lacks_room);
         let (job, ticket) = Job::new("look at the room", move || {
             let (room, mut released_bytes) = (disk.room(), 0);
             // Some file systems fail writes while they still show a little room.
             let needs_reserve =
                 if is_disk_failing { room.spare_bytes() == 0 } else { Fullness::of(room) == Fullness::Brimful };
-            if needs_reserve {
+            if needs_reserve || is_freeing_stuck {
                 released_bytes = files.give_up_reserve();
+                if is_freeing_stuck {
+                    released_bytes += files.give_up_packing_reserve();
+                }
             } else if room.free_bytes < AMPLE_BYTES && !has_met_quota {
                 files.keep_reserve();
                 // A log is packed in whole batches, and that takes twice their length.
                 files.extend_reserve(2 * batch_bytes);
+                files.keep_packing_reserve(pack_bytes);
             }
             Look { room: disk.room(), synced, at: now, released_bytes }
         });

@@ -25,6 +25,12 @@ impl Pledges {
         self.given.iter().any(|(pair, partner)| pair.other(*partner) == third)
     }
 
+    /// The one of these owners that a pledge of the node `me` leaves out.
+    pub fn left_out(&self, me: NodeIndex, owners: Owners) -> Option<NodeIndex> {
+        let pair = Pair::among(owners, me)?;
+        Some(pair.other(*self.given.get(&pair)?))
+    }
+
     /// Whether the node `me` has given a pledge among these owners.
     pub fn binds(&self, me: NodeIndex, owners: Owners) -> bool {
         Pair::among(owners, me).is_some_and(|pair| self.given.contains_key(&pair))

@@ -20,16 +20,18 @@ pub(crate) struct Freeing {
     pub due: Arc<Departed>,
     /// Those whose large payloads no record names any more.
     pub done: Departed,
-    /// Those that were due when the disk had no room even to free their records.
-    given_way: Arc<Departed>,
+    /// Whether the last census has found files with records to remove.
+    pub has_due_files: bool,
+    /// Whether a write has found no room while there was something to free, since the last look at the disk.
+    pub lacks_room: bool,
 }
 
 impl Freeing {
-    /// Takes in a failure of the disk. If it has not a byte to spare, only the payloads' room lets the records go at all.
-    pub fn note_failure(&mut self, error: &instep_store::Error) {
-        if matches!(error, instep_store::Error::Full) {
-            self.given_way = self.due.clone();
-        }
+    /// Takes in a failure of the disk. Returns whether it calls for the packing reserve.
+    pub fn note_failure(&mut self, error: &instep_store::Error) -> bool {
+        let lacks_room = matches!(error, instep_store::Error::Full) && (self.has_due_files || self.awaits_packs());
+        self.lacks_room |= lacks_room;
+        lacks_room
     }
 
     /// Whether some large payloads wait for the files that name them.
@@ -39,10 +41,7 @@ impl Freeing {
 
     /// The spaces whose large payloads may go.
     pub fn needless_payloads(&self) -> BTreeSet<SpaceId> {
-        let needless = self
-            .due
-            .iter()
-            .filter(|(space, at)| self.done.get(space).max(self.given_way.get(space)).unwrap_or(&0) == *at);
+        let needless = self.due.iter().filter(|(space, at)| self.done.get(space).unwrap_or(&0) == *at);
         needless.map(|(space, _)| *space).collect()
     }
 }

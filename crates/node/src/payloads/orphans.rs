@@ -3,6 +3,9 @@
 //! A payload comes before its record, so a file without one may be the second copy of a change that a co-owner has just
 //! logged, or is about to. So both co-owners must first say that no batch of theirs waits with it, and then their logs are
 //! read. Any later batch asks for the payload anew. What is still an orphan then joins the remains of unfinished uploads.
+//!
+//! In two-owner mode the absent owner is not asked. This node's word has ended with their link, so that owner can call no
+//! batch saved on it. And a change that it has saved is in one of the other two logs.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,6 +32,8 @@ const READS: usize = 1024;
 const ORPHANS: usize = 1024;
 /// The pause after a look, which doubles while none finds any.
 const PAUSES: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(600));
+/// The longest while a co-owner that has to be asked is away.
+const PAUSE_FOR_CO_OWNER: Duration = Duration::from_secs(4);
 /// How long the co-owners have for their part.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -80,6 +85,13 @@ pub(crate) struct Claims<'a> {
     pub take_used: &'a dyn Fn(&mut BTreeSet<PayloadKey>),
     /// Whether a log has been set apart.
     pub has_old_logs: bool,
+}
+
+/// The co-owners that may count on this node's copy of a payload.
+fn co_owners(ledger: &Ledger, replication: &Replication, key: &PayloadKey) -> impl Iterator<Item = NodeIndex> + use<> {
+    let (me, place) = (ledger.me(), ledger.place(key.space));
+    let absent = ledger.pledges.left_out(me, place.owners()).filter(|it| replication.links().link_to(*it).is_none());
+    place.owners().into_iter().filter(move |owner| *owner != me && Some(*owner) != absent)
 }
 
 impl Payloads {
@@ -174,11 +186,13 @@ impl Payloads {
         let (suspects, until) = (&mut self.orphans.suspects, now + PATIENCE);
         (claims.take_used)(suspects);
         suspects.retain(|key| !self.fetcher.is_batch_under_way(key));
-        let co_owners = |key: &PayloadKey| ledger.place(key.space).co_owners(ledger.me());
         // A word that it is held must not follow the question.
-        suspects.retain(|key| {
-            !self.holds.contains_key(key) && co_owners(key).all(|it| replication.links().link_to(it).is_some())
-        });
+        suspects.retain(|key| !self.holds.contains_key(key));
+        let (co_owners, count) = (|key: &PayloadKey| co_owners(ledger, replication, key), suspects.len());
+        suspects.retain(|key| co_owners(key).all(|it| replication.links().link_to(it).is_some()));
+        if suspects.len() < count {
+            self.orphans.pause = self.orphans.pause.min(PAUSE_FOR_CO_OWNER);
+        }
         let links =
             suspects.iter().flat_map(co_owners).filter_map(|peer| Some((peer, replication.links().link_to(peer)?)));
         let links = BTreeMap::from_iter(links);
@@ -199,13 +213,12 @@ impl Payloads {
     ) -> bool {
         let is_read = |peer: NodeIndex| {
             replication.links().followers.get(&(peer, Lane::Kept)).is_some_and(|follower| {
-                follower.conn() == links.get(&peer).copied()
+                links.get(&peer).is_some_and(|link| follower.conn() == Some(*link))
                     && follower.withheld.is_empty()
                     && follower.pong.as_ref().is_some_and(|pong| pong.number >= round)
             })
         };
-        let places = self.orphans.suspects.iter().map(|key| ledger.place(key.space));
-        places.flat_map(|place| place.co_owners(ledger.me())).all(is_read)
+        self.orphans.suspects.iter().flat_map(|key| co_owners(ledger, replication, key)).all(is_read)
     }
 
     fn give_up_orphans(&mut self, log: &Log, ledger: &Ledger, replication: &Replication, claims: Claims<'_>) -> Step {

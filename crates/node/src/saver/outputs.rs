@@ -6,7 +6,11 @@ use instep_disk::Job;
 use instep_feed::Notice;
 
 use super::Saver;
-use crate::{driver::Output, durability::disk_watch::Health, log::damage};
+use crate::{
+    driver::Output,
+    durability::disk_watch::Health,
+    log::{Fullness, damage},
+};
 
 /// A write of the ledger is two fsyncs, which a sound disk makes well within this time.
 const LONG_HOLD: Duration = Duration::from_millis(750);
@@ -67,14 +71,18 @@ impl Saver {
     }
 
     pub(super) fn collect_writes(&mut self) {
-        if let Err(error) = self.persister.collect(&mut self.log.store, &mut self.ready) {
+        if let Err(error) = self.persister.collect(&mut self.log.store, &mut self.ready, self.now) {
             self.ready.fatal = Some(error);
+        }
+        self.disk_watch.full_since = self.persister.full_since;
+        if self.persister.full_since.is_some() {
+            self.log.fullness = Fullness::Brimful;
         }
     }
 
     /// The job for the write that the outputs wait for, if that has yet to begin.
     fn begin_write(&mut self) -> Option<Job> {
-        let ledger = self.persister.begin(&mut self.ledger, &self.log, &mut self.ready);
+        let ledger = self.persister.begin(&mut self.ledger, &self.log, &self.payloads.files, &mut self.ready);
         let job = ledger.or_else(|| self.leave_damaged_log()).or_else(|| self.begin_install())?;
         Some(self.disk_watch.time_log(job, self.now))
     }

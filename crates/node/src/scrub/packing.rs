@@ -17,6 +17,8 @@ use crate::{
 const PAUSE: Duration = Duration::from_millis(100);
 /// The pause after a job that has found nothing due, unless a segment closes, and after one that has failed.
 const REST: Duration = Duration::from_secs(30);
+/// The pause after the first that has lacked room, in which the reserve is given up for it.
+const PAUSE_FOR_ROOM: Duration = Duration::from_secs(1);
 /// How often a growing log is counted.
 const COUNT_EVERY: Duration = Duration::from_secs(3);
 
@@ -32,6 +34,7 @@ pub(super) struct Packing {
     /// Where the closed files ended when the last job began. It is `None` while a failure has to be waited out.
     closed_end: Option<Offset>,
     has_complained: bool,
+    has_asked_for_room: bool,
     /// When to take a census, if anything has changed since the last.
     count_at: Option<Now>,
     /// The log's durable length and the store's [`deletions`], when the last began.
@@ -57,6 +60,7 @@ impl Packing {
             pack_at: now + PAUSE,
             closed_end: Some(0),
             has_complained: false,
+            has_asked_for_room: false,
             count_at: Some(now + PAUSE),
             counted_to: 0,
             counted_deletions: Default::default(),
@@ -126,9 +130,12 @@ impl Packing {
         self.is_counting = matches!(outcome, Ok(None));
         match outcome {
             Ok(None) => self.count_by(now + PAUSE),
-            Ok(Some(Counted { usage, freed, has_new_due_files, is_last_segment_due, has_due_files, is_searching })) => {
-                self.usage = usage;
-                log.freeing.done = freed;
+            Ok(Some(counted)) => {
+                let Counted { has_new_due_files, is_last_segment_due, has_due_files, is_searching, .. } = counted;
+                self.usage = counted.usage;
+                log.freeing.done = counted.freed;
+                log.freeing.has_due_files = has_due_files;
+                log.longest_batch_bytes = log.longest_batch_bytes.max(counted.longest_batch_bytes);
                 if is_searching {
                     self.count_by(now + PAUSE);
                 } else if !has_due_files {
@@ -156,6 +163,7 @@ impl Packing {
             Ok(Packed::Range(_)) => {
                 self.pack_at = now + PAUSE;
                 self.has_complained = false;
+                self.has_asked_for_room = false;
                 self.count_by(now + if log.freeing.awaits_packs() { PAUSE } else { COUNT_EVERY });
             }
             Ok(Packed::Damaged(range)) => {
@@ -163,8 +171,11 @@ impl Packing {
                 self.closed_end = None;
             }
             Err(error) => {
-                log.freeing.note_failure(&error);
-                self.complain(&error);
+                if log.freeing.note_failure(&error) && !std::mem::replace(&mut self.has_asked_for_room, true) {
+                    self.pack_at = now + PAUSE_FOR_ROOM;
+                } else {
+                    self.complain(&error);
+                }
                 self.closed_end = None;
             }
         }

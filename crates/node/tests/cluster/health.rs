@@ -151,3 +151,21 @@ fn a_wiped_node_is_ready_beside_a_dead_one_with_which_it_shares_no_space() {
         assert_eq!(cluster.read(1, space), Ok(2));
     }
 }
+
+#[test]
+fn a_node_whose_ledger_finds_no_room_waits_and_goes_on_once_there_is_some() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    cluster.run(seconds(2));
+    let disk = cluster.machines[0].disk.clone();
+    disk.copy_on_write();
+    disk.set_capacity(Some(0));
+    // The other two pledge, which each has to store first.
+    cluster.stop(2);
+    cluster.run(seconds(80));
+    let status = cluster.status(0);
+    assert!(status.storage_full && !status.ready, "{status:?}");
+    disk.set_capacity(None);
+    cluster.until("it is ready", seconds(10), |it| it.status(0).ready);
+    cluster.write(0, space, 1, 100);
+}

@@ -323,7 +323,6 @@ fn an_album_that_fits_on_one_owner_alone_is_not_sent_on_a_new_link_between_the_o
 }
 
 #[test]
-#[should_panic(expected = "half an album keeps the room that the photo needs")]
 fn half_an_album_gives_way_beside_a_dead_owner() {
     let (mut world, space, owners) = cluster(Options::large(1));
     let [leaver, other] = [(); 2].map(|()| world.join(space, &["photo"]));

@@ -427,15 +427,26 @@ fn payloads_on(world: &World, node: Host, space: SpaceId) -> usize {
     world.disk(node).files().iter().filter(|(path, _)| path.starts_with(&format!("payloads/{space}/"))).count()
 }
 
-/// A known issue: only their room lets it free the records at all.
 #[test]
-#[should_panic(expected = "the payloads have gone first")]
 fn a_former_owner_without_a_byte_to_spare_frees_records_before_payloads() {
     let (mut world, space, former) = moved_and_unpacked(Options { reserve_bytes: Some(0), ..Options::large(11) });
     world.set_free_bytes(former, Some(0));
     world.hold_jobs(former, None);
+    world.run_for(secs(60));
+    assert_eq!(payloads_on(&world, former, space), 2, "the payloads have gone first");
+    world.set_free_bytes(former, None);
     world.wait_until("the payloads go", secs(60), |world| payloads_on(world, former, space) == 0);
-    assert_eq!(world.file_with_content(former, space), None, "the payloads have gone first");
+}
+
+#[test]
+fn one_whose_first_reserve_is_taken_too_frees_both_with_its_second() {
+    let (mut world, space, former) = moved_and_unpacked(Options { reserve_bytes: None, ..Options::large(11) });
+    for free_bytes in [100_000_000, 0, 0] {
+        world.set_free_bytes(former, Some(free_bytes));
+        world.run_for(secs(5));
+    }
+    world.hold_jobs(former, None);
+    world.wait_until("the payloads go", secs(10), |world| payloads_on(world, former, space) == 0);
 }
 
 #[test]
