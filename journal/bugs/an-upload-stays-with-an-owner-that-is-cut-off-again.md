@@ -12,4 +12,7 @@
 
 **Test.** `uploads::an_upload_leaves_an_owner_that_is_cut_off_for_the_second_time…` in `crates/replica`. The blinks take as long as before.
 
-**Cost.** If one owner is cut off within a minute of a time when no two were in touch, an upload can still stay there for up to 30 s.
+**Again.** After a time when no two owners were in touch, any upload of the next minute could still stay for 30 s. The long wait now belongs to the upload that came back, and no other gets it. So each further upload goes round the owners once if the links go on blinking.
+
+**Left.** That same upload, if its owner alone is cut off within the minute (`uploads::so_does_one_that_was_under_way_then`, expected to fail). A node that is alone cannot tell the two cases apart.
+Turning it away at once and keeping it when it returns would stall whenever the other two meet again first, which is likelier. Only a device that asks a second owner while it uploads could tell, and that takes new messages.

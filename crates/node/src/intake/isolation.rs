@@ -1,10 +1,13 @@
 //! When a node that has lost touch with its co-owners sends unfinished uploads on to another.
 //!
 //! It cannot tell whether the others are any better off. If all links blink, the device loses its time going round the
-//! owners, and the bytes that only this node has. So the node waits a little. It waits long only if, the last time,
-//! an upload kept coming back to it, which shows that the others were no better off.
+//! owners, and the bytes that only this node has. So the node waits a little. It waits long only with an upload that,
+//! the last time, kept coming back to it, which shows that the others were no better off.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use instep_model::{ChangeId, Payload, SpaceId};
 use instep_wire::{Now, Offered, Record};
@@ -27,11 +30,14 @@ struct Spell {
     /// When it began, unless it is over.
     since: Option<Now>,
     patience: Duration,
+    /// The uploads that get a longer wait, and that wait.
+    kept: BTreeSet<ChangeId>,
+    long_patience: Duration,
     /// When it last held up an upload.
     felt_at: Now,
-    /// When uploads were first turned away in it, and whether one has come back.
+    /// When uploads were first turned away in it, and which have come back.
     turned_away: BTreeMap<ChangeId, Now>,
-    has_seen_return: bool,
+    returned: BTreeSet<ChangeId>,
 }
 
 #[derive(Default)]
@@ -49,7 +55,9 @@ impl Isolation {
         now: Now,
     ) -> bool {
         let Some(spell) = self.feel(ledger, replication, space, now) else { return false };
-        let is_lasting = spell.since.is_some_and(|since| now >= since + spell.patience.max(LEAST_PATIENCE));
+        let is_kept = upload.is_some_and(|upload| spell.kept.contains(&upload));
+        let patience = if is_kept { spell.long_patience } else { spell.patience };
+        let is_lasting = spell.since.is_some_and(|since| now >= since + patience.max(LEAST_PATIENCE));
         upload.filter(|_| is_lasting).inspect(|upload| spell.note_turned_away(*upload, now));
         is_lasting
     }
@@ -92,7 +100,7 @@ impl Isolation {
 impl Spell {
     fn note_turned_away(&mut self, upload: ChangeId, now: Now) {
         if let Some(first) = self.turned_away.get(&upload) {
-            self.has_seen_return |= now >= *first + ROUND_OF_OWNERS;
+            self.returned.extend((now >= *first + ROUND_OF_OWNERS).then_some(upload));
         } else if self.turned_away.len() < WATCHED {
             self.turned_away.insert(upload, now);
         }
@@ -100,12 +108,14 @@ impl Spell {
 
     fn end(&mut self, now: Now) {
         let twice = 2 * now.saturating_sub(self.since.take().unwrap_or(now));
-        let were_others_better = !std::mem::take(&mut self.turned_away).is_empty();
-        self.patience = match std::mem::take(&mut self.has_seen_return) {
-            true => twice.min(MOST_PATIENCE),
-            false if were_others_better => twice.min(BLINK_PATIENCE),
-            false => twice.min(BLINK_PATIENCE).max(self.patience),
-        };
+        let blink = twice.min(BLINK_PATIENCE);
+        self.patience = if self.turned_away.is_empty() { self.patience.max(blink) } else { blink };
+        self.kept.retain(|upload| !self.turned_away.contains_key(upload));
+        self.turned_away.clear();
+        if !self.returned.is_empty() {
+            self.kept = std::mem::take(&mut self.returned);
+            self.long_patience = twice.min(MOST_PATIENCE);
+        }
     }
 }
 

@@ -34,6 +34,8 @@ const ORPHANS: usize = 1024;
 const PAUSES: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(600));
 /// The longest while a co-owner that has to be asked is away.
 const PAUSE_FOR_CO_OWNER: Duration = Duration::from_secs(4);
+/// A clean stop makes a pledge at once, when the third may not yet have noticed that their link has ended.
+const LONG_ABSENCE: Duration = Duration::from_secs(90);
 /// How long the co-owners have for their part.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -88,9 +90,16 @@ pub(crate) struct Claims<'a> {
 }
 
 /// The co-owners that may count on this node's copy of a payload.
-fn co_owners(ledger: &Ledger, replication: &Replication, key: &PayloadKey) -> impl Iterator<Item = NodeIndex> + use<> {
+fn co_owners(
+    ledger: &Ledger,
+    replication: &Replication,
+    key: &PayloadKey,
+    now: Now,
+) -> impl Iterator<Item = NodeIndex> + use<> {
     let (me, place) = (ledger.me(), ledger.place(key.space));
-    let absent = ledger.pledges.left_out(me, place.owners()).filter(|it| replication.links().link_to(*it).is_none());
+    let links = replication.links();
+    let is_long_gone = |peer: &NodeIndex| links.link_to(*peer).is_none() && links.absence(*peer, now) >= LONG_ABSENCE;
+    let absent = ledger.pledges.left_out(me, place.owners()).filter(is_long_gone);
     place.owners().into_iter().filter(move |owner| *owner != me && Some(*owner) != absent)
 }
 
@@ -132,7 +141,7 @@ impl Payloads {
             },
             Step::Asking { until, .. } if now >= until => Step::Idle,
             Step::Asking { links, unanswered, round, until } => match round {
-                Some(round) if self.has_read_co_owners(ledger, replication, &links, round) && !ready.is_held() => {
+                Some(round) if self.has_read_co_owners(ledger, replication, &links, round, now) && !ready.is_held() => {
                     self.give_up_orphans(log, ledger, replication, claims)
                 }
                 None if unanswered.is_empty() => {
@@ -188,7 +197,7 @@ impl Payloads {
         suspects.retain(|key| !self.fetcher.is_batch_under_way(key));
         // A word that it is held must not follow the question.
         suspects.retain(|key| !self.holds.contains_key(key));
-        let (co_owners, count) = (|key: &PayloadKey| co_owners(ledger, replication, key), suspects.len());
+        let (co_owners, count) = (|key: &PayloadKey| co_owners(ledger, replication, key, now), suspects.len());
         suspects.retain(|key| co_owners(key).all(|it| replication.links().link_to(it).is_some()));
         if suspects.len() < count {
             self.orphans.pause = self.orphans.pause.min(PAUSE_FOR_CO_OWNER);
@@ -210,6 +219,7 @@ impl Payloads {
         replication: &Replication,
         links: &BTreeMap<NodeIndex, ConnId>,
         round: Round,
+        now: Now,
     ) -> bool {
         let is_read = |peer: NodeIndex| {
             replication.links().followers.get(&(peer, Lane::Kept)).is_some_and(|follower| {
@@ -218,7 +228,7 @@ impl Payloads {
                     && follower.pong.as_ref().is_some_and(|pong| pong.number >= round)
             })
         };
-        self.orphans.suspects.iter().flat_map(|key| co_owners(ledger, replication, key)).all(is_read)
+        self.orphans.suspects.iter().flat_map(|key| co_owners(ledger, replication, key, now)).all(is_read)
     }
 
     fn give_up_orphans(&mut self, log: &Log, ledger: &Ledger, replication: &Replication, claims: Claims<'_>) -> Step {

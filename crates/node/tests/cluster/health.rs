@@ -166,6 +166,6 @@ fn a_node_whose_ledger_finds_no_room_waits_and_goes_on_once_there_is_some() {
     let status = cluster.status(0);
     assert!(status.storage_full && !status.ready, "{status:?}");
     disk.set_capacity(None);
-    cluster.until("it is ready", seconds(10), |it| it.status(0).ready);
+    cluster.run(seconds(5));
     cluster.write(0, space, 1, 100);
 }

@@ -109,9 +109,31 @@ fn an_upload_leaves_an_owner_that_is_cut_off_for_the_second_time_in_a_minute() {
 }
 
 #[test]
-#[should_panic(expected = "bytes went up for 7000000")]
 fn an_upload_leaves_an_owner_that_is_cut_off_just_after_all_owners_were_apart() {
     upload_twice_at_a_cut_off_owner(true);
+}
+
+/// An open bug: see journal/bugs/an-upload-stays-with-an-owner-that-is-cut-off-again.md.
+#[test]
+#[should_panic(expected = "the upload has stayed")]
+fn so_does_one_that_was_under_way_then() {
+    let mut depot = Depot::new(2);
+    let (crew, world) = (depot.crew, &mut depot.world);
+    let owners = world.owners(crew.space);
+    world.set_link(crew, link(2000));
+    let change = world.try_create(crew, "order", Some(7_000_000)).unwrap().change;
+    world.run_for(secs(2));
+    for at in 0..2 {
+        world.separate(owners[at], &owners[at + 1..]);
+    }
+    world.run_for(secs(17));
+    world.heal();
+    world.run_for(secs(10));
+    let taker = *owners.iter().max_by_key(|owner| world.node(**owner).status().counters.offered).unwrap();
+    let before = world.traffic(crew).bytes_up;
+    world.separate(taker, &Vec::from_iter(owners.into_iter().filter(|owner| *owner != taker)));
+    world.wait_until("it is saved", secs(100), |world| world.is_saved(change));
+    assert!(world.traffic(crew).bytes_up - before < 7_000_000, "the upload has stayed");
 }
 
 fn upload_twice_at_a_cut_off_owner(are_all_apart_at_first: bool) {

@@ -23,6 +23,8 @@ const STAGES: [Stage; 5] = [Stage::Before, Stage::Copying, Stage::Sealed, Stage:
 enum Flaw {
     /// A node withdraws a change that it has not seen sealed, without a vote.
     WithdrawalIsNotChosen,
+    /// A sealed change is withdrawn if no node but two new owners, which may be dead, knows of a write since.
+    WithdrawalFollowsTheSeal,
     /// The seal ends only the links among the new owners.
     LeaversStayLinked,
     /// Only the seal ends links.
@@ -191,6 +193,10 @@ impl Rule {
         let is_done = |id| OTHER.has(id) || world.done & 1 << id != 0;
         match stage {
             Stage::Copying if self.has(Flaw::WithdrawalIsNotChosen) && world.chosen.is_none() => Some(Stage::Withdrawn),
+            Stage::Sealed if self.has(Flaw::WithdrawalFollowsTheSeal) => {
+                let mut living = self.ids().filter(|id| !self.watched.new[1..].contains(id));
+                living.all(|id| !world.node(id).has_write).then_some(Stage::Withdrawn)
+            }
             Stage::Sealed if self.has(Flaw::DoneAreCountedTogether) && world.done != 0 => Some(Stage::Ended),
             _ => self.change.next(stage, world.chosen, is_done),
         }
@@ -388,6 +394,8 @@ fn each_part_of_the_rule_for_moves_is_needed() {
         let counterexample = (1..=2).find_map(|newcomers| first_failure(rule(newcomers)).1);
         println!("{flaw:?}: {}", counterexample.unwrap_or_else(|| panic!("{flaw:?} does no harm")));
     }
+    let rule = Rule { scope: Scope::FinalLogs, ..Rule::new(2, Some(0), Some(WithdrawalFollowsTheSeal)) };
+    println!("WithdrawalFollowsTheSeal: {}", first_failure(rule).1.expect("it does harm"));
     let rule = Rule { scope: Scope::OneReader, ..Rule::new(2, None, Some(StayersLogIsUnproven)) };
     assert!(first_failure(rule).1.is_some());
 }
