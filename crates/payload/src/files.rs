@@ -14,7 +14,7 @@ use instep_disk::{Disk, File, folder_of};
 use instep_model::{ChunkHash, SpaceId, TreeId, TypeName, chunk_count, chunk_hash, large_payload_hash, limits};
 use instep_wire::{PayloadKey, PayloadMessage, PayloadPart, RequestId};
 
-use crate::{Lease, Reader, Writer, leases::Leases, reserve::Reserve};
+use crate::{Lease, Reader, Writer, leases::Leases, reserve::Reserves};
 
 const DRAFTS: &str = "payloads/drafts";
 /// How many damaged payloads are remembered until [`Files::take_damaged`]. Others are found by not being held.
@@ -28,8 +28,7 @@ pub(crate) const HASH_BYTES: u64 = size_of::<ChunkHash>() as u64;
 pub struct Files {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) leases: Arc<Leases>,
-    pub(crate) reserve: Arc<Reserve>,
-    pub(crate) packing_reserve: Arc<Reserve>,
+    pub(crate) reserves: Arc<Reserves>,
     state: Arc<Mutex<State>>,
     /// On a device, what tells this opening from others.
     opening: Option<u64>,
@@ -161,8 +160,7 @@ impl Files {
         Ok(Self {
             disk,
             leases: Arc::default(),
-            reserve: Arc::new(Reserve::of(0)),
-            packing_reserve: Arc::new(Reserve::for_packing(0)),
+            reserves: Arc::new(Reserves::of(0)),
             state: Arc::default(),
             opening: None,
             keeps_damaged: false,
@@ -184,27 +182,23 @@ impl Files {
 
     /// Has payloads leave so many `bytes` to other writes, even under a quota that shows only when a write fails.
     pub fn with_reserve(self, bytes: u64) -> Self {
-        Self {
-            reserve: Arc::new(Reserve::of(bytes)),
-            packing_reserve: Arc::new(Reserve::for_packing(bytes / 2)),
-            ..self
-        }
+        Self { reserves: Arc::new(Reserves::of(bytes)), ..self }
     }
 
     /// Frees those bytes, since such a write has failed. No further payload is kept until they can be set aside again.
     pub fn release_reserve(&self) {
-        self.reserve.release(&*self.disk);
+        self.reserves.first.release(&*self.disk);
     }
 
     /// The same for a disk that is known to be full. Returns how much that frees.
     pub fn give_up_reserve(&self) -> u64 {
-        self.reserve.give_up(&*self.disk)
+        self.reserves.first.give_up(&*self.disk)
     }
 
     /// Makes the reserve, if that is missing and leaves enough room. It is slow.
     pub fn keep_reserve(&self) {
         // Nothing depends on it.
-        _ = self.reserve.ensure(&*self.disk);
+        _ = self.reserves.first.ensure(&*self.disk);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -281,7 +275,7 @@ impl Files {
 
     /// Gives fsynced files their payloads' names, durably, with one sync for each folder.
     pub(crate) fn publish(&self, files: &[(String, &PayloadKey)]) -> io::Result<()> {
-        self.reserve.ensure(&*self.disk)?;
+        self.reserves.first.ensure(&*self.disk)?;
         let leases = Vec::from_iter(files.iter().map(|(_, key)| Lease::take(self, (*key).clone())));
         let paths: Vec<_> = files.iter().map(|(_, key)| path(key)).collect();
         self.state().unsynced_names.extend_from_slice(&paths);

@@ -34,15 +34,20 @@ pub(crate) struct Reserve {
     making: Mutex<u64>,
 }
 
-impl Reserve {
+#[derive(Debug)]
+pub(crate) struct Reserves {
+    pub first: Reserve,
+    packing: Reserve,
+}
+
+impl Reserves {
     pub fn of(bytes: u64) -> Self {
-        Self { path: PATH, bytes, ..Self::default() }
+        let reserve = |path, bytes| Reserve { path, bytes, ..Reserve::default() };
+        Self { first: reserve(PATH, bytes), packing: reserve(PACKING_PATH, bytes / 2) }
     }
+}
 
-    pub fn for_packing(bytes: u64) -> Self {
-        Self { path: PACKING_PATH, bytes, ..Self::default() }
-    }
-
+impl Reserve {
     /// Whether the disk has so much room by its own word that only a quota can make a write fail.
     pub fn is_of_use(&self, disk: &dyn Disk) -> bool {
         self.bytes > 0 && disk.room().spare_bytes() >= LEAST_SPARE_FACTOR * self.bytes
@@ -112,12 +117,12 @@ impl crate::Files {
     /// Makes the reserve `extra_bytes` longer than usual, if it is there and that leaves enough room. It is slow.
     pub fn extend_reserve(&self, extra_bytes: u64) {
         // Nothing depends on it.
-        _ = self.reserve.extend(&*self.disk, extra_bytes);
+        _ = self.reserves.first.extend(&*self.disk, extra_bytes);
     }
 
     /// Makes the second reserve, with at least `bytes` if that leaves enough room. It is slow.
     pub fn keep_packing_reserve(&self, bytes: u64) {
-        let (reserve, disk) = (&self.packing_reserve, &*self.disk);
+        let (reserve, disk) = (&self.reserves.packing, &*self.disk);
         let extra_bytes = bytes.saturating_sub(reserve.bytes).next_multiple_of(BLOCK_BYTES as u64);
         // Nothing depends on it.
         _ = reserve.ensure(disk).and_then(|()| reserve.extend(disk, extra_bytes));
@@ -125,6 +130,6 @@ impl crate::Files {
 
     /// Returns how much that frees.
     pub fn give_up_packing_reserve(&self) -> u64 {
-        self.packing_reserve.give_up(&*self.disk)
+        self.reserves.packing.give_up(&*self.disk)
     }
 }
