@@ -435,7 +435,7 @@ impl World {
             Event::Barrier { space } => self.check_fetches(Tablet { host, space }),
             Event::Refused { space, change, .. } => {
                 // Its lost parent can have come back, and put it in the outbox again, before the sync's end is durable.
-                if self.record.cluster_restored {
+                if self.record.is_restored() {
                     self.release_syncs_from(Tablet { host, space }, &[change]);
                 }
                 self.note_refused(change);

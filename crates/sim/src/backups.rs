@@ -36,10 +36,10 @@ pub fn back_up(stage: &mut dyn Stage, dest: &SimDisk, options: &BackupOptions) -
     let world = stage.world();
     let held = world.changes_in_backup(dest);
     let done = outcome?;
-    for id in world.record.saved[..saved_before].iter().filter(|_| !world.record.cluster_restored) {
+    for id in world.record.saved[..saved_before].iter().filter(|id| !world.record.may_be_lost(**id)) {
         let written = &world.record.changes[id];
         if !done.failed.contains_key(&written.author.space) {
-            let is_covered = held.contains(id) || world.deletion_of(*id).is_some_and(|it| held.contains(&it));
+            let is_covered = held.contains(id) || world.deletions_of(*id).any(|it| held.contains(&it));
             assert!(is_covered, "the backup lacks {id:?}, which was saved before it began");
         }
     }
@@ -102,14 +102,12 @@ impl World {
         for id in &held {
             let written = &self.record.changes[id];
             // Devices bring back only the types that they hold.
-            let batch = written.batch.filter(|_| !self.record.cluster_restored);
+            let batch = written.batch.filter(|_| !self.record.may_be_lost(*id));
             let batch = batch.and_then(|first| self.record.batches.get(&first));
             let parents = written.parents.iter().filter(|parent| **parent != written.tree.as_change());
             let is_covered = |id: &ChangeId| {
                 let tree = self.record.changes[id].tree;
-                held.contains(id)
-                    || self.record.is_erased(tree)
-                    || self.record.cutoff_of(tree).is_some_and(|it| held.contains(&it))
+                held.contains(id) || self.record.is_erased(tree) || self.deletions_of(*id).any(|it| held.contains(&it))
             };
             let lacking = parents.chain(batch.into_iter().flatten()).find(|other| !is_covered(other));
             assert_eq!(lacking, None, "the backup has {id:?} without its parent, or the rest of its batch");
@@ -119,8 +117,7 @@ impl World {
 
     /// Puts every node's snapshot back, and starts it as if nothing had happened.
     pub fn roll_back_cluster(&mut self, snapshots: &[SimDisk]) {
-        self.record.cluster_restored = true;
-        self.record.resubscribed.clear();
+        self.record.note_restore();
         for (node, snapshot) in self.nodes.clone().into_iter().zip(snapshots) {
             self.restore(node, snapshot, false);
         }
@@ -141,8 +138,8 @@ impl World {
             self.crash(*node, Crash::PowerLoss);
             self.machines[node.0].retired = true;
         }
-        self.record.cluster_restored = true;
-        self.record.resubscribed.clear();
+        self.record.note_restore();
+        self.record.has_old_nodes = !survivors.is_empty();
         let nodes = (0..count).map(|_| self.add_node_machine()).collect();
         let known = self.maps.iter().map(|map| map.version).max().unwrap_or(0);
         let map = ClusterMap::grouped(&self.admin, nodes).and_then(|first| first.begin_era(&self.admin, known, 0));

@@ -88,17 +88,14 @@ impl World {
     }
 
     fn check_batches(&self, host: Host, space: SpaceId, heads: impl Fn(TreeId) -> Heads) {
-        // Devices bring back what they hold of a restored cluster's changes, which may be a part.
-        if self.record.cluster_restored {
-            return;
-        }
         let mut histories = BTreeMap::new();
         for (first, batch) in &self.record.batches {
             let mut is_shown = |id: &ChangeId| {
                 let tree = self.record.changes[id].tree;
                 histories.entry(tree).or_insert_with(|| self.record.history(tree, &heads(tree))).contains(id)
             };
-            if self.record.changes[first].author.space == space {
+            // Devices bring back what they hold of a restored cluster's changes, which may be a part.
+            if self.record.changes[first].author.space == space && !self.record.may_be_lost(*first) {
                 let shows_purge =
                     |tree: TreeId| self.record.erased.contains(&tree) && heads(tree).has(&tree.erased_head());
                 let is_live =

@@ -32,7 +32,8 @@ impl World {
 
     pub(crate) fn has_record(&self, change: ChangeId, host: Host) -> bool {
         let Some(signature) = self.record.changes[&change].signature else { return false };
-        let is_in_use = |path: &str| !["payloads/", SET_APART, "store/log/draft"].iter().any(|it| path.starts_with(it));
+        let is_in_use =
+            |path: &str| !["cache/", "payloads/", SET_APART, "store/log/draft"].iter().any(|it| path.starts_with(it));
         let (reach, signature) = (signature.0.len() - 1, memmem::Finder::new(&signature.0));
         // A record can span two segments. Files come in the order of their names, so each follows the one that it continues.
         let (mut seam, mut continuation) = (Vec::new(), None);
@@ -57,7 +58,7 @@ impl World {
     /// A saved change is on two nodes' disks, or on one while the one lost disk is being made up for. So is its large
     /// payload, which travels ahead of it and may have found another second node.
     pub(crate) fn check_two_copies(&self, change: ChangeId, why: std::fmt::Arguments<'_>) {
-        if self.record.cluster_restored {
+        if self.record.may_be_lost(change) {
             return;
         }
         let parts =
@@ -106,7 +107,7 @@ impl World {
     /// Two copies are not enough while a note stands: its pledger can lose its disk, and be whole again by the holder alone.
     fn check_note_holders_have(&self, change: ChangeId, witness: Host) {
         let space = self.record.changes[&change].author.space;
-        let is_sound = |node: &&Host| self.record.lossy_node != Some(**node) && !self.record.cluster_restored;
+        let is_sound = |node: &&Host| self.record.lossy_node != Some(**node) && !self.record.may_be_lost(change);
         for &holder in self.nodes.iter().filter(is_sound) {
             assert!(
                 !self.try_node(holder).is_some_and(|it| it.report().holds_note(space))
@@ -120,7 +121,9 @@ impl World {
     }
 
     pub(crate) fn check_refusal(&self, change: ChangeId, why: Refusal, node: Host) {
-        let allowed = self.record.was_always_allowed(&self.record.changes[&change]) && !self.record.cluster_restored;
+        let written = &self.record.changes[&change];
+        let allowed = self.record.was_always_allowed(written) || self.record.is_allowed_now(written);
+        let allowed = allowed && !self.record.may_be_lost(change);
         let allowed = allowed && !(why == Refusal::Named && self.is_named_under_retention(change));
         assert!(!allowed, "{} refused the valid {change:?}: {why:?}", self.name(node));
     }
@@ -174,10 +177,10 @@ impl World {
         let status = self.replica(tablet).status(tablet.space, self.clock(tablet));
         let Some(status) = self.tolerate(tablet, "tell its status", status) else { return };
         let (name, corrupted) = (self.name(tablet), self.machines[tablet.host.0].corrupted);
-        if status.in_step && self.record.cluster_restored && self.record.resubscribed.contains(&tablet) && !corrupted {
+        if status.in_step && self.record.is_restored() && self.record.resubscribed.contains(&tablet) && !corrupted {
             self.check_cluster_has_heads(tablet, &entries);
         }
-        if self.record.cluster_restored || (corrupted && !status.index_complete) {
+        if corrupted && !status.index_complete {
             return;
         }
         let count = |state| entries.iter().filter(|entry| entry.state == state).count() as u64;
@@ -192,9 +195,10 @@ impl World {
         let listed: BTreeSet<_> = entries.iter().map(|entry| entry.id).collect();
         let app = &self.apps[&tablet];
         let older = self.record.saved[..app.saved_at_join].iter().filter(|_| status.index_complete);
-        let expected = older.map(|id| self.record.changes[id].tree);
+        let expected = older.filter(|id| !self.record.may_be_lost(**id)).map(|id| self.record.changes[id].tree);
         // An object goes with the last of its changes.
-        let is_taken_back = |id: &ChangeId| self.may_take_back(tablet, *id) && self.is_in_doubt(*id);
+        let is_taken_back =
+            |id: &ChangeId| self.record.may_be_lost(*id) || self.may_take_back(tablet, *id) && self.is_in_doubt(*id);
         let seen =
             app.seen.iter().filter(|(_, seen)| !corrupted && !seen.iter().all(is_taken_back)).map(|(tree, _)| *tree);
         let may_forget = corrupted || self.machines[tablet.host.0].has_been_limited;
@@ -205,7 +209,9 @@ impl World {
         if !corrupted {
             self.check_waits_for_verdicts(tablet);
         }
-        for (id, _) in self.record.owed().filter(|(_, change)| change.author == tablet && !corrupted) {
+        for (id, _) in
+            self.record.owed().filter(|(_, change)| change.author == tablet && !self.may_have_lost_writes(tablet.host))
+        {
             let state = self.replica(tablet).save_state(tablet.space, *id);
             assert!(
                 !matches!(state, Ok(SaveState::Saved | SaveState::Unknown)),
@@ -314,11 +320,11 @@ impl World {
     fn check_never_backwards(&mut self, tablet: Tablet, entry: &Entry, mut known: BTreeSet<ChangeId>) {
         let Some(app) = self.apps.get(&tablet) else { return };
         let machine = &self.machines[tablet.host.0];
-        let is_lost = |id: &&ChangeId| !self.may_take_back(tablet, **id);
+        let is_lost = |id: &&ChangeId| !self.may_take_back(tablet, **id) && !self.record.may_be_lost(**id);
         let lost = app.seen.get(&entry.id).and_then(|seen| seen.difference(&known).find(is_lost));
-        let excused = machine.corrupted || self.record.cluster_restored;
+        let excused = machine.corrupted;
         assert!(lost.is_none() || excused, "{} moved backwards, from {lost:?} to {entry:?}", machine.name);
-        let ahead = entry.held_heads.iter().find(|head| !known.contains(head));
+        let ahead = entry.held_heads.iter().find(|head| !known.contains(head) && !self.record.may_lack_support(**head));
         assert!(ahead.is_none() || excused, "{} holds {ahead:?}, which is beyond the heads of {entry:?}", machine.name);
         known.retain(|id| self.must_stay(tablet, *id));
         let app = self.apps.get_mut(&tablet).expect("it was there above");
@@ -372,7 +378,7 @@ impl World {
     /// The tablet has the heads, or else the selected content, of the first `count` changes that were saved.
     pub(crate) fn check_has_saved(&self, tablet: Tablet, count: usize, content: bool) {
         let selection = self.apps[&tablet].selection();
-        let is_sound = !self.machines[tablet.host.0].corrupted && !self.record.cluster_restored;
+        let is_sound = !self.machines[tablet.host.0].corrupted;
         for (id, tree) in self.record.trees.iter().filter(|(id, _)| self.is_object_of(tablet, **id)) {
             if is_sound && !content {
                 self.check_has_expired(tablet, *id, count);
@@ -385,7 +391,7 @@ impl World {
 
     /// [`World::check_has_saved`], for one object.
     pub(crate) fn check_object_has_saved(&self, tablet: Tablet, object: TreeId, count: usize, content: bool) {
-        if count == 0 || self.machines[tablet.host.0].corrupted || self.record.cluster_restored {
+        if count == 0 || self.machines[tablet.host.0].corrupted {
             return;
         }
         let entry = self.replica(tablet).entry(tablet.space, object);
@@ -397,7 +403,9 @@ impl World {
         }
         let heads = entry.as_ref().map(|entry| if content { &*entry.held_heads } else { &*entry.heads });
         let covered = self.record.history(object, heads.unwrap_or_default());
-        let is_due = |id: &&ChangeId| self.record.changes[id].saved.is_some_and(|place| place < count);
+        let is_due = |id: &&ChangeId| {
+            !self.record.may_be_lost(**id) && self.record.changes[id].saved.is_some_and(|place| place < count)
+        };
         let missed = self.record.trees[&object].changes.iter().filter(is_due).find(|id| !covered.contains(id));
         assert!(
             missed.is_none(),

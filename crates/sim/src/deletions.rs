@@ -19,7 +19,7 @@ impl World {
     }
 
     /// All such changes, oldest first.
-    fn deletions_of(&self, change: ChangeId) -> impl Iterator<Item = ChangeId> {
+    pub(crate) fn deletions_of(&self, change: ChangeId) -> impl Iterator<Item = ChangeId> {
         self.record.changes.get(&change).into_iter().flat_map(move |written| {
             let tree = &self.record.trees[&written.tree];
             let purge = self.record.erased.get(&written.tree).map(|tree| tree.erased_head()).filter(|it| *it != change);

@@ -57,16 +57,21 @@ impl World {
         let host = host.into();
         let can_know = |object: &TreeId| {
             let space = self.record.trees[object].space;
-            // A node that says so in its status may keep a copy of a space that has moved away.
-            let is_excused = !self.owners(space).contains(&host)
+            // A former owner on an earlier disk may have the last copy of something, and then says so in its status.
+            let is_excused = self.record.put_back.contains(&host)
+                && !self.owners(space).contains(&host)
                 && self.try_node(host).is_some_and(|node| node.status().former_spaces > 0);
             self.record.is_erased(*object)
                 && !is_excused
                 && (self.nodes.contains(&host) || self.readers(space).contains(&Tablet { host, space }))
         };
         let objects = Vec::from_iter(self.record.erased.iter().copied().filter(can_know));
-        let mut files = self.files_with(self.disk(host), &objects).into_iter();
-        files.find(|path| !self.record.copied_into_caches.contains_key(&(host, path.clone())))
+        let (markers, disk) = (self.markers_of(&objects), self.disk(host).snapshot());
+        self.files_with(&disk, &objects).into_iter().find(|path| {
+            let Some(copied) = self.record.copied_into_caches.get(&(host, path.clone())) else { return true };
+            let bytes = disk.read(path).ok().flatten().unwrap_or_default();
+            markers.iter().any(|it| memmem::find(&bytes, it).is_some() && memmem::find(copied, it).is_none())
+        })
     }
 
     /// Waits until no running machine has such a file.

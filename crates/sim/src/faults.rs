@@ -219,6 +219,24 @@ impl World {
         }
     }
 
+    /// A node whose damage is mended has lost no data, so that another may.
+    pub(crate) fn note_mends(&mut self) {
+        let Some(node) = self.record.lossy_node.filter(|node| self.machines[node.0].corrupted) else { return };
+        if instep_node::verify(self.disk(node).snapshot().shared())
+            .is_ok_and(|it| it.problems.is_empty() && it.notes.is_empty())
+        {
+            self.machines[node.0].corrupted = false;
+            self.note_recovery();
+        }
+    }
+
+    /// Whether damage can have cost a device an unsaved write. One flipped byte cannot, since it keeps them twice.
+    pub(crate) fn may_have_lost_writes(&self, device: Host) -> bool {
+        let machine = &self.machines[device.0];
+        let may_lack_spares = machine.has_been_limited || machine.fails_syncs || machine.has_harmed_copy;
+        machine.corrupted && (!machine.has_one_harmless_flip || may_lack_spares)
+    }
+
     pub(crate) fn check_all_copies(&self, why: std::fmt::Arguments<'_>) {
         if self.options.check_each_step {
             for change in &self.record.saved {
@@ -255,8 +273,9 @@ impl World {
     pub fn restore(&mut self, host: impl Into<Host>, backup: &SimDisk, recover: bool) {
         let host = host.into();
         if self.nodes.contains(&host) {
-            assert!(self.may_lose_data(host) || self.record.cluster_restored, "a second node may not lose its disk");
+            assert!(self.may_lose_data(host) || self.record.is_restored(), "a second node may not lose its disk");
             self.record.lossy_node = Some(host);
+            self.record.put_back.extend((backup.used_bytes() > 0).then_some(host));
             self.catch_changes_in_flight();
         }
         self.crash(host, Crash::PowerLoss);
@@ -291,8 +310,7 @@ impl World {
 
     /// The same for some nodes, from the backups of all.
     pub fn restore_closed_nodes(&mut self, nodes: &[Host], backups: &[SimDisk]) {
-        self.record.cluster_restored = true;
-        self.record.resubscribed.clear();
+        self.record.note_restore();
         let chosen = self.nodes.clone().into_iter().zip(backups).filter(|(node, _)| nodes.contains(node));
         for (node, backup) in chosen {
             self.restore(node, backup, true);
@@ -309,6 +327,7 @@ impl World {
             self.record.lossy_node = Some(host);
         }
         self.machines[host.0].corrupted = true;
+        self.machines[host.0].has_one_harmless_flip = false;
     }
 
     /// Corrupts a random byte on a disk.
@@ -318,7 +337,9 @@ impl World {
         if let Some((path, len)) = files.choose(&mut self.random).filter(|(_, len)| *len > 0) {
             let offset = self.random.random_range(0..*len);
             self.trace(host, format_args!("FLIP byte {offset} of {len} in {path}"));
+            let is_first = !self.machines[host.0].corrupted;
             self.note_corruption(host);
+            self.machines[host.0].has_one_harmless_flip = is_first && !path.contains("payloads/");
             self.disk(host).flip_byte(path, offset);
         }
     }

@@ -45,6 +45,6 @@ pub use keyed::KeyedWrite;
 pub use logs::{Holes, run_log_seed};
 pub use machine::{Host, ServingCost};
 pub use network::Link;
-pub use random::{Outcome, run_map_seed, run_seed, run_zone_seed};
+pub use random::{Outcome, run_map_seed, run_mixed_seed, run_seed, run_zone_seed};
 pub use wiretap::Traffic;
 pub use world::{Options, World, ms, secs};

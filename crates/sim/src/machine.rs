@@ -99,6 +99,8 @@ pub(crate) struct Machine {
     pub(crate) fails_syncs: bool,
     /// Its disk has had a limit, so a commit may have failed.
     pub(crate) has_been_limited: bool,
+    /// All that has corrupted it is one byte, which is not of a large payload.
+    pub(crate) has_one_harmless_flip: bool,
     /// It has left the cluster for good.
     pub(crate) retired: bool,
     pub(crate) last_error: Option<String>,
@@ -137,6 +139,7 @@ impl World {
             has_harmed_copy: false,
             fails_syncs: false,
             has_been_limited: false,
+            has_one_harmless_flip: false,
             retired: false,
             last_error: None,
             last_ledger: LastLedger::default(),

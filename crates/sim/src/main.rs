@@ -15,7 +15,7 @@ use std::{
 };
 
 use clap::Parser;
-use instep_sim::{Holes, Outcome, run_log_seed, run_map_seed, run_seed, run_zone_seed};
+use instep_sim::{Holes, Outcome, run_log_seed, run_map_seed, run_mixed_seed, run_seed, run_zone_seed};
 
 /// Runs instep's nodes and devices under faults made up from seeds, and checks every promise.
 #[derive(Parser)]
@@ -32,6 +32,9 @@ struct Arguments {
     /// Run the family of seeds in which such a cluster changes many nodes at once, and withdraws changes.
     #[arg(long, conflicts_with_all = ["logs", "zones"])]
     maps: bool,
+    /// Run the family of seeds that play retention, erasure, names, changes of role and backups all at once.
+    #[arg(long, conflicts_with_all = ["logs", "zones", "maps"])]
+    mixed: bool,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     first: u64,
@@ -87,6 +90,8 @@ fn run_all(arguments: &Arguments) -> Results {
         (run_zone_seed, "--zones ")
     } else if arguments.maps {
         (run_map_seed, "--maps ")
+    } else if arguments.mixed {
+        (run_mixed_seed, "--mixed ")
     } else {
         (run_seed, "")
     };

@@ -40,6 +40,7 @@ impl World {
             let (commit, mut written) = replica.write(tablet.space, vec![edit], time_ms, now)?;
             with_payload(replica, tablet, commit, written.remove(0))
         });
+        self.record.puts.insert(object);
         self.note_write(tablet, &ty, made).map(Some)
     }
 

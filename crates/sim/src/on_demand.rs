@@ -12,7 +12,7 @@ impl World {
         }
         let is_author = self.record.trees[&entry.id].changes.iter().any(|id| self.record.changes[id].author == tablet);
         // What a tablet brings back to a restored cluster counts as its writes.
-        let may_be_kept = is_author || self.record.cluster_restored;
+        let may_be_kept = is_author || self.record.is_restored();
         self.replica(tablet).has_unsaved(tablet.space, entry.id).is_ok_and(|has_any| has_any)
             || may_be_kept && entry.state != State::Skipped
     }

@@ -83,7 +83,10 @@ impl Operator {
             ToDevice::Verdicts { verdicts, .. } => {
                 for (change, verdict) in verdicts {
                     match verdict {
-                        Verdict::Saved => self.unsaved.retain(|(_, record)| record.change.id() != change),
+                        // A purge is gone if its object has expired meanwhile.
+                        Verdict::Saved | Verdict::Gone => {
+                            self.unsaved.retain(|(_, record)| record.change.id() != change)
+                        }
                         Verdict::Refused(why) => panic!("the admin's change {change:?} was refused: {why:?}"),
                         _ => self.next_attempt_at = self.next_attempt_at.min(now + ms(200)),
                     }
@@ -161,11 +164,6 @@ impl World {
         id
     }
 
-    /// Offers all purges again, as the journal does after a restore.
-    pub fn repeat_erasures(&mut self) {
-        self.instruct_operator(|operator| operator.unsaved.extend_from_slice(&operator.purges));
-    }
-
     /// The operator offers the edit, with the key of `author`.
     fn edit_members_as(&mut self, author: Host, space: SpaceId, edit: MemberEdit) -> ChangeId {
         let id = self.change_members(author, space, Kind::Opaque, edit.payload());
@@ -215,10 +213,10 @@ impl World {
         });
     }
 
-    /// Offers all edits of memberships again, since a restored cluster may lack some.
+    /// Offers all edits of memberships and all purges again, as the journal does after a restore.
     pub fn repeat_member_edits(&mut self) {
         self.instruct_operator(|operator| {
-            operator.unsaved.clone_from(&operator.edits);
+            operator.unsaved = [&operator.edits[..], &operator.purges].concat();
             operator.outdated_attempt = operator.attempt;
         });
     }
@@ -250,7 +248,8 @@ impl World {
         let change = self.change_members(OPERATOR, tablet.space, Kind::Extension, edits[0].payload());
         self.trace(OPERATOR, format_args!("GRANT {change:?} to {tablet:?}: {rights:?}"));
         self.record.roles.entry(tablet).or_default().push((change, Some(Role::Writer)));
-        self.record.limited.insert(tablet);
+        let always = self.record.limited.entry(tablet).or_insert_with(|| rights.types.iter().cloned().collect());
+        always.retain(|ty| rights.types.contains(ty));
         change
     }
 

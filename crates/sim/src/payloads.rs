@@ -29,7 +29,7 @@ impl World {
             let Some(written) = self.record.changes.get_mut(&change).filter(|it| it.awaits_verdict()) else { continue };
             written.has_verdict = true;
             let space = written.author.space;
-            let is_checked = self.options.check_each_step && !self.record.cluster_restored;
+            let is_checked = self.options.check_each_step && !self.record.may_be_lost(change);
             let Some(status) = self.try_node(node).filter(|_| is_checked).map(|node| node.status()) else { continue };
             let oldest = status.map.version - u64::from(status.transition.is_some_and(|step| step.sealed));
             let maps =

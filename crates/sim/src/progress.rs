@@ -35,7 +35,8 @@ impl World {
         let pairs = [(a, b), (b, c), (a, c)];
         let is_free = |node: Host| {
             let status = self.node(node).status();
-            pairs.into_iter().all(is_pair) || status.waits.is_empty() && !status.recovering
+            let is_open = status.closure.losses().next().is_none() && !(self.record.is_restored() && status.has_loss);
+            is_open && (pairs.into_iter().all(is_pair) || status.waits.is_empty() && !status.recovering)
         };
         let serves = |(a, b): (Host, Host)| {
             is_pair((a, b))
@@ -48,7 +49,7 @@ impl World {
             && !self.is_held_by_its_pace(tablet)
             && self.replica(tablet).map().version == self.map().version
             && self.record.roles_of(tablet).iter().all(is_writer)
-            && !self.record.limited.contains(&tablet)
+            && !self.record.limited.contains_key(&tablet)
             && pairs.into_iter().any(serves)
     }
 
@@ -59,7 +60,10 @@ impl World {
     }
 
     fn has_its_writes_saved(&self, tablet: Tablet) -> bool {
-        self.record.owed().all(|(_, change)| change.author != tablet || self.has_expired(change.tree))
+        let is_orphan = |id| self.record.may_lack_support(id) && self.is_decided(id);
+        self.record
+            .owed()
+            .all(|(id, change)| change.author != tablet || self.has_expired(change.tree) || is_orphan(*id))
     }
 
     fn is_in_step(&self, tablet: Tablet) -> bool {
@@ -83,7 +87,7 @@ impl World {
     /// Has each tablet that can be served write, and runs until that is saved and it is in step. No fault ends meanwhile,
     /// but for machines that come back by themselves. Returns how many tablets went on.
     pub fn check_progress(&mut self) -> usize {
-        if self.record.cluster_restored || !self.is_map_in_force() {
+        if !self.is_map_in_force() {
             return 0;
         }
         let mut bound = self.tablets_to_watch();

@@ -18,6 +18,8 @@ pub(crate) struct Written {
     pub(crate) payload: Option<Bytes>,
     /// How many changes were saved when it was made.
     pub(crate) saved_before: usize,
+    /// How often the cluster had been restored then.
+    restores_before: usize,
     /// Its author was told that it is durable, so it has to end up saved or refused.
     pub(crate) required: bool,
     /// Learnt when it is first offered.
@@ -59,8 +61,10 @@ pub(crate) struct Record {
     pub(crate) saved: Vec<ChangeId>,
     /// Each tablet's roles, oldest first, with the membership changes that gave them.
     pub(crate) roles: BTreeMap<Tablet, Vec<(ChangeId, Option<Role>)>>,
-    /// The tablets that have had a grant by type.
-    pub(crate) limited: BTreeSet<Tablet>,
+    /// The tablets that have had a grant by type, with the types that all such grants have let them write.
+    pub(crate) limited: BTreeMap<Tablet, BTreeSet<TypeName>>,
+    /// The named objects that have been put.
+    pub(crate) puts: BTreeSet<TreeId>,
     /// The changes with which the operator has deleted spaces.
     pub(crate) deletions: BTreeMap<SpaceId, ChangeId>,
     /// The trees that it has begun to erase.
@@ -76,8 +80,12 @@ pub(crate) struct Record {
     pub(crate) values: BTreeMap<Vec<ChangeId>, (bool, instep_model::Json)>,
     /// The one node that has lost data and is not yet known to have it back.
     pub(crate) lossy_node: Option<Host>,
-    /// The whole cluster went back to a backup, so "saved" promises nothing about what came after it.
-    pub(crate) cluster_restored: bool,
+    /// How often the whole cluster has gone back to a backup.
+    restores: usize,
+    /// Nodes from before a rebuild may not have heard of it, and so may still save and answer.
+    pub(crate) has_old_nodes: bool,
+    /// The nodes that have been put back on an earlier disk.
+    pub(crate) put_back: BTreeSet<Host>,
     /// The changes whose authors have been told that their refusal is final, and have not retried them since.
     pub(crate) refused: BTreeSet<ChangeId>,
     /// The tablets that have subscribed since the last such restore.
@@ -103,6 +111,7 @@ impl Record {
                 parents,
                 payload,
                 saved_before,
+                restores_before: self.restores - usize::from(self.has_old_nodes),
                 required,
                 signature,
                 forbidden_at,
@@ -195,8 +204,57 @@ impl Record {
     pub(crate) fn was_always_allowed(&self, change: &Written) -> bool {
         let roles = self.roles_of(change.author);
         roles.iter().all(|(_, role)| *role >= Some(Role::Writer))
-            && !self.limited.contains(&change.author)
-            && roles.first().and_then(|(id, _)| self.changes[id].saved).is_some_and(|place| place < change.saved_before)
+            && self.is_within_limits(change)
+            && roles.first().is_some_and(|(grant, _)| self.follows(change, *grant))
+    }
+
+    /// Whether the tablet's last grant allows `change`, and was saved before that was made.
+    pub(crate) fn is_allowed_now(&self, change: &Written) -> bool {
+        let last = self.roles_of(change.author).last();
+        last.is_some_and(|(grant, role)| *role >= Some(Role::Writer) && self.follows(change, *grant))
+            && self.is_within_limits(change)
+    }
+
+    fn follows(&self, change: &Written, earlier: ChangeId) -> bool {
+        self.changes[&earlier].saved.is_some_and(|place| place < change.saved_before)
+    }
+
+    /// Whether no grant by type can stand in the way of a change, or of anything else that its author has written.
+    fn is_within_limits(&self, change: &Written) -> bool {
+        self.limited.get(&change.author).is_none_or(|types| {
+            let is_free = |written: &Written| types.contains(&self.trees[&written.tree].ty.plain());
+            // A first put stands alone, so its refusal takes nothing with it.
+            let is_lone_put = |it: &Written| it.batch.is_none() && self.puts.contains(&it.tree);
+            let mut own = self.changes.values().filter(|written| written.author == change.author);
+            is_free(change) && own.all(|written| is_free(written) || is_lone_put(written))
+        })
+    }
+
+    /// Notes that the whole cluster goes back to a backup.
+    pub(crate) fn note_restore(&mut self) {
+        self.restores += 1;
+        self.resubscribed.clear();
+    }
+
+    pub(crate) fn is_restored(&self) -> bool {
+        self.restores > 0
+    }
+
+    /// Whether the cluster has been restored since a change was made. Every promise holds again for later ones.
+    pub(crate) fn may_be_lost(&self, change: ChangeId) -> bool {
+        self.changes[&change].restores_before < self.restores
+    }
+
+    /// Whether a change may be lost, or goes with one that may: as its descendant, or through a batch.
+    pub(crate) fn may_lack_support(&self, change: ChangeId) -> bool {
+        let (mut met, mut next) = (BTreeSet::new(), vec![change]);
+        while let Some(id) = next.pop() {
+            if let Some(written) = self.changes.get(&id).filter(|_| met.insert(id)) {
+                next.extend(written.parents.iter());
+                next.extend(written.batch.and_then(|first| self.batches.get(&first)).into_iter().flatten());
+            }
+        }
+        met.into_iter().any(|id| self.may_be_lost(id))
     }
 
     /// Stops requiring a device's unsaved writes, because its disk has lost them.

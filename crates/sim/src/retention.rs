@@ -119,15 +119,15 @@ impl World {
     /// Waits until no owner has a byte of an object that has expired.
     #[track_caller]
     pub fn wait_until_expired_are_freed(&mut self) {
-        let cutoffs = self.record.cutoffs.iter().filter(|_| !self.record.cluster_restored);
-        for space in BTreeSet::from_iter(cutoffs.map(|cutoff| cutoff.space)) {
+        for space in BTreeSet::from_iter(self.record.cutoffs.iter().map(|cutoff| cutoff.space)) {
             self.wait_until_freed(&self.owners(space), space);
         }
     }
 
     /// A tablet lacks an object whose cutoff is among the first `count` changes that were saved.
     pub(crate) fn check_has_expired(&self, tablet: Tablet, object: TreeId, count: usize) {
-        let place = self.record.cutoff_of(object).and_then(|cutoff| self.record.changes[&cutoff].saved);
+        let cutoff = self.record.cutoff_of(object).filter(|cutoff| !self.record.may_be_lost(*cutoff));
+        let place = cutoff.and_then(|cutoff| self.record.changes[&cutoff].saved);
         assert!(
             place.is_none_or(|place| place >= count) || self.heads(tablet, object).is_empty(),
             "{} shows {object:?}, which had expired before a sync that has ended",

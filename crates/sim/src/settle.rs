@@ -82,7 +82,7 @@ impl World {
             let status = self.try_replica(tablet.host).map(|replica| replica.status(tablet.space, self.clock(*tablet)));
             self.is_on_thin_link(tablet.host) && matches!(status, Some(Ok(status)) if status.unsaved > 0)
         };
-        self.record.cluster_restored && self.apps.keys().any(is_uploading)
+        self.record.is_restored() && self.apps.keys().any(is_uploading)
     }
 
     /// What the slowest thin link takes for the heads that its device lacks, and for the round trips of finding them.
@@ -179,12 +179,13 @@ impl World {
     pub(crate) fn is_decided(&self, id: ChangeId) -> bool {
         let change = &self.record.changes[&id];
         let Tablet { host, space } = change.author;
-        let corrupted = self.machines[host.0].corrupted;
+        let corrupted = self.may_have_lost_writes(host);
         match self.try_replica(host).map(|device| device.save_state(space, id)) {
             _ if change.saved.is_some() => true,
+            None if host == OPERATOR => self.deletions_of(id).any(|deletion| self.is_saved(deletion)),
             Some(Ok(SaveState::Refused(why))) => {
                 let deserved = corrupted
-                    || self.record.cluster_restored
+                    || self.record.may_lack_support(id)
                     || !self.record.was_always_allowed(change)
                     || self.is_named_under_retention(id)
                     || self.deletion_of(id).is_some();
@@ -192,6 +193,7 @@ impl World {
                 true
             }
             None | Some(Ok(SaveState::Unsaved)) => false,
+            Some(Err(_)) if self.machines[host.0].corrupted => true,
             Some(_) => corrupted,
         }
     }
@@ -247,16 +249,17 @@ impl World {
             }
         }
         let mut expected: Index = indexes.first().map(|(_, index)| Clone::clone(index)).expect("one node is sound");
-        if !self.record.cluster_restored {
+        if !self.record.is_restored() {
             let trees = self.record.trees.iter().filter(|(_, tree)| tree.space == space);
             expected = trees.map(|(id, tree)| (*id, (tree.ty.clone(), self.record.saved_heads(*id)))).collect();
             expected.retain(|_, (_, heads)| !heads.is_empty());
         }
         expected.retain(|_, (ty, _)| ty.is_members() || !self.record.deletions.contains_key(&space));
         // After a restore it is the nodes' members that say which cutoffs are left.
-        let is_restored = self.record.cluster_restored;
+        let is_restored = self.record.is_restored();
         expected
             .retain(|id, _| if is_restored { !self.has_dropped(indexes[0].0, *id) } else { !self.has_expired(*id) });
+        self.check_has_all_since_restore(space, &expected);
         for (node, index) in &indexes {
             self.check_index(*node, index, &expected);
             assert_eq!(self.node(*node).space(space).map(|status| status.digest), Some(digest_of(&expected)));
@@ -267,6 +270,22 @@ impl World {
             let entries = self.list(tablet).expect("all damage is mended by now");
             let index = entries.into_iter().map(|entry| (entry.id, (entry.period, entry.heads))).collect();
             self.check_index(tablet.host, &index, &expected);
+        }
+    }
+
+    /// The index covers each live change that was made since the last restore, and two owners have that.
+    fn check_has_all_since_restore(&self, space: SpaceId, index: &Index) {
+        let is_due = |id: &&ChangeId| !self.record.may_be_lost(**id) && self.deletion_of(**id).is_none();
+        for (id, tree) in self.record.trees.iter().filter(|(_, tree)| tree.space == space) {
+            let covered = self.record.history(*id, index.get(id).map_or(&[], |(_, heads)| heads));
+            for change in tree.changes.iter().filter(is_due).filter(|change| self.is_saved(**change)) {
+                assert!(
+                    covered.contains(change) || self.record.cutoff_of(*id).is_some(),
+                    "the saved {change:?} is lost"
+                );
+                let is_kept = !self.options.check_each_step || self.has_two_copies(*change);
+                assert!(is_kept, "at rest, the saved {change:?} is not on two owners");
+            }
         }
     }
 

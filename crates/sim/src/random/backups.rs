@@ -113,6 +113,7 @@ impl Run {
         self.world.wait_until("the old nodes have left", secs(30), |world| {
             survivors.iter().all(|node| world.try_node(*node).is_some_and(|node| node.status().removed))
         });
+        self.world.record.has_old_nodes = false;
         self.world.settle();
     }
 }

@@ -7,7 +7,7 @@ impl Run {
     /// Plays it all, from a world at rest to another.
     pub(super) fn delete_among_faults(&mut self) {
         self.faults.retain(|(fault, _)| *fault != Fault::RestoredCluster);
-        if self.world.record.cluster_restored {
+        if self.world.record.is_restored() {
             return;
         }
         self.count(format_args!("DeletedSpace"));

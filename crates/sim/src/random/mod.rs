@@ -8,6 +8,7 @@ mod behind;
 mod deletions;
 mod erasure;
 mod maps;
+mod mixed;
 mod names;
 mod payloads;
 mod pledged;
@@ -23,12 +24,12 @@ mod zones;
 use std::{collections::BTreeMap, fmt::Debug, time::Duration};
 
 use instep_disk::SimDisk;
-use instep_model::Role;
+use instep_model::{ChangeId, Role};
 use instep_wire::Now;
 use rand::{Rng, seq::IndexedRandom};
 
 use self::strikes::FAULTS;
-pub use self::{maps::run_map_seed, zones::run_zone_seed};
+pub use self::{maps::run_map_seed, mixed::run_mixed_seed, zones::run_zone_seed};
 pub(crate) use self::{strikes::Fault, work::TYPES};
 use crate::{
     Holes, Host, Link, Options, Tablet, World,
@@ -69,12 +70,16 @@ pub(crate) struct Run {
     pub(crate) faults: Vec<(Fault, u32)>,
     large_payloads: bool,
     has_retention: bool,
+    /// Tablets may select sign-offs.
+    is_mixed: bool,
     /// How many more times a tablet may make enough objects at once for pages and range comparisons.
     bursts: u32,
     /// How many times longer the pauses are, so that a long link gets something done between faults.
     stretch: u32,
     undos: Vec<(Now, Undo)>,
     pub(crate) backups: BTreeMap<Host, SimDisk>,
+    /// The unsaved writes that were durable when those were taken.
+    owed_in_backups: Vec<ChangeId>,
     cluster_backup: Vec<SimDisk>,
     struck: BTreeMap<String, u64>,
     went_on: usize,
@@ -168,14 +173,7 @@ fn play(mut run: Run, seed: u64) -> Outcome {
             }
         }
         let struck: u64 = run.struck.values().sum();
-        if run.chance(fault_percent) {
-            run.strike()
-        } else {
-            run.work()
-        }
-        if run.chance(fault_percent / 2) {
-            run.strike_at_next_save()
-        }
+        run.take_turn(fault_percent);
         if run.struck.values().sum::<u64>() > struck && run.chance(check_percent) {
             run.went_on += run.world.check_progress();
             if dwells > 0 && run.chance(30) {
@@ -257,10 +255,12 @@ impl Run {
             faults,
             large_payloads,
             has_retention: false,
+            is_mixed: false,
             bursts,
             stretch: 1,
             undos,
             backups,
+            owed_in_backups: Vec::new(),
             cluster_backup,
             struck,
             went_on,
@@ -352,6 +352,17 @@ impl Run {
             self.count(format_args!("ThinLink"));
         }
         self.stretch = self.pick(&[1, 3, 6]);
+    }
+
+    fn take_turn(&mut self, fault_percent: u32) {
+        if self.chance(fault_percent) {
+            self.strike()
+        } else {
+            self.work()
+        }
+        if self.chance(fault_percent / 2) {
+            self.strike_at_next_save()
+        }
     }
 
     pub(crate) fn pass_time(&mut self) {

@@ -2,7 +2,7 @@
 //!
 //! Other seeds change roles too, but their apps leave the refused list alone.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use instep_model::{ChangeId, Role};
 use instep_replica::SaveState;
@@ -58,7 +58,7 @@ impl Run {
     pub(super) fn refuse_and_retry(&mut self) {
         let tablet = self.pick(&self.tablets.clone());
         self.keep_roles_and_refusals();
-        if self.world.record.cluster_restored {
+        if self.world.record.is_restored() {
             return;
         }
         self.count(format_args!("RefusalAndRetry"));
@@ -107,11 +107,14 @@ impl Run {
         self.faults.retain(|(fault, _)| !is_unfit(*fault));
     }
 
-    pub(super) fn rest(&mut self) {
+    /// Returns how long the digests took to agree.
+    pub(super) fn rest(&mut self) -> Duration {
         for (_, undo) in self.undos.drain(..) {
             undo(&mut self.world);
         }
-        self.world.settle();
+        let took = self.world.settle();
+        self.world.note_mends();
+        took
     }
 
     pub(super) fn give_role(&mut self, tablet: Tablet, role: Option<Role>) {

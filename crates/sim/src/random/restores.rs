@@ -66,7 +66,7 @@ impl World {
 
 impl Run {
     pub(super) fn may_lose_the_cluster(&self) -> bool {
-        !self.world.record.cluster_restored && self.world.machines.iter().all(|it| !it.corrupted && !it.has_bad_sectors)
+        !self.world.record.is_restored() && self.world.machines.iter().all(|it| !it.corrupted && !it.has_bad_sectors)
     }
 
     /// Plays it all, from a world at rest to another.
@@ -148,8 +148,7 @@ impl Run {
             world.machines[node.0].retired = true;
         }
         world.maps.push(world.maps[last.map].clone());
-        world.record.cluster_restored = true;
-        world.record.resubscribed.clear();
+        world.record.note_restore();
         let mut freeing = Freeing::new();
         let latest = self.pick(&self.world.nodes_in_map());
         for node in self.world.nodes_in_map() {

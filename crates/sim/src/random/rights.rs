@@ -20,7 +20,7 @@ impl Run {
     /// is allowed, and does not go with anything that is not.
     pub(super) fn limit_rights(&mut self) {
         self.keep_roles_and_refusals();
-        if self.world.record.cluster_restored {
+        if self.world.record.is_restored() {
             return;
         }
         self.count(format_args!("RightsByType"));

@@ -1,6 +1,7 @@
 //! The faults of a random run, and how each is dealt.
 
 mod device_files;
+mod lone_records;
 
 use std::collections::BTreeSet;
 
@@ -49,6 +50,8 @@ pub(crate) enum Fault {
     /// Only in the seeds that dwell on changes of map.
     LargeMapChange,
     Withdrawal,
+    /// Only in the mixed seeds.
+    LoneRecord,
 }
 
 /// Each fault, the percentage of seeds that have it, and its weight among the faults of such a seed.
@@ -262,7 +265,8 @@ impl Run {
             }
             Fault::LossBesideAbsence if !self.lose_beside_absence(tablet) => return,
             Fault::RestartBesideThird if !self.restart_beside_the_third(tablet) => return,
-            Fault::LossBesideAbsence | Fault::RestartBesideThird => {}
+            Fault::LoneRecord if !self.crash_with_a_lone_record(tablet) => return,
+            Fault::LossBesideAbsence | Fault::RestartBesideThird | Fault::LoneRecord => {}
             Fault::RestoredCluster if self.cluster_backup.is_empty() => {
                 return self.cluster_backup = self.world.back_up_cluster();
             }
@@ -290,10 +294,15 @@ impl Run {
                 let host = if fault == Fault::RestoredNode { node } else { tablet.host };
                 let Some(backup) = self.backups.get(&host) else {
                     let hosts = nodes.into_iter().chain(self.tablets.iter().map(|tablet| tablet.host));
+                    self.owed_in_backups = self.world.record.owed().map(|(id, _)| *id).collect();
                     return self.backups.extend(hosts.map(|host| (host, self.world.disk(host).snapshot())));
                 };
                 let has_flag = self.world.random.random_ratio(1, 4);
+                let owed = Vec::from_iter(self.world.record.owed().map(|(id, _)| *id));
                 self.world.restore(host, backup, has_flag);
+                for id in owed.into_iter().filter(|id| self.owed_in_backups.contains(id)) {
+                    self.world.record.changes.entry(id).and_modify(|change| change.required = true);
+                }
                 self.world.crash_for(host, how, downtime);
             }
             Fault::CorruptNode if self.world.options.shipment_bytes.is_some() && self.world.random.random_bool(0.5) => {

@@ -4,7 +4,7 @@ use instep_model::{Heads, Selection, TreeId};
 use instep_replica::{Pace, Target};
 use rand::{Rng, seq::IteratorRandom};
 
-use super::Run;
+use super::{Run, names::SIGN_OFF};
 use crate::{
     Tablet,
     app::{Body, Chosen, type_name},
@@ -126,7 +126,8 @@ impl Run {
     }
 
     pub(super) fn select(&mut self, tablet: Tablet) {
-        let types = TYPES.into_iter().filter(|_| self.chance(65)).map(type_name).collect();
+        let named = self.is_mixed.then_some(SIGN_OFF);
+        let types = TYPES.into_iter().chain(named).filter(|_| self.chance(65)).map(type_name).collect();
         let types = if self.chance(15) { Selection::All } else { types };
         let on_demand = TYPES.into_iter().map(type_name).filter(|ty| !types.contains(ty) && self.chance(60)).collect();
         drop(self.world.try_choose(tablet, Chosen { types, on_demand }));

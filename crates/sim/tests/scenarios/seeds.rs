@@ -1,6 +1,6 @@
 //! The fixed set of random runs.
 
-use instep_sim::{Holes, run_log_seed, run_map_seed, run_seed, run_zone_seed};
+use instep_sim::{Holes, run_log_seed, run_map_seed, run_mixed_seed, run_seed, run_zone_seed};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -56,6 +56,19 @@ fn the_first_seeds_that_dwell_on_changes_of_map_keep_every_promise() {
         withdrawals += outcome.faults.get("Withdrawal").unwrap_or(&0);
     }
     assert!(changes >= 4 && withdrawals >= 2, "{changes} changes, {withdrawals} withdrawals");
+}
+
+#[test]
+fn the_first_seeds_that_mix_all_features_keep_every_promise() {
+    let mut counts = [("Cutoff", 0), ("Erasure", 0), ("Put", 0), ("LoneRecord", 0), ("Backup", 0)];
+    for seed in 0..16 {
+        println!("to replay: cargo run --release -p instep-sim -- --mixed --first {seed} --trace");
+        let outcome = run_mixed_seed(seed, false);
+        for (what, count) in &mut counts {
+            *count += outcome.faults.get(*what).unwrap_or(&0);
+        }
+    }
+    assert!(counts.iter().all(|(_, count)| *count >= 5), "a feature has become rare: {counts:?}");
 }
 
 /// Any change to the protocol alters a seed's course, so these no longer meet the faults that they once found. They are
