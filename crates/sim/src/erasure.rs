@@ -57,8 +57,8 @@ impl World {
         let host = host.into();
         let can_know = |object: &TreeId| {
             let space = self.record.trees[object].space;
-            // A former owner on an earlier disk may have the last copy of something, and then says so in its status.
-            let is_excused = self.record.put_back.contains(&host)
+            // A former owner may have the last copy of what a restored cluster has lost, and then says so in its status.
+            let is_excused = self.record.is_restored()
                 && !self.owners(space).contains(&host)
                 && self.try_node(host).is_some_and(|node| node.status().former_spaces > 0);
             self.record.is_erased(*object)
@@ -95,6 +95,11 @@ impl World {
                 self.describe()
             );
             self.run_for(secs(3));
+            for node in self.nodes_in_map() {
+                if self.is_up(node) {
+                    self.tell_of_owners(node);
+                }
+            }
         }
     }
 }

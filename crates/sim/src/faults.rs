@@ -275,7 +275,6 @@ impl World {
         if self.nodes.contains(&host) {
             assert!(self.may_lose_data(host) || self.record.is_restored(), "a second node may not lose its disk");
             self.record.lossy_node = Some(host);
-            self.record.put_back.extend((backup.used_bytes() > 0).then_some(host));
             self.catch_changes_in_flight();
         }
         self.crash(host, Crash::PowerLoss);

@@ -84,8 +84,6 @@ pub(crate) struct Record {
     restores: usize,
     /// Nodes from before a rebuild may not have heard of it, and so may still save and answer.
     pub(crate) has_old_nodes: bool,
-    /// The nodes that have been put back on an earlier disk.
-    pub(crate) put_back: BTreeSet<Host>,
     /// The changes whose authors have been told that their refusal is final, and have not retried them since.
     pub(crate) refused: BTreeSet<ChangeId>,
     /// The tablets that have subscribed since the last such restore.
