@@ -12,6 +12,8 @@
 So a tokenizer of our own wraps it, which takes `unsafe`. It does not strip every combining mark, since the vowel signs of Hindi and the voicing marks of Japanese tell words apart.
 The first version only spared those marks from being stripped, and its test had no Hindi. `unicode61` still ended a word at each, so that "दिन" and "दान" were the same two words. A model testing SQL noticed. They are now part of a word. Thai is left as it is: it has no spaces, so whole words would be whole sentences.
 
-**Test.** `an_index_changes_no_result`, `a_search_ignores_the_accents_of_every_script…` and `a_search_finds_the_words_in_lists_and_objects…`, and the cases `an_index_turns_the_lists_in_a_report_into_text` and `search_misses_the_word_after_a_line_break_in_a_list`.
+A model testing the clients then found that `12.50` and a SIM's 20 digits were not found as written, since SQLite makes floats of them. Its `->` keeps a number's text, but using that for each element of a list would take quadratic time. So a function of our own collects the texts and numbers. Words now go through upper case, so that "STRASSE" finds "Straße".
+
+**Test.** `a_search_finds_a_number_as_it_was_written`, `an_index_changes_no_result`, `a_search_ignores_the_accents_of_every_script…` and `a_search_finds_the_words_in_lists_and_objects…`, and the cases `an_index_turns_the_lists_in_a_report_into_text` and `search_misses_the_word_after_a_line_break_in_a_list`.
 
 **Cost.** The first query after the upgrade takes as long as making its tables.

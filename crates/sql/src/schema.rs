@@ -3,12 +3,15 @@
 use instep_device::{Error, Result};
 use instep_model::TypeName;
 
-use crate::{Table, connection::tokenize_option};
+use crate::{
+    Table,
+    connection::{SEARCHED, tokenize_option},
+};
 
 /// The most indexes of a table, and the most fields of an index or a search.
 const MOST: usize = 16;
 /// It changes with these statements, so that the tables of another release are made afresh.
-pub(crate) const VERSION: u32 = 3;
+pub(crate) const VERSION: u32 = 4;
 
 pub(crate) fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
@@ -93,12 +96,7 @@ pub(crate) fn create_indexes(ty: &TypeName, definition: &Table) -> Vec<String> {
 
 /// A list or an object is searched by what it holds. Its JSON text has escapes, and the names of its fields.
 fn searched_text(row: &str, field: &str) -> String {
-    let path = path(field);
-    format!(
-        "CASE WHEN json_type({row}.value, {path}) IN ('array', 'object')
-         THEN (SELECT group_concat(atom, ' ') FROM json_tree({row}.value, {path}) WHERE type IN ('text', 'integer', 'real'))
-         ELSE {row}.value->>{path} END"
-    )
+    format!("{SEARCHED}({row}.value->{})", path(field))
 }
 
 fn create_search(ty: &TypeName, fields: &[String]) -> [String; 5] {

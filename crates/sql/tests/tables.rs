@@ -414,6 +414,22 @@ fn a_search_finds_the_words_in_lists_and_objects_and_nothing_of_their_json() {
 }
 
 #[test]
+fn a_search_finds_a_number_as_it_was_written() {
+    let (_cluster, tablet) = start();
+    for number in ["89440000000000000012", "12.50", "0.00001"] {
+        for title in [number.to_owned(), format!("[{{\"no\": {number}}}]")] {
+            let patch = format!(r#"{{"title": {title}}}"#);
+            tablet.space.create("order", Content::json(&patch)).unwrap();
+        }
+        assert_eq!(
+            tablet.rows(&format!("SELECT count(*) FROM order_search('\"{number}\"')")),
+            json!([[2]]),
+            "{number}"
+        );
+    }
+}
+
+#[test]
 fn a_database_whose_schema_makes_no_sense_is_made_again() {
     let (_cluster, mut tablet) = start();
     tablet.device.close().unwrap();
@@ -535,6 +551,9 @@ fn a_search_ignores_the_accents_of_every_script_and_keeps_other_marks() {
         ("ᾠδή", "ωδη"),
         ("Орёл", "орел"),
         ("Łódź", "lodz"),
+        ("Straße", "STRASSE"),
+        ("Iğdır", "igdir"),
+        ("ხიდი", "ᲮᲘᲓᲘ"),
         ("Tromsø", "tromso"),
         ("جِسْر", "جسر"),
         ("גֶּשֶׁר", "גשר"),

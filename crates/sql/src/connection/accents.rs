@@ -21,9 +21,10 @@ fn is_accent(character: char) -> bool {
     MARKS.iter().any(|marks| marks.contains(&character)) && is_combining_mark(character)
 }
 
-/// A word in lower case, without its accents.
+/// A word in lower case, without its accents. The way through upper case also joins "ß" with "ss".
 pub(super) fn removed_from(word: &str) -> String {
-    word.nfd().filter(|character| !is_accent(*character)).map(without_stroke).nfc().collect()
+    let letters = word.nfd().filter(|character| !is_accent(*character));
+    letters.flat_map(char::to_uppercase).flat_map(char::to_lowercase).map(without_stroke).nfc().collect()
 }
 
 /// Unicode does not take these apart.
@@ -31,7 +32,6 @@ fn without_stroke(letter: char) -> char {
     match letter {
         'đ' => 'd',
         'ħ' => 'h',
-        'ı' => 'i',
         'ł' => 'l',
         'ø' => 'o',
         'ŧ' => 't',

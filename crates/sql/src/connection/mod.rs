@@ -4,6 +4,7 @@
 
 mod accents;
 mod checksums;
+mod searched;
 mod tokenizer;
 mod vfs;
 mod workplace;
@@ -12,15 +13,19 @@ use std::path::Path;
 
 use rusqlite::{Connection, FileControl, OpenFlags, Result};
 
-pub(crate) use self::{tokenizer::tokenize_option, workplace::working_in};
+pub(crate) use self::{searched::FUNCTION as SEARCHED, tokenizer::tokenize_option, workplace::working_in};
 
 pub(crate) fn open(file: &Path, flags: OpenFlags) -> Result<Connection> {
     let flags = flags | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    tokenizer::add_to(Connection::open_with_flags_and_vfs(file, flags, vfs::registered())?)
+    with_search(Connection::open_with_flags_and_vfs(file, flags, vfs::registered())?)
 }
 
 pub(crate) fn open_in_memory() -> Result<Connection> {
-    tokenizer::add_to(Connection::open_in_memory()?)
+    with_search(Connection::open_in_memory()?)
+}
+
+fn with_search(connection: Connection) -> Result<Connection> {
+    tokenizer::add_to(searched::add_to(connection)?)
 }
 
 /// Gives the pages of a database that is still empty the size and the spare bytes that their checksums need.
