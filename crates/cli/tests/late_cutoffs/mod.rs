@@ -94,6 +94,9 @@ fn a_revocation_behind_a_cutoff_that_may_not_come_back_is_signed_afresh() {
     shell.run("cluster open c");
     let is_member = || shell.run(&format!("space members north {ACCESS}")).contains(&thief);
     assert!(is_member());
+    enrol(&shell, "ben", "north");
+    put(&shell, "ben", b"a later note, which the cutoff would reach");
+    sync(&shell, "ben");
     wait_for("the revocation to be signed afresh", || {
         shell.command("sync --device ada --timeout 3s").output().unwrap();
         shell.command("cluster status c").output().unwrap();
@@ -103,7 +106,7 @@ fn a_revocation_behind_a_cutoff_that_may_not_come_back_is_signed_afresh() {
     shell.command("cluster status c").output().unwrap();
     shell.run("cluster open c");
     assert_eq!(shell.json(&format!("space retain north {ACCESS}")), json!([]));
-    assert_eq!(shell.json(&format!("space list {ACCESS}"))[0]["objects"], 1);
+    assert_eq!(shell.json(&format!("space list {ACCESS}"))[0]["objects"], 2);
 }
 
 #[test]
