@@ -29,8 +29,3 @@ A co-owner can tell the two apart only by something that A said to it after the 
 What old nodes confirm is like any write after the last backup. It stays in their folders, which `cluster restore` reads, and its device brings it to the new cluster.
 That now includes [on-demand photos](bugs/restore-lacks-on-demand-photos.md), and writes [beyond the grant or under a name](bugs/saved-sign-off-gives-way-after-a-restore.md) that the new cluster has since decided otherwise, because the proofs of superseded nodes count.
 It does not include the writes of a device that the new cluster has revoked. There the revocation has to win, and only the old folders have them.
-
-## An erasure's time
-
-`restore --until` cannot tell whether a space's own admin erased an object just before that time or just after. A purge bears no time, so that its id follows from its object, and nodes log none.
-Between two runs of `repair` or of the backup, both stories leave the same bytes everywhere. Counting it from the earlier run would keep the operator from undoing a mistake, so it counts from the later one, and is listed. A fix needs a time in the nodes' logs.

@@ -16,10 +16,11 @@
 **What a tester found.** A node that had missed a run dated photos too early, and another node's word then freed them. A date now counts with another node only once that has raised it to its own. Being 1 MiB short freed all copies, and copies that took half of the disk kept out a large write. They now take a fifth at most, and only the excess goes.
 A node on an empty disk knew of no backup until the next run, so a device that had only ever saved there kept nothing. Its peers now tell it.
 
-At first any other heads in a new epoch sent the writes back. A record of clients then showed an old edit as a head beside its descendant. So a lost edit now stays away if others have edited its object since the restore.
+At first any other heads in a new epoch sent the writes back. A record of clients then showed an old edit as a head beside its descendant. For a time a lost edit then stayed away if its object had other heads, and a tester lost one beside an edit that the backup had.
+Now the device asks the node where the edit and its parents lie, whenever those heads move. It offers the edit once they cover the parents and not the edit. That costs a round trip for each such move.
 
 **Cost.** In a cluster with backups, a photo's disk is freed at the first save after the next run, and no longer within a second. A short disk, narrowing, erasure and expiry free it at once.
 
-**What is left.** Nothing is kept on a short disk, beyond 8 GiB, by a device of 0.9.0, or for copies of nodes' folders alone. A node that misses the beginning of a run and hears of its end lets a device free what was saved during it.
+**What is left.** Nothing is kept on a short disk, beyond 8 GiB, by a device of 0.9.0, or for copies of nodes' folders alone.
 
 **Test.** `on_demand::a_photo_that_no_backup_has…` and `such_a_photo_leaves_the_disk…` in the simulator, and the case `a_restore_loses_a_saved_photo…`.

@@ -17,10 +17,12 @@
 
 **What a tester found.** The first version refused a backup that had run during an expiry, and both timers fire on the hour. A cutoff that the backup's own rule allows, and a space's deletion, now get five minutes. The journal dated cutoffs by another clock than backups. And removing the journal's last file freed its number, so a restore could remove a new erasure in its place.
 
+A space's deletion was dated by the operator's clock, and one that was 20 s slow made a restore refuse an ordinary backup. It goes by the nodes' too.
+
 Another tester then rescued a space within those minutes, and lost it again. So a source with a later change in the deletion's reach gets none.
 
-**Cost.** A restore reads its sources once more. A device's fast clock can make a node's folder seem to have outlived a deletion. A backup whose first run was killed can be refused beside an older one. Give only the older one.
+**Cost.** A restore reads the objects of its spaces once more. At first it read those of all spaces, and a tester had it fail for damage in one that was not chosen. A backup whose first run was killed can be refused beside an older one. Give only the older one.
 
-**What is left.** A node's folder tells only when its cluster was last opened, so one from after an unnoticed rollback shows that it has outlived a cutoff only by the times of its changes. Devices' clocks set those, so they do not count against another source's cutoff. Nothing shows it for a backup that has both the cutoff and what followed its loss; all its runs since have failed, and said so.
+**What is left.** A node's folder tells only when its cluster was last opened, so one from after an unnoticed rollback shows that it has outlived a cutoff only by the times of its changes. Devices' clocks set those, so they count only [if its log does not clear it](../dating-by-logs.md). Nothing shows it for a backup that has both the cutoff and what followed its loss; all its runs since have failed, and said so.
 
 **Test.** The cases `restoring_a_folder_…`, `a_restore_deletes_all_that_was_saved_since_a_lost_rule…`, `a_restore_deletes_objects_that_a_rollback…` and `a_restore_deletes_what_was_saved_while_it_asked`.

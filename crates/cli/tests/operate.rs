@@ -9,6 +9,7 @@ mod reshaping;
 mod restoring;
 mod retention;
 mod slips;
+mod timelines;
 mod zones_and_cuts;
 
 use std::fs;

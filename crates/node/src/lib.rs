@@ -56,7 +56,7 @@ mod verify;
 pub use backup::NodeFolder;
 pub use driver::{Config, DialId, Error, Output, WallClock};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats, StoredRuns};
-pub use ledger::{COPIES as LEDGER_FILES, Closure, LossId, RestoreMark};
+pub use ledger::{COPIES as LEDGER_FILES, Closure, LogHistory, LossId, RestoreMark};
 pub use links::{LAZY_TICK, TICK};
 pub use node::Node;
 pub use protocol::incoming::{Incoming, Sides, decode, decode_in, is_piece};

@@ -373,6 +373,10 @@ pub enum AdminRequest {
     PastLosses,
     /// Says that nothing in these closed spaces was saved after those times. Answered by [`AdminReply::Status`].
     RestoredAsOf(BTreeMap<SpaceId, u64>),
+    /// Answered by [`AdminReply::LogHistory`].
+    LogHistory,
+    /// Answered by [`AdminReply::DeletionAges`].
+    DeletionAges(SpaceId),
 }
 
 /// The answer, in `ToDevice::Admin`.
@@ -401,6 +405,10 @@ pub enum AdminReply {
     GrantsInDoubt(std::collections::BTreeSet<DeviceId>),
     /// The losses that the node knows to have been opened, and the starts on empty disks that it knows of.
     PastLosses(std::collections::BTreeSet<LossId>),
+    /// Where the node's log has come from.
+    LogHistory(crate::LogHistory),
+    /// How many milliseconds ago the node has learnt of the latest erasures in a space and, under `None`, of its deletion.
+    DeletionAges(Vec<(Option<instep_model::TreeId>, u64)>),
 }
 
 impl AdminRequest {

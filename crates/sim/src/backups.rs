@@ -46,8 +46,19 @@ pub fn back_up(stage: &mut dyn Stage, dest: &SimDisk, options: &BackupOptions) -
     Ok(done)
 }
 
-/// Tells all nodes of a run of the backup, as the command does before it and after it.
-pub fn tell_of_run(world: &mut World, time_ms: u64, is_complete: bool) {
+/// Tells all nodes that a run of the backup begins, as the command does. Returns its time.
+pub fn begin_run(world: &mut World) -> u64 {
+    let time_ms = world.time_ms(world.nodes[0]);
+    tell_of_run(world, time_ms, false);
+    time_ms
+}
+
+/// Tells them that the run of this time has succeeded.
+pub fn end_run(world: &mut World, time_ms: u64) {
+    tell_of_run(world, time_ms, true);
+}
+
+fn tell_of_run(world: &mut World, time_ms: u64, is_complete: bool) {
     let nodes = world.map().nodes.clone();
     let mut command = Command::start(world);
     for node in nodes {
@@ -82,7 +93,7 @@ pub fn restore_until(stage: &mut dyn Stage, sources: &[&SimDisk], until_ms: u64)
         source.end_at(until_ms);
         Ok(source)
     };
-    Plan::read(sources.iter().map(open).collect::<Result<_>>()?, admin)?
+    Plan::read(sources.iter().map(open).collect::<Result<_>>()?, admin, &BTreeSet::new())?
         .restore(&mut Command::start(stage), &mut |_| ())
 }
 

@@ -38,7 +38,7 @@ mod wiretap;
 mod world;
 
 pub use app::Tablet;
-pub use backups::{back_up, back_up_and_prune, back_up_unchecked, restore, restore_until, tell_of_run};
+pub use backups::{back_up, back_up_and_prune, back_up_unchecked, begin_run, end_run, restore, restore_until};
 pub use command::{Meanwhile, Stage};
 pub use faults::Crash;
 pub use keyed::KeyedWrite;

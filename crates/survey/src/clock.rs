@@ -57,6 +57,17 @@ impl ClusterClock {
         })
     }
 
+    /// The nodes' time whatever this machine's clock shows, for dating what is done anyway. Without two answers it is that clock's.
+    pub async fn read_unchecked(client: &Client) -> Self {
+        let (own, mut starts_ms) = Self::ask_nodes(client).await;
+        // It breaks a tie.
+        if starts_ms.len().is_multiple_of(2) {
+            starts_ms.push(own.start_ms);
+        }
+        starts_ms.sort_unstable();
+        if starts_ms.len() > 1 { Self { start_ms: starts_ms[starts_ms.len() / 2], ..own } } else { own }
+    }
+
     /// This machine's clock, and the time by each node's when that was read.
     async fn ask_nodes(client: &Client) -> (Self, Vec<u64>) {
         let map = client.map();

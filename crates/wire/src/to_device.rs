@@ -282,7 +282,7 @@ impl ToDevice {
 /// The latest runs of a cluster's backup, each named by its time. A run has all that was saved while an earlier one was the latest.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupRuns {
-    /// The last to begin.
+    /// The last to begin. In a verdict it is no earlier than the time by the node's clock.
     pub begun_ms: u64,
     /// The last to succeed, or 0.
     pub completed_ms: u64,

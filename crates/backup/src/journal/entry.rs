@@ -1,6 +1,7 @@
 //! What the journal says. An entry keeps the intent, since the signed edits may lose their parents.
 
 use instep_model::{ChangeId, DeviceId, Grant, RetentionRule, Role, Root, SpaceId, TreeId, TypeName, TypeRights};
+use instep_wire::Position;
 use serde::{Deserialize, Serialize};
 
 /// What one command has done in one space.
@@ -16,16 +17,43 @@ pub struct Entry {
     pub intent: Intent,
     /// The edits that have done it. A cluster that has them all needs no repeat.
     pub changes: Vec<ChangeId>,
+    /// For a cutoff or the deletion of a space: how far the owners' logs had got, in each of their last boots.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "logs")]
+    pub logs: Vec<Position>,
 }
 
 /// No name hashes to it.
 pub(super) const ALL_SPACES: SpaceId = SpaceId([0; 32]);
 
+/// Each position is an array of three numbers.
+mod logs {
+    use instep_wire::{BootId, Position};
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(logs: &[Position], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(logs.iter().map(|it| (it.node, it.boot.0, it.offset)))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Position>, D::Error> {
+        let position = |(node, boot, offset)| Position { node, boot: BootId(boot), offset };
+        Ok(Vec::deserialize(deserializer)?.into_iter().map(position).collect())
+    }
+}
+
 impl Entry {
+    /// One that tells nothing of the owners' logs.
+    pub fn new(space: SpaceId, name: &str, time_ms: u64, intent: Intent, changes: Vec<ChangeId>) -> Self {
+        Self { space, name: name.into(), time_ms, intent, changes, logs: Vec::new() }
+    }
+
+    /// Whether a log that has this `end` is known to have nothing from after the entry.
+    pub fn follows(&self, end: &Position) -> bool {
+        self.logs.iter().any(|it| it.node == end.node && it.boot == end.boot && it.offset >= end.offset)
+    }
+
     /// Revokes `devices` in every space that has no later entry for them, whether or not the cluster has that space yet.
     pub fn revoking_everywhere(devices: Vec<DeviceId>, time_ms: u64) -> Self {
-        let intent = Intent::limit(devices, None);
-        Self { space: ALL_SPACES, name: String::new(), time_ms, intent, changes: Vec::new() }
+        Self::new(ALL_SPACES, "", time_ms, Intent::limit(devices, None), Vec::new())
     }
 }
 

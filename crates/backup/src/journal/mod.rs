@@ -74,21 +74,24 @@ impl Journal {
         }
     }
 
-    /// The files of the cutoffs that a space with these `members` had lost while their periods were alive. Devices may have
-    /// saved in their periods since, so they must never be repeated.
+    /// The files of the cutoffs that a space with these `members` lacks, and `has_outlived`. Devices may have saved in their
+    /// periods since, so they must never be repeated.
     pub fn outlived_cutoffs(
         &self,
         space: SpaceId,
         members: &Members,
-        alive_ms: impl Fn(&TypeName, u64) -> u64,
+        has_outlived: impl Fn(&Entry) -> bool,
     ) -> Vec<u64> {
         let is_outlived = |Filed { entry, .. }: &&Filed| match &entry.intent {
-            Intent::CutOff { ty, end_ms } => {
-                entry.time_ms < alive_ms(ty, *end_ms) && !members.has_expired(&ty.in_period(*end_ms))
-            }
+            Intent::CutOff { ty, end_ms } => !members.has_expired(&ty.in_period(*end_ms)) && has_outlived(entry),
             _ => false,
         };
         self.of(space).iter().filter(is_outlived).map(|filed| filed.file).collect()
+    }
+
+    /// A space's own entries, even those that count no longer.
+    pub fn entries_of(&self, space: SpaceId) -> impl Iterator<Item = &Entry> {
+        self.of(space).iter().map(|filed| &filed.entry)
     }
 
     /// The time of the latest entry, or `None` if the folder has no journal.
@@ -187,9 +190,9 @@ impl Journal {
         self.deletion(space).is_some()
     }
 
-    /// When that was done.
-    pub fn deleted_ms(&self, space: SpaceId) -> Option<u64> {
-        self.deletion(space).map(|filed| filed.entry.time_ms)
+    /// The entry that says so, with the number of its file.
+    pub fn deletion_of(&self, space: SpaceId) -> Option<(&Entry, u64)> {
+        self.deletion(space).map(|filed| (&filed.entry, filed.file))
     }
 
     fn erasures(&self, space: SpaceId) -> BTreeMap<TreeId, (&Root, &Filed)> {

@@ -10,7 +10,7 @@ const WRITER: Grant = Grant::Role(Role::Writer);
 
 /// Its one edit is named for its time.
 fn entry(time: u8, intent: Intent) -> Entry {
-    Entry { space: SPACE, name: "north".into(), time_ms: time.into(), intent, changes: vec![ChangeId([time; 32])] }
+    Entry::new(SPACE, "north", time.into(), intent, vec![ChangeId([time; 32])])
 }
 
 fn journal_of(entries: impl IntoIterator<Item = Entry>) -> Journal {

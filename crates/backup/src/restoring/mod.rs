@@ -60,16 +60,17 @@ fn take_block(block: &Block, take: Take<'_>) -> Result<()> {
 
 impl Plan {
     /// Reads the members and purges of all spaces in the sources, which must be of the cluster with this `admin` key.
-    pub fn read(sources: Vec<Source>, admin: DeviceId) -> Result<Self> {
+    /// Of objects it reads only those in the `chosen` spaces, or all if there is none.
+    pub fn read(sources: Vec<Source>, admin: DeviceId, chosen: &BTreeSet<SpaceId>) -> Result<Self> {
         let (mut spaces, mut blocks) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let mut damage = BTreeSet::new();
         let mut versions = BTreeMap::<_, Vec<_>>::new();
         let (mut partial, mut whole) = (BTreeSet::new(), BTreeSet::new());
         for source in &sources {
             let mut own = BTreeMap::new();
-            let is_wanted = |space, _| {
+            let is_wanted = |space, tier| {
                 spaces.entry(space).or_default();
-                true
+                tier != Tier::Objects || chosen.is_empty() || chosen.contains(&space)
             };
             let keep = |block: Block| {
                 let version = own.entry(block.space).or_insert_with(|| Version::new(&source.name, block.space, admin));
@@ -90,7 +91,7 @@ impl Plan {
                 for written_ms in version.written_ms.values_mut().filter(|_| !source.is_folder_of_a_node()) {
                     *written_ms = alive_ms.min(*written_ms);
                 }
-                versions.entry(space).or_default().push(Version { alive_ms, ..version });
+                versions.entry(space).or_default().push(Version { alive_ms, log_end: source.log_end(), ..version });
             }
         }
         let (edits, purges): (Vec<_>, _) = blocks.into_iter().partition(|block| block.tier == Tier::Members);

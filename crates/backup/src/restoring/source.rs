@@ -12,7 +12,7 @@ use instep_node::{
     backup_protocol::{Block, Tier},
 };
 use instep_payload::Files;
-use instep_wire::PayloadKey;
+use instep_wire::{PayloadKey, Position};
 
 use crate::{Archive, Error, Result};
 
@@ -99,6 +99,12 @@ impl Source {
             Kind::Backup { archive, until_ms } => archive.partial_spaces(*until_ms),
             Kind::Node(_) => Ok(BTreeSet::new()),
         }
+    }
+
+    /// [`NodeFolder::log_end`].
+    pub(super) fn log_end(&self) -> Option<Position> {
+        let Kind::Node(folder) = &self.kind else { return None };
+        folder.log_end
     }
 
     /// The node whose folder it is.

@@ -6,8 +6,10 @@
 use std::collections::BTreeMap;
 
 use instep_model::{Deletion, DeviceId, Members, SpaceId, TypeName};
-use instep_wire::Record;
+use instep_wire::{Position, Record};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Entry, Intent};
 
 /// How long a command may take from choosing a deletion's time until that is saved, with the error of its clock.
 const UNDER_WAY_MS: u64 = 300_000;
@@ -23,10 +25,16 @@ pub struct Version {
     pub alive_ms: u64,
     /// The time of the latest change in each period, by its author's clock.
     pub written_ms: BTreeMap<TypeName, u64>,
+    /// For a node's folder, where its log ends.
+    pub log_end: Option<Position>,
     /// When it was deleted.
     pub deleted_ms: Option<u64>,
     /// For each of a source's blocks, a hash of all changes up to its end. A source that has another's last has all of that.
     pub stages: Vec<u64>,
+}
+
+fn is_reached(period: &TypeName, ty: &TypeName, end_ms: u64) -> bool {
+    period.plain() == *ty && period.period_end_ms() <= end_ms
 }
 
 impl Version {
@@ -37,6 +45,7 @@ impl Version {
             members: Members::new(space, admin),
             alive_ms: 0,
             written_ms: BTreeMap::new(),
+            log_end: None,
             deleted_ms: None,
             stages: Vec::new(),
         }
@@ -64,18 +73,31 @@ impl Version {
         }
     }
 
-    /// The latest time at which the periods of a type that end by `end_ms` seem to have been open to writes.
-    pub fn last_sign_ms(&self, ty: &TypeName, end_ms: u64) -> u64 {
-        self.alive_ms.max(self.last_write_ms(ty, end_ms))
+    /// Forgets the times of the changes that are known to be from before an entry's deletion, since their authors' clocks may be fast.
+    pub fn heed(&mut self, entry: &Entry) {
+        if self.log_end.is_some_and(|end| entry.follows(&end)) {
+            self.written_ms.retain(|period, _| match &entry.intent {
+                Intent::CutOff { ty, end_ms } => !is_reached(period, ty, *end_ms),
+                intent => *intent != Intent::DeleteSpace,
+            });
+        }
+    }
+
+    /// Whether it seems to have been open to writes, after an entry's deletion and within its reach.
+    pub fn has_outlived(&self, entry: &Entry) -> bool {
+        match &entry.intent {
+            Intent::CutOff { ty, end_ms } => entry.time_ms < self.alive_ms.max(self.last_write_ms(ty, *end_ms)),
+            _ => self.has_outlived_deletion(entry.time_ms),
+        }
     }
 
     fn last_write_ms(&self, ty: &TypeName, end_ms: u64) -> u64 {
-        let reached = self.written_ms.iter().filter(|(it, _)| it.plain() == *ty && it.period_end_ms() <= end_ms);
+        let reached = self.written_ms.iter().filter(|(period, _)| is_reached(period, ty, end_ms));
         reached.map(|(_, time_ms)| *time_ms).max().unwrap_or(0)
     }
 
     /// Whether it has gone on after a deletion of the space at this time.
-    pub fn has_outlived_deletion(&self, time_ms: u64) -> bool {
+    fn has_outlived_deletion(&self, time_ms: u64) -> bool {
         self.is_well_after(time_ms) || self.written_ms.values().any(|written_ms| *written_ms > time_ms)
     }
 
@@ -95,10 +117,8 @@ impl Version {
             let (own, told_ms) = (self.members.retention(ty), retention.told_ms());
             let Some(end_ms) = retention.cutoff_ms().filter(|it| Some(*it) > own.cutoff_ms()) else { continue };
             // A backup can run during an expiry. New objects then go in later periods.
-            let was_under_way = !self.is_well_after(told_ms)
-                && own.due_ms(told_ms) >= Some(end_ms)
-                && self.last_write_ms(ty, end_ms) <= told_ms;
-            if told_ms < self.alive_ms && !was_under_way {
+            let was_under_way = !self.is_well_after(told_ms) && own.due_ms(told_ms) >= Some(end_ms);
+            if told_ms < self.last_write_ms(ty, end_ms) || told_ms < self.alive_ms && !was_under_way {
                 outlived.push(Deletion::Cutoff { ty: ty.clone(), end_ms });
             }
         }

@@ -62,7 +62,7 @@ impl Erase {
         }
         // A run that was cut short may have erased the others.
         let all = Intent::Erase(found.values().map(|object| object.root.clone()).collect());
-        let deleting = Deleting::begin(self.access.journal(&client), space, name, all)?;
+        let deleting = Deleting::begin(self.access.journal(&client), &client, space, name, all).await?;
         let roots = Vec::from_iter(live.iter().map(|object| object.root.clone()));
         client.erase(space, &roots).await.map_err(in_space(&self.space))?;
         deleting.confirm()?;

@@ -401,7 +401,7 @@ async fn delete_space(access: &Access, given: &str, yes: bool) -> Result<()> {
     } else if !yes {
         confirm_deletion(&client, space, name).await?;
     }
-    let deleting = Deleting::begin(access.journal(&client), space, name, Intent::DeleteSpace)?;
+    let deleting = Deleting::begin(access.journal(&client), &client, space, name, Intent::DeleteSpace).await?;
     client.delete_space(space).await.map_err(in_space(given))?;
     deleting.confirm()?;
     note(format_args!("deleted: {space}; its owners free its room in the background"));

@@ -18,7 +18,7 @@ fn members(shell: &Shell, space: &str) -> String {
 
 /// An entry for the space `north`, with an edit that no node has.
 fn entry(shell: &Shell, intent: Intent) -> Entry {
-    Entry { space: north(shell), name: "north".into(), time_ms: 1, intent, changes: vec![ChangeId([1; 32])] }
+    Entry::new(north(shell), "north", 1, intent, vec![ChangeId([1; 32])])
 }
 
 fn north(shell: &Shell) -> SpaceId {

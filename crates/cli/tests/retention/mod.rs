@@ -13,7 +13,7 @@ use super::{
     three_nodes,
 };
 
-fn sleep_until(time_ms: &Value) {
+pub fn sleep_until(time_ms: &Value) {
     std::thread::sleep(Duration::from_millis((time_ms.as_u64().unwrap() + 1).saturating_sub(clock_ms())));
 }
 

@@ -29,6 +29,8 @@ pub struct NodeFolder {
     pub files: Files,
     /// Its number and its map, unless it has lost its ledger.
     pub place: Option<(instep_model::NodeIndex, instep_model::ClusterMap)>,
+    /// Where its log ends, unless it has lost its ledger.
+    pub log_end: Option<instep_wire::Position>,
 }
 
 impl NodeFolder {
@@ -49,13 +51,14 @@ impl NodeFolder {
             || store.has_lost_its_end()
             || store.has_lost_a_deletion()
             || !is_index_of_this_log(&store);
+        let log_end = ledger.as_ref().map(|ledger| ledger.position(store.log_end()));
         // A log that is set apart is read as it lies: with 0.5.0's repairs, and with no regard for its index or its length.
         let saved = ledger.as_ref().map_or(store.log_end(), |ledger| ledger.saved.min(store.log_end()));
         store.set_apart(&Limits { saved, ..Limits::default() })?;
         drop(store);
         let store = open()?;
         let files = Files::open(disk).map_err(instep_store::Error::from)?;
-        Ok(Self { store, is_cut_short, files, place: ledger.map(|ledger| (ledger.me(), ledger.layout.map)) })
+        Ok(Self { store, is_cut_short, files, log_end, place: ledger.map(|ledger| (ledger.me(), ledger.layout.map)) })
     }
 
     /// The puts that began named objects, and that the node did not know to be saved. Their names may have gone to others.

@@ -11,11 +11,12 @@ use instep_wire::BootId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ledger::{Ledger, LedgerFile},
+    ledger::{Ledger, LedgerFile, Losses},
     log::replay::indexed,
 };
 
 const KEY: &[u8] = b"ledger";
+const PAST_KEY: &[u8] = b"ledger-past";
 
 /// It is stored only after both copies of the ledger are durable, so no crash leaves it ahead of either.
 #[derive(Debug, Serialize, Deserialize)]
@@ -28,6 +29,9 @@ pub(crate) struct Imprint {
     /// How much of that boot's log the index has.
     #[serde(skip)]
     indexed: Offset,
+    /// [`Losses::shared_past`], which has a key of its own since it rarely changes.
+    #[serde(skip)]
+    past: Option<Box<Losses>>,
 }
 
 impl Imprint {
@@ -37,6 +41,11 @@ impl Imprint {
         Some(Self { indexed: indexed(store).ok()?, ..stored })
     }
 
+    /// What a lost ledger knew of the cluster's past, or once knew. With less, the folder only seems more likely to be a late backup.
+    pub fn load_past(store: &Store) -> Option<Box<Losses>> {
+        instep_wire::decode(&store.meta(PAST_KEY).ok()??).ok()?
+    }
+
     /// That of a `ledger` which the last two writes of the `file` have.
     pub fn of(ledger: &Ledger, file: &LedgerFile) -> Self {
         Self {
@@ -44,12 +53,21 @@ impl Imprint {
             generation: file.generation() - 1,
             dropped: ledger.dropped.clone(),
             indexed: 0,
+            // Without its ledger, only a folder that counts as late goes on keeping spaces.
+            past: ledger.losses.shared_past(ledger.index).filter(|_| ledger.kept_spaces.is_empty()).map(Box::new),
         }
     }
 
     /// Commits it in memory, once both of those writes are durable. On a full disk it waits there with the other commits.
     pub fn commit(&self, store: &mut Store) {
-        if let Err(error) = store.put_meta(KEY, &instep_wire::encode(self)).and_then(|()| store.commit()) {
+        let mut put = || {
+            if Self::load_past(store) != self.past {
+                store.put_meta(PAST_KEY, &instep_wire::encode(&self.past))?;
+            }
+            store.put_meta(KEY, &instep_wire::encode(self))?;
+            store.commit()
+        };
+        if let Err(error) = put() {
             tracing::warn!(%error, "cannot note the ledger's progress in the index");
             store.rollback();
         }

@@ -100,7 +100,9 @@ fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, 
     if lost {
         ledger.losses.lose(LossId(ledger.boots.current().0), !may_be_new);
         ledger.losses.note_birth(ledger.index, may_be_new.then_some(LossId(ledger.boots.current().0)));
-        if has_lost_its_ledger {
+        if let Some(past) = Imprint::load_past(&store).filter(|_| has_lost_its_ledger && !is_index_foreign) {
+            ledger.losses.merge(&past);
+        } else if has_lost_its_ledger {
             // Nothing shows that the other nodes have not all begun anew since, so it counts as from before that.
             let nodes = ledger.layout.nodes().map(|node| node.index);
             ledger.losses.note_unknown_past(nodes, LossId(ledger.boots.current().0));

@@ -2,7 +2,7 @@
 
 use instep_model::{ChangeId, SpaceId, TypeName};
 use instep_store::{Found, Offset};
-use instep_wire::{ConnId, Record, ShortName, Verdict};
+use instep_wire::{BackupRuns, ConnId, Now, Record, ShortName, Verdict};
 
 use super::{Intake, answers::Answers, last_id, second_copies::stands};
 use crate::{
@@ -45,8 +45,10 @@ impl Decided {
 
 impl Intake {
     /// Gives the verdicts that have come true. The sessions must have been told of every visible change.
-    pub fn conclude(&mut self, log: &Log, ledger: &Ledger, replication: &Replication) {
-        self.answers.backups = ledger.backups;
+    pub fn conclude(&mut self, log: &Log, ledger: &Ledger, replication: &Replication, now: Now) {
+        // This node may have missed the beginning of a run.
+        let clock_ms = self.wall_clock.time_ms(now);
+        self.answers.backups = ledger.backups.map(|runs| BackupRuns { begun_ms: runs.begun_ms.max(clock_ms), ..runs });
         let mut all = std::mem::take(&mut self.decided);
         all.retain(|space, queue| {
             let Some(cleared) = Clearance::of(replication, ledger, *space) else {

@@ -218,6 +218,12 @@ impl Losses {
         self.births.keys().any(|other| *other != me).then_some(&self.empty_starts)
     }
 
+    /// The births and openings alone, once `me` has heard of other nodes, and while no loss is under way.
+    pub fn shared_past(&self, me: NodeIndex) -> Option<Self> {
+        let empty_starts = self.ancestry(me).filter(|_| !self.may_hold_last_copies())?.clone();
+        Some(Self { opened: self.opened.clone(), births: self.births.clone(), empty_starts, ..Self::default() })
+    }
+
     /// Names a loss of all disks, if `me` is from after one and a node of this `ancestry` from before it, or the reverse.
     pub fn loss_between(&self, me: NodeIndex, ancestry: Option<&BTreeSet<LossId>>) -> Option<LossId> {
         let (own, theirs) = self.ancestry(me).zip(ancestry)?;

@@ -7,6 +7,7 @@ mod claims;
 mod closing;
 mod earlier;
 mod floors;
+mod history;
 pub(crate) mod losses;
 mod pledges;
 mod restore_mark;
@@ -21,6 +22,7 @@ use std::{
 
 pub(crate) use claims::{Claim, ClaimId};
 pub(crate) use floors::Floors;
+pub use history::LogHistory;
 use instep_disk::{Disk, File, Job, Ticket};
 use instep_model::{DeviceId, NodeIndex, SpaceId, codec::Reader};
 use instep_store::Offset;

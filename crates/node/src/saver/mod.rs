@@ -4,6 +4,7 @@
 //! the driver what they have asked for.
 
 mod adopting;
+mod deletion_times;
 mod installing;
 mod outputs;
 mod rebuilding;
@@ -86,6 +87,7 @@ pub struct Saver {
     scrub: Scrub,
     audit: Audit,
     backups: Backups,
+    deletion_times: deletion_times::DeletionTimes,
     map_change: MapChange,
     superseded: Superseded,
     sightings: Sightings,
@@ -130,6 +132,7 @@ impl Saver {
             scrub: Scrub::new(&config, &log, now),
             audit: Audit::default(),
             backups: Backups::default(),
+            deletion_times: Default::default(),
             map_change: MapChange::default(),
             superseded: Superseded::default(),
             sightings: Sightings::new(disk.clone(), config.wall_clock),

@@ -324,6 +324,10 @@ impl Saver {
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
             Ok(AdminRequest::Safeguards) => Ok(AdminReply::Safeguards(self.intake.stranded.safeguards.clone())),
             Ok(AdminRequest::PastLosses) => Ok(AdminReply::PastLosses(self.ledger.losses.past())),
+            Ok(AdminRequest::LogHistory) => Ok(AdminReply::LogHistory(self.ledger.log_history(self.log.end()))),
+            Ok(AdminRequest::DeletionAges(space)) => {
+                Ok(AdminReply::DeletionAges(self.deletion_times.ages(space, self.now)))
+            }
             Ok(AdminRequest::HighestNode) => Ok(AdminReply::HighestNode(self.ledger.highest_node)),
             Ok(_) if self.is_stuck() => Err("this node's disk does not answer; ask another".into()),
             Ok(AdminRequest::LastSeen(after)) => {

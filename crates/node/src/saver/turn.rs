@@ -149,7 +149,7 @@ impl Saver {
             self.replication.forget_claims(&self.log, &mut self.ledger, self.salvage.salvaged(), now);
         }
         self.reveal(allowance);
-        self.intake.conclude(&self.log, &self.ledger, &self.replication);
+        self.intake.conclude(&self.log, &self.ledger, &self.replication, self.now);
 
         self.move_copies(beat);
         self.move_payloads();

@@ -57,7 +57,7 @@ impl Cluster {
     /// As `cluster restore` does with nodes' folders.
     pub fn restore_from(&mut self, folders: &[SimDisk]) -> Restored {
         let open = |disk: &SimDisk| Source::open("a folder".into(), disk.snapshot().shared(), admin().id()).unwrap();
-        let plan = Plan::read(folders.iter().map(open).collect(), admin().id()).unwrap();
+        let plan = Plan::read(folders.iter().map(open).collect(), admin().id(), &Default::default()).unwrap();
         let restored = plan.restore(&mut Restorer { cluster: self, conns: BTreeMap::new() }, &mut |_| ()).unwrap();
         self.run(Duration::from_millis(100));
         restored

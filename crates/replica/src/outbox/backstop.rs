@@ -52,10 +52,18 @@ struct Kept {
     ty: TypeName,
     large: Option<PayloadKey>,
     bytes: u64,
-    /// The era in which the cluster had it.
+    /// The era in which the cluster had it. A run of another era may lack it.
     era: u64,
     /// `None` until a node has named a run.
     date: Option<Date>,
+    /// An era in which a node has been asked about it, and whether that has it.
+    found: Option<(u64, bool)>,
+}
+
+impl Kept {
+    fn is_in_doubt(&self, era: u64) -> bool {
+        self.era != era && self.found != Some((era, true))
+    }
 }
 
 #[derive(Debug, Default)]
@@ -67,6 +75,9 @@ pub(super) struct Backstop {
     kept: BTreeMap<u64, Kept>,
     by_tree: BTreeSet<(TreeId, u64)>,
     by_type: BTreeMap<TypeName, BTreeSet<u64>>,
+    by_era: BTreeSet<(u64, u64)>,
+    /// The era and the last complete run when those of other eras were last looked for in the cluster.
+    looked_for: Option<(u64, u64)>,
     record_bytes: u64,
     payload_bytes: u64,
 }
@@ -84,6 +95,13 @@ impl Backstop {
         self.by_tree.range((tree, 0)..=(tree, u64::MAX)).map(|(_, number)| *number)
     }
 
+    /// The first of those that a run of this `era` has.
+    fn backed_up(&self, era: u64) -> impl Iterator<Item = u64> {
+        let completed_ms = self.runs.map_or(0, |(_, runs)| runs.completed_ms);
+        let numbers = self.by_era.range((era, 0)..=(era, u64::MAX)).map(|(_, number)| *number);
+        numbers.take_while(move |number| self.kept[number].date.is_some_and(|date| date.run_ms < completed_ms))
+    }
+
     fn insert(&mut self, number: u64, stored: &Stored, record: &Record, large: Option<PayloadKey>) {
         let (id, tree, bytes) = (record.change.id(), record.change.tree(), stored.record.len() as u64);
         self.by_tree.insert((tree, number));
@@ -91,15 +109,27 @@ impl Backstop {
         self.record_bytes += bytes;
         self.payload_bytes += large.as_ref().map_or(0, |key| key.len);
         let Stored { era, date, .. } = *stored;
+        self.by_era.insert((era, number));
         self.kept.insert(
             number,
-            Kept { id, parents: record.change.parents.clone(), tree, ty: record.ty.clone(), large, bytes, era, date },
+            Kept {
+                id,
+                parents: record.change.parents.clone(),
+                tree,
+                ty: record.ty.clone(),
+                large,
+                bytes,
+                era,
+                date,
+                found: None,
+            },
         );
     }
 
     fn remove(&mut self, number: u64) -> Option<Kept> {
         let kept = self.kept.remove(&number)?;
         self.by_tree.remove(&(kept.tree, number));
+        self.by_era.remove(&(kept.era, number));
         if self.by_type.get_mut(&kept.ty).is_some_and(|numbers| numbers.remove(&number) && numbers.is_empty()) {
             self.by_type.remove(&kept.ty);
         }
@@ -153,6 +183,62 @@ impl Local {
         Table::BackedUp.put(&mut core.store, self.id, &[], &())
     }
 
+    /// Leaves those of earlier eras to the next run, if the restored cluster has them. Call it after [`Local::hear_of_backups`],
+    /// and only if all digests have matched in this era.
+    pub fn find_kept_in_new_era(&mut self, core: &Core) -> Result<()> {
+        let (backstop, era) = (&mut self.backstop, core.config.map.era());
+        let Some(told @ (_, runs)) = backstop.runs else { return Ok(()) };
+        if backstop.looked_for.replace((era, runs.completed_ms)) == Some((era, runs.completed_ms)) {
+            return Ok(());
+        }
+        let earlier = Vec::from_iter(backstop.by_era.range(..(era, 0)).copied());
+        // A head shows that the cluster has it and its ancestors. Other heads may be from before a write as well as from after it.
+        let mut ancestors = BTreeSet::new();
+        for (its_era, number) in earlier.into_iter().rev() {
+            let kept = backstop.kept.get_mut(&number).expect("it is listed by its era");
+            let stub = || undamaged(core.store.stub(self.id, &kept.ty, kept.tree)).map(Option::flatten);
+            if !kept.is_in_doubt(era)
+                || ancestors.contains(&kept.id)
+                || stub()?.is_some_and(|stub| stub.known.has(&kept.id))
+            {
+                ancestors.extend(kept.parents.iter().copied());
+                kept.era = era;
+                kept.date = Some(Date::by(told));
+                backstop.by_era.remove(&(its_era, number));
+                backstop.by_era.insert((era, number));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a type has kept writes, and any write is from before a restore.
+    pub fn keeps_any_of_earlier_eras(&self, core: &Core, ty: &TypeName) -> bool {
+        let Backstop { by_era, by_type, .. } = &self.backstop;
+        by_era.first().is_some_and(|(era, _)| *era < core.config.map.era()) && by_type.contains_key(ty)
+    }
+
+    /// The first tree from this one on that has kept writes.
+    pub fn next_kept_tree(&self, first: TreeId) -> Option<TreeId> {
+        self.backstop.by_tree.range((first, 0)..).next().map(|(tree, _)| *tree)
+    }
+
+    /// Those of a tree that are from before a restore, and that the cluster is not known to have. Each comes with its parents.
+    pub fn kept_in_doubt(&self, core: &Core, tree: TreeId) -> impl Iterator<Item = (ChangeId, &Heads)> {
+        let (all, era) =
+            (self.backstop.of_tree(tree).map(|number| &self.backstop.kept[&number]), core.config.map.era());
+        all.filter(move |kept| kept.is_in_doubt(era)).map(|kept| (kept.id, &kept.parents))
+    }
+
+    /// Takes in whether a tree's next heads cover some of those. They cover the parents of each.
+    pub fn note_kept(&mut self, core: &Core, tree: TreeId, findings: &BTreeMap<ChangeId, bool>) {
+        for number in Vec::from_iter(self.backstop.of_tree(tree)) {
+            let kept = self.backstop.kept.get_mut(&number).expect("it is listed by its tree");
+            if kept.is_in_doubt(core.config.map.era()) {
+                kept.found = findings.get(&kept.id).map(|is_covered| (core.config.map.era(), *is_covered));
+            }
+        }
+    }
+
     /// Keeps a queued change that is about to leave as saved, if it is such a write.
     pub(super) fn keep_until_backed_up(&mut self, core: &mut Core, ty: &TypeName, seq: Seq) -> Result<()> {
         let (backstop, queued) = (&mut self.backstop, &self.outbox.changes[&seq]);
@@ -181,10 +267,13 @@ impl Local {
             self.trees.erase_payloads(core, &ty, tree)?;
         } else {
             // Other heads may cover a write, which would then show as a head beside its own descendant.
-            let is_lost =
-                |number| known.is_empty() || self.backstop.kept[number].parents.iter().any(|it| known.has(it));
-            let is_restored = known.is_empty() || last.era != core.config.map.era();
-            let Some(first_lost) = numbers.iter().position(is_lost).filter(|_| is_restored) else { return Ok(()) };
+            let era = core.config.map.era();
+            let is_lost = |kept: &Kept| {
+                let is_uncovered = || kept.found == Some((era, false)) || kept.parents.iter().any(|it| known.has(it));
+                known.is_empty() || kept.era != era && is_uncovered()
+            };
+            let first_lost = numbers.iter().position(|number| is_lost(&self.backstop.kept[number]));
+            let Some(first_lost) = first_lost else { return Ok(()) };
             let stub = || undamaged(core.store.stub(self.id, &ty, tree)).map(Option::flatten);
             // Held content is rescued, and that leads here again.
             if self.is_dead(&ty) || stub()?.is_some_and(|stub| stub.held.last.is_some()) {
@@ -222,11 +311,11 @@ impl Local {
         let unwanted = self.backstop.by_type.iter().filter(|(ty, _)| is_unwanted(ty)).flat_map(|(_, numbers)| numbers);
         let mut numbers = Vec::from_iter(unwanted.copied().take(SLICE));
         let has_dead = numbers.iter().any(|number| self.is_dead(&self.backstop.kept[number].ty));
-        let Backstop { runs, ref kept, mut record_bytes, mut payload_bytes, .. } = self.backstop;
+        numbers.extend(self.backstop.backed_up(core.config.map.era()).take(SLICE));
+        let Backstop { ref kept, mut record_bytes, mut payload_bytes, .. } = self.backstop;
         let most_bytes = self.room_for_kept(core, record_bytes + payload_bytes).min(MOST_BYTES);
-        for (number, kept) in kept.iter().take(SLICE) {
-            let is_backed_up = runs.zip(kept.date).is_some_and(|((_, runs), date)| date.run_ms < runs.completed_ms);
-            if !is_backed_up && record_bytes <= RECORD_BYTES && record_bytes + payload_bytes <= most_bytes {
+        for (number, kept) in kept.iter().take(if numbers.is_empty() { SLICE } else { 0 }) {
+            if record_bytes <= RECORD_BYTES && record_bytes + payload_bytes <= most_bytes {
                 break;
             }
             record_bytes -= kept.bytes;

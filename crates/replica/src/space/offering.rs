@@ -153,6 +153,9 @@ impl Space {
             }
             if saved().next().is_some() {
                 space.local.hear_of_backups(core, core.links.open.get(&conn).map(|link| link.node).zip(backups))?;
+                if space.stream.has_proven_era(core) {
+                    space.local.find_kept_in_new_era(core)?;
+                }
             }
             let facts = space.upload_facts(core);
             let mut answers = Uploader::begin_verdicts(space.local.for_upload().0, conn, facts, verdicts);

@@ -145,9 +145,11 @@ fn apply(
     let cover = cover.get_or_insert_with(|| Cover::of(following.types().get(&ty), message));
     let setback = following.setback(core, local.trees(), position, &ty, source);
     let has_doubts = match setback {
-        Setback::None => may_have_own_changes(local, &ty) && !ty.is_members(),
+        Setback::None => may_have_own_changes(core, local, &ty) && !ty.is_members(),
         Setback::Unannounced | Setback::OfHeads => {
-            may_have_own_changes(local, &ty) || !local.refused().changes.is_empty() || local.trees().keeps_any(&ty)
+            may_have_own_changes(core, local, &ty)
+                || !local.refused().changes.is_empty()
+                || local.trees().keeps_any(&ty)
         }
         Setback::OfContent => true,
     };
@@ -203,8 +205,8 @@ fn apply(
 }
 
 /// Whether any tree of a type may have changes in the outbox, or refused ones that a node may have.
-fn may_have_own_changes(local: &Local, ty: &TypeName) -> bool {
-    local.outbox().types.contains_key(ty) || local.refused().has_doubts()
+fn may_have_own_changes(core: &Core, local: &Local, ty: &TypeName) -> bool {
+    local.outbox().types.contains_key(ty) || local.refused().has_doubts() || local.keeps_any_of_earlier_eras(core, ty)
 }
 
 /// One frame's items, while they are being applied.

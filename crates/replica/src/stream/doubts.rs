@@ -11,9 +11,11 @@
 //! The heads may also cover a change on the refused list: if this folder is from a copy, the change may have been retried
 //! and saved since. That was before the folder was opened, so the node is asked about each only once.
 //! But another device can bring back a lost parent at any time, so the node is asked about that whenever the heads move.
+//!
+//! So it is about an on-demand write that is kept from before a restore, until the cluster has it or it can be offered again.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Bound,
 };
 
@@ -85,6 +87,8 @@ struct Finding {
     orphans: Vec<Descent>,
     /// The listed changes and lost parents that the new heads cover.
     found: Vec<ChangeId>,
+    /// The kept writes whose parents the new heads cover, each with whether they cover it too.
+    kept: BTreeMap<ChangeId, bool>,
 }
 
 impl Places {
@@ -124,6 +128,7 @@ impl Places {
             return Ok(Next::WaitForNode);
         }
         let tree = stub.id;
+        local.note_kept(core, tree, &finding.kept);
         if finding.is_held_lost {
             local.bring_back(core, ty, stub)?;
         }
@@ -162,6 +167,13 @@ impl Places {
         if !back.is_empty() {
             let latest = heads.iter().filter_map(|head| place_of(*head, &mut finding)).max();
             finding.found.extend(back.iter().filter(|(_, place)| Some(*place) <= latest).map(|(id, _)| id));
+        }
+        for (id, parents) in local.kept_in_doubt(core, stub.id).take(LOCATED_CHANGES) {
+            let latest = heads.iter().filter_map(|head| place_of(*head, &mut finding)).max();
+            let mut is_covered = |id| place_of(id, &mut finding).is_some_and(|place| Some(place) <= latest);
+            let lacked = parents.iter().filter(|it| **it != stub.id.as_change() && !is_covered(**it)).count();
+            let is_covered = is_covered(id);
+            finding.kept.extend((lacked == 0).then_some((id, is_covered)));
         }
         // The outbox knows by itself what its own changes follow, but not whether the heads still cover a buried one.
         let has_buried = outbox.buried(stub.id).next().is_some();
@@ -327,7 +339,8 @@ fn doubtful_move(
         let queued = local.outbox().types.get(ty).and_then(|queued| queued.trees.range(first..).next().copied());
         let listed = local.refused().next_tree(Bound::Included(first)).filter(|_| setback != Setback::None);
         let refused = local.refused().next_in_doubt(first).into_iter().chain(listed);
-        queued.into_iter().chain(refused).any(|next| next.prefix() == tree.prefix())
+        let kept = local.next_kept_tree(first).filter(|next| local.kept_in_doubt(core, *next).next().is_some());
+        queued.into_iter().chain(refused).chain(kept).any(|next| next.prefix() == tree.prefix())
     };
     let is_pinned =
         || local.trees().pins().of_type(ty).range(first..).next().is_some_and(|it| it.prefix() == tree.prefix());

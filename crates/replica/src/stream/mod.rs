@@ -166,6 +166,11 @@ impl Stream {
         self.position.last_cut().is_some()
     }
 
+    /// Whether all digests have matched since the cluster was last restored.
+    pub fn has_proven_era(&self, core: &Core) -> bool {
+        self.position.has_proven(core.config.map.era())
+    }
+
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes + self.phase.line().map_or(0, Line::sent_bytes)
     }

@@ -1,8 +1,9 @@
 //! On-demand types: a tablet that skips photos takes some.
 
+use instep_disk::SimDisk;
 use instep_model::{Role, TreeId};
 use instep_replica::{Error, State, Target};
-use instep_sim::{Crash, Options, Tablet, World, ms, secs, tell_of_run};
+use instep_sim::{Crash, Options, Tablet, World, begin_run, end_run, ms, restore, secs};
 
 use crate::{cluster, fill};
 
@@ -168,7 +169,7 @@ fn photographer(seed: u64) -> (World, Tablet, Vec<instep_disk::SimDisk>, instep_
     let tablet = world.join(space, &["order"]);
     world.select_with_on_demand(tablet, &["order"], &["photo"]);
     world.sync(tablet);
-    tell_of_run(&mut world, 1, true);
+    run_backup(&mut world);
     let backups = world.back_up_cluster();
     let photo = world.try_create(tablet, "photo", Some(PHOTO_BYTES)).unwrap();
     world.edit(tablet, photo.object);
@@ -196,23 +197,113 @@ fn a_photo_that_no_backup_has_comes_back_from_its_author_after_each_restore() {
 
 #[test]
 fn such_a_photo_leaves_the_disk_once_it_is_backed_up_erased_narrowed_away_or_in_the_way() {
-    let endings: [fn(&mut World, Tablet, TreeId); 4] = [
-        |world, tablet, _| {
-            tell_of_run(world, 2, true);
+    let endings: [fn(&mut World, Tablet, TreeId, u64); 4] = [
+        |world, tablet, _, run_ms| {
+            end_run(world, run_ms);
             world.create(tablet, "order");
         },
-        |world, _, photo| _ = world.erase(photo),
-        |world, tablet, _| world.select(tablet, &["order"]),
-        |world, tablet, _| world.set_free_bytes(tablet, Some(30 << 20)),
+        |world, _, photo, _| _ = world.erase(photo),
+        |world, tablet, _, _| world.select(tablet, &["order"]),
+        |world, tablet, _, _| world.set_free_bytes(tablet, Some(30 << 20)),
     ];
     for end in endings {
         let (mut world, tablet, _, photo) = photographer(10);
-        tell_of_run(&mut world, 2, false);
+        let run_ms = begin_run(&mut world);
         fill(&mut world, tablet, "order", 1, None);
         world.run_for(secs(10));
         assert!(has_payloads(&world, tablet), "a run that has only begun has freed it");
-        end(&mut world, tablet, photo.object);
+        end(&mut world, tablet, photo.object, run_ms);
         world.wait_until("the photo's disk is free", secs(30), |world| !has_payloads(world, tablet));
         world.settle();
+    }
+}
+
+fn run_backup(world: &mut World) {
+    world.run_for(secs(1));
+    let run_ms = begin_run(world);
+    end_run(world, run_ms);
+}
+
+#[test]
+fn a_run_of_the_restored_cluster_frees_a_photo_only_once_that_has_it() {
+    for is_lost in [true, false] {
+        let (mut world, tablet, earlier, photo) = photographer(11);
+        let backups = if is_lost { earlier } else { world.back_up_cluster() };
+        world.create(tablet, "order");
+        world.crash(tablet, Crash::Kill);
+        restore_in_a_new_era(&mut world, &backups);
+        run_backup(&mut world);
+        world.start(tablet);
+        world.create(tablet, "order");
+        world.settle();
+        world.run_for(secs(10));
+        assert!(world.has_two_copies(photo.change), "it was lost by the restore: {is_lost}");
+
+        for _ in 0..2 {
+            fill(&mut world, tablet, "order", 1, None);
+            run_backup(&mut world);
+        }
+        world.create(tablet, "order");
+        world.wait_until("the photo's disk is free", secs(30), |world| !has_payloads(world, tablet));
+    }
+}
+
+#[test]
+fn a_run_whose_beginning_the_nodes_have_missed_frees_no_photo_that_was_saved_since() {
+    let (mut world, tablet, _, _) = photographer(12);
+    run_backup(&mut world);
+    let missed_ms = begin_run(&mut world) + 1;
+    world.create(tablet, "order");
+    world.wait_until("the first photo's disk is free", secs(30), |world| !has_payloads(world, tablet));
+    world.try_create(tablet, "photo", Some(PHOTO_BYTES)).unwrap();
+    world.settle();
+    end_run(&mut world, missed_ms);
+    fill(&mut world, tablet, "order", 1, None);
+    world.run_for(secs(10));
+    assert!(has_payloads(&world, tablet));
+}
+
+fn restore_in_a_new_era(world: &mut World, backups: &[SimDisk]) {
+    world.rebuild(3);
+    restore(world, &Vec::from_iter(backups)).unwrap();
+    world.open_cluster();
+    world.run_for(secs(5));
+}
+
+#[test]
+fn a_kept_edit_comes_back_beside_the_edits_of_others_and_after_its_lost_parent() {
+    for has_lost_parent in [false, true] {
+        let (mut world, office, tablet) = crew(Options::small(13));
+        run_backup(&mut world);
+        let photo = fill(&mut world, office, "photo", 1, None)[0];
+        world.settle();
+        let backups = world.back_up_cluster();
+        if has_lost_parent {
+            world.edit(office, photo);
+            world.settle();
+        }
+        pin(&mut world, tablet, photo, true);
+        world.sync(tablet);
+        world.crash(office, Crash::Kill);
+        let caption = world.edit(tablet, photo);
+        pin(&mut world, tablet, photo, false);
+        world.sync(tablet);
+        world.run_for(secs(10));
+        assert_eq!(state(&world, tablet, photo), State::Skipped);
+        world.crash(tablet, Crash::Kill);
+
+        restore_in_a_new_era(&mut world, &backups);
+        let newcomer = world.join(tablet.space, &["photo"]);
+        world.sync(newcomer);
+        world.edit(newcomer, photo);
+        world.sync(newcomer);
+        world.start(tablet);
+        world.sync(tablet);
+        world.run_for(secs(10));
+        assert_eq!(world.has_two_copies(caption), !has_lost_parent);
+        world.start(office);
+        world.settle();
+        world.run_for(secs(10));
+        assert!(world.has_two_copies(caption));
     }
 }

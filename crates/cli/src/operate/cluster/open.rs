@@ -1,9 +1,10 @@
 //! `instep cluster open`: lets devices into the spaces that a restore, or a loss on two owners, has closed.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use instep_backup::{Intent, Journal};
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS};
 use instep_net::{Client, ClientError, ClusterFolder, LinkError, Stopwatch, read_cluster, read_key, write_cluster};
@@ -13,6 +14,7 @@ use super::listing::{Listing, ShownLosses};
 use super::proposing::{LOOK_EVERY, propose};
 use super::rebuild::era_clock;
 use super::retirement::{Retirement, numbers_in};
+use super::timelines::Timelines;
 use super::watching::watch;
 use super::{admin_client, unfinished};
 use crate::operate::journal::{self, audit::Audit};
@@ -27,7 +29,7 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     let client = admin_client(folder)?;
     Survey::take(&client, Depth::Nodes).await.require_newest()?;
     let listed = Listing::shown(folder);
-    let journal = journal::read(folder)?;
+    let mut journal = journal::read(folder)?;
     let survey = settled(&client).await?;
     if !accept_loss {
         ensure_all_is_restored(folder, &survey)?;
@@ -47,6 +49,7 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
         if let Some(latest_ms) = journal.latest_ms() {
             note(format_args!("The journal's latest entry is of {}.", date(latest_ms)));
         }
+        spare_what_is_newer(folder, &client, &survey, &mut journal).await?;
         let journalled = journal.spaces().filter(|space| closure.closes(space));
         journal::replay(folder, &client, &journalled.chain(closed.iter().map(|space| space.id)).collect()).await?;
         super::stranded::sign_afresh(folder, &client, &survey).await?;
@@ -71,6 +74,20 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     }
     unfinished::forget(folder)?;
     Ok(writeln!(io::stdout(), "the cluster is open to devices; spaces that were closed: {}", closed.len())?)
+}
+
+/// A closed space may have lost a deletion long before it closed, and have taken writes since.
+async fn spare_what_is_newer(
+    folder: &ClusterFolder,
+    client: &Client,
+    survey: &Survey,
+    journal: &mut Journal,
+) -> Result<()> {
+    let closure = survey.closure();
+    let present = journal::memberships(client, journal.spaces().filter(|space| closure.closes(space))).await?;
+    let timelines = Timelines::read(folder, client, survey, journal, &BTreeMap::new(), &present).await?;
+    timelines.ensure_no_deleted_space_is_alive(folder, journal).context("nothing was opened")?;
+    Ok(Journal::remove(&folder.0, &timelines.take_outlived_cutoffs(journal))?)
 }
 
 /// A machine that was given only the key and the cluster file would repeat nothing, in silence.

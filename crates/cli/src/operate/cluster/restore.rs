@@ -21,7 +21,7 @@ use super::unfinished::Undertaking;
 use super::{Folder, admin_client};
 use crate::exit::bad_input;
 use crate::operate::connections::with_connections;
-use crate::operate::journal::{self, Comparison, Membership, SPACES_AT_ONCE};
+use crate::operate::journal::{self, Comparison, Membership, SPACES_AT_ONCE, memberships};
 use crate::operate::retain::{date, span};
 use crate::operate::survey::{Depth, Survey};
 use crate::output::{count, is_answered_yes, note, print, spinner};
@@ -72,14 +72,19 @@ pub async fn run(restore: Restore) -> Result<()> {
     client.go_by(survey.in_force().context("no node answers")?);
 
     let bar = spinner("reading the sources");
-    let mut plan = Plan::read(sources, client.id()).context("cannot read the sources")?;
+    let id_of = |given: &String| given.parse().unwrap_or_else(|_| SpaceId::named(&client.id(), given));
+    let chosen = BTreeMap::from_iter(restore.spaces.iter().map(|given| (id_of(given), given)));
+    let mut plan =
+        Plan::read(sources, client.id(), &chosen.keys().copied().collect()).context("cannot read the sources")?;
     drop(bar);
     if restore.without_payloads {
         plan.unfetched.clear();
     }
-    let others = choose_spaces(&mut plan, &restore.spaces, client.id())?;
-    let present = memberships(&client, &plan).await?;
-    plan.spaces.retain(|space, _| present.contains_key(space));
+    let others = choose_spaces(&mut plan, &chosen)?;
+    let present = memberships(&client, plan.spaces.keys().copied()).await?;
+    for (space, _) in plan.spaces.extract_if(.., |space, _| !present.contains_key(space)) {
+        note(format_args!("space {space} is deleted, and stays so"));
+    }
     let mut undoings = Vec::new();
     if let Some(until_ms) = restore.until {
         for (&space, membership) in &present {
@@ -92,8 +97,9 @@ pub async fn run(restore: Restore) -> Result<()> {
         }
         journal.suppose(undoings.clone());
     }
-    let timelines = Timelines::read(&folder, &survey, &plan, &present)?;
-    timelines.ensure_nothing_newer_is_deleted(&client, &journal).await?;
+    let timelines = Timelines::read(&folder, &client, &survey, &journal, &plan.versions, &present).await?;
+    timelines.ensure_no_deleted_space_is_alive(&folder, &journal).context("nothing was restored")?;
+    timelines.ensure_nothing_newer_is_deleted(&client).await?;
     let outlived = timelines.take_outlived_cutoffs(&mut journal);
     show_plan(&folder, &client, &plan, &journal, present).await?;
     let spaces = BTreeSet::from_iter(plan.spaces.keys().copied());
@@ -117,7 +123,7 @@ pub async fn run(restore: Restore) -> Result<()> {
         left_out: left_out(&others, &client, &journal),
         alive_ms: timelines.alive_ms(),
     };
-    timelines.close_and_look_again(&client, &survey, &journal).await?;
+    timelines.close_and_look_again(&client, &survey).await?;
     undertaking.begin(&folder, &client, &survey).await?;
     Journal::record(&folder.0, &undoings).context("nothing was restored: cannot write the journal")?;
     Journal::remove(&folder.0, &outlived).context("nothing was restored: cannot write the journal")?;
@@ -153,18 +159,15 @@ fn open_source(path: &PathBuf, admin: DeviceId, until_ms: Option<u64>) -> Result
     Ok(source)
 }
 
-/// Takes the spaces that are not `given` out of the plan, and returns them. With none given, all stay.
-fn choose_spaces(plan: &mut Plan, given: &[String], admin: DeviceId) -> Result<BTreeMap<SpaceId, Vec<Record>>> {
-    let mut chosen = BTreeSet::new();
-    for given in given {
-        let space = given.parse().unwrap_or_else(|_| SpaceId::named(&admin, given));
+/// Takes the spaces that are not `chosen` out of the plan, and returns them. With none chosen, all stay.
+fn choose_spaces(plan: &mut Plan, chosen: &BTreeMap<SpaceId, &String>) -> Result<BTreeMap<SpaceId, Vec<Record>>> {
+    for (space, given) in chosen {
         ensure!(
-            plan.spaces.contains_key(&space),
+            plan.spaces.contains_key(space),
             bad_input(format!("nothing was restored: no source has a space {given:?}"))
         );
-        chosen.insert(space);
     }
-    let others = plan.spaces.extract_if(.., |space, _| !chosen.is_empty() && !chosen.contains(space)).collect();
+    let others = plan.spaces.extract_if(.., |space, _| !chosen.is_empty() && !chosen.contains_key(space)).collect();
     ensure!(!plan.spaces.is_empty(), bad_input("nothing was restored: the sources have no changes"));
     Ok(others)
 }
@@ -206,20 +209,6 @@ pub(super) fn label(space: SpaceId, members: &Members) -> String {
     members.name().map_or(space.to_string(), |name| format!("{name:?}"))
 }
 
-/// What the cluster has of each space's members, unless it has deleted the space.
-async fn memberships(client: &Client, plan: &Plan) -> Result<BTreeMap<SpaceId, Membership>> {
-    let look = async |space: &SpaceId| anyhow::Ok((*space, journal::membership(client, *space).await?));
-    let mut answers = stream::iter(plan.spaces.keys()).map(look).buffered(SPACES_AT_ONCE);
-    let mut present = BTreeMap::new();
-    while let Some((space, membership)) = answers.try_next().await? {
-        match membership {
-            Some(membership) => _ = present.insert(space, membership),
-            None => note(format_args!("space {space} is deleted, and stays so")),
-        }
-    }
-    Ok(present)
-}
-
 /// A restore takes nothing away, so the journal must not forget what the cluster still has.
 async fn ensure_nothing_is_later(
     client: &Client,
@@ -255,8 +244,8 @@ async fn ensure_nothing_is_later(
 
 /// Without this entry, the journal would delete again what `--until` has brought back.
 fn undoing(journal: &Journal, space: SpaceId, until_ms: u64) -> Option<Entry> {
-    let name = journal.names_of(space).next()?.into();
-    Some(Entry { space, name, time_ms: clock_ms(), intent: Intent::RestoredTo { until_ms }, changes: Vec::new() })
+    let name = journal.names_of(space).next()?;
+    Some(Entry::new(space, name, clock_ms(), Intent::RestoredTo { until_ms }, Vec::new()))
 }
 
 /// Shows what each space would gain, from the sources and from the journal.

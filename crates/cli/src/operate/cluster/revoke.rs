@@ -186,9 +186,8 @@ impl Revocation {
                         self.with_admins.push(space.clone());
                     }
                     self.with_members += u64::from(has_any(&before, devices));
-                    let (name, intent) =
-                        (before.name().unwrap_or_default().into(), Intent::limit(devices.clone(), None));
-                    entries.push(Entry { space: space.id, name, time_ms: clock_ms(), intent, changes });
+                    let (name, intent) = (before.name().unwrap_or_default(), Intent::limit(devices.clone(), None));
+                    entries.push(Entry::new(space.id, name, clock_ms(), intent, changes));
                 }
                 Err(ClientError::Deleted(_)) => {}
                 Err(error) => self.failures.push(format!("{}: {error}", space.label())),

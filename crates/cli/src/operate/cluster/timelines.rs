@@ -1,30 +1,43 @@
-//! Keeping a restore from joining a lost deletion to what was saved without it.
+//! Keeping a restore, or an opening, from joining a lost deletion to what was saved without it.
 //!
 //! The deletion can be in a source, in the journal or in the cluster, and the newer objects in the cluster or in a source.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use instep_backup::{Journal, Plan, Version};
+use instep_backup::{Entry, Journal, Version};
 use instep_model::{Deletion, SpaceId};
 use instep_net::{Client, ClusterFolder};
+use instep_node::{AdminReply, AdminRequest};
+use instep_wire::Position;
 
 use super::restore::label;
 use super::unfinished;
 use crate::operate::journal::Membership;
-use crate::operate::survey::Survey;
+use crate::operate::survey::{Survey, ask_each};
+use crate::output::note;
 
-/// The spaces of a restore.
+/// The spaces that are restored or opened.
 pub struct Timelines(BTreeMap<SpaceId, Versions>);
 
 struct Versions {
     cluster: Version,
+    /// Where the owners' logs ended when the space closed, but for the empty ones. `None` if an owner has not told.
+    ends_before_losses: Option<Vec<Position>>,
     sources: Vec<Version>,
 }
 
 impl Versions {
     fn all(&self) -> impl Iterator<Item = &Version> {
         [&self.cluster].into_iter().chain(&self.sources)
+    }
+
+    /// Those that may have taken writes after an entry's deletion, if they lack it.
+    fn outliving(&self, entry: &Entry) -> impl Iterator<Item = &Version> {
+        // Nothing tells when the cluster's changes were made, so only its logs can clear it.
+        let is_older = self.ends_before_losses.as_ref().is_some_and(|ends| ends.iter().all(|end| entry.follows(end)));
+        let cluster = (!is_older || self.cluster.has_outlived(entry)).then_some(&self.cluster);
+        cluster.into_iter().chain(self.sources.iter().filter(|source| source.has_outlived(entry)))
     }
 }
 
@@ -36,20 +49,40 @@ fn describe(deletion: &Deletion) -> String {
 }
 
 impl Timelines {
-    pub fn read(
+    /// Those of the spaces that are `present`, as the cluster and the `sources` have them.
+    pub async fn read(
         folder: &ClusterFolder,
+        client: &Client,
         survey: &Survey,
-        plan: &Plan,
+        journal: &Journal,
+        sources: &BTreeMap<SpaceId, Vec<Version>>,
         present: &BTreeMap<SpaceId, Membership>,
     ) -> Result<Self> {
-        let alive_ms = unfinished::alive_ms(folder, survey)?;
-        let admin = survey.require_newest()?.admin;
-        let versions = |(&space, Membership { members, .. }): (&SpaceId, &Membership)| {
-            let alive_ms = if members.name().is_some() { alive_ms(space) } else { 0 };
-            let cluster = Version { members: members.clone(), alive_ms, ..Version::new("the cluster", space, admin) };
-            (space, Versions { cluster, sources: plan.versions.get(&space).cloned().unwrap_or_default() })
-        };
-        Ok(Self(present.iter().map(versions).collect()))
+        let (alive_ms, map) = (unfinished::alive_ms(folder, survey)?, survey.require_newest()?);
+        let mut ends = BTreeMap::new();
+        for (node, reply) in ask_each(client, survey.answering(), &AdminRequest::LogHistory).await {
+            if let Ok(AdminReply::LogHistory(history)) = reply {
+                ends.insert(node.index, history.end_before_loss);
+            }
+        }
+        let mut all = BTreeMap::new();
+        for (&space, Membership { members, .. }) in present {
+            let mut cluster = Version { members: members.clone(), ..Version::new("the cluster", space, map.admin) };
+            let mut ends_before_losses = Some(Vec::new());
+            if members.name().is_some() {
+                cluster.alive_ms = alive_ms(space);
+                let told: Option<Vec<_>> = map.owners(&space).iter().map(|owner| ends.get(owner).copied()).collect();
+                ends_before_losses = told.map(|ends| ends.into_iter().flatten().collect());
+            }
+            let mut sources = sources.get(&space).cloned().unwrap_or_default();
+            for entry in journal.entries_of(space) {
+                for source in &mut sources {
+                    source.heed(entry);
+                }
+            }
+            all.insert(space, Versions { cluster, ends_before_losses, sources });
+        }
+        Ok(Self(all))
     }
 
     /// Each space's [`Version::alive_ms`] after the restore.
@@ -57,16 +90,25 @@ impl Timelines {
         self.0.iter().map(|(space, it)| (*space, it.all().map(|it| it.alive_ms).max().unwrap_or(0))).collect()
     }
 
-    pub async fn ensure_nothing_newer_is_deleted(&self, client: &Client, journal: &Journal) -> Result<()> {
-        for (&space, versions @ Versions { cluster, sources }) in &self.0 {
-            for version @ Version { holder, members, .. } in versions.all().filter(|it| !it.members.is_deleted()) {
-                ensure!(
-                    journal.deleted_ms(space).is_none_or(|deleted_ms| !version.has_outlived_deletion(deleted_ms)),
-                    "nothing was restored: the journal has the deletion of the space {}, but {holder} has it as open to \
-                     devices since. Delete it again or, to keep it, take that entry out of the journal",
-                    label(space, members)
+    /// Fails if the journal would delete a space that may have been used since.
+    pub fn ensure_no_deleted_space_is_alive(&self, folder: &ClusterFolder, journal: &Journal) -> Result<()> {
+        for (&space, versions) in &self.0 {
+            let Some((entry, file)) = journal.deletion_of(space) else { continue };
+            if let Some(version) = versions.outliving(entry).find(|it| !it.members.is_deleted()) {
+                bail!(
+                    "the journal has the deletion of the space {}, but {} may have had it open to devices since. Delete it \
+                     again with `instep space delete` or, to keep it, take that entry out of {}",
+                    label(space, &version.members),
+                    version.holder,
+                    Journal::path(&folder.0, file).display()
                 );
             }
+        }
+        Ok(())
+    }
+
+    pub async fn ensure_nothing_newer_is_deleted(&self, client: &Client) -> Result<()> {
+        for (&space, Versions { cluster, sources, .. }) in &self.0 {
             for source in sources {
                 for deletion in cluster.outlived(source) {
                     ensure!(
@@ -94,7 +136,7 @@ impl Timelines {
     }
 
     /// A lost cutoff that reaches no object may do so a moment later, until its space is closed.
-    pub async fn close_and_look_again(&self, client: &Client, survey: &Survey, journal: &Journal) -> Result<()> {
+    pub async fn close_and_look_again(&self, client: &Client, survey: &Survey) -> Result<()> {
         let is_exposed = |it: &Versions| it.sources.iter().any(|source| !it.cluster.outlived(source).is_empty());
         let map = survey.in_force().context("no node answers")?;
         for (space, _) in self.0.iter().filter(|(_, versions)| is_exposed(versions)) {
@@ -102,7 +144,7 @@ impl Timelines {
             let closed = unfinished::close_on(client, survey, owners, vec![*space]).await;
             ensure!(closed >= 2, "nothing was restored: fewer than two owners of space {space} answer");
         }
-        let outcome = self.ensure_nothing_newer_is_deleted(client, journal).await;
+        let outcome = self.ensure_nothing_newer_is_deleted(client).await;
         outcome.context("spaces have been closed, so run `instep cluster open`")
     }
 
@@ -110,11 +152,18 @@ impl Timelines {
     pub fn take_outlived_cutoffs(&self, journal: &mut Journal) -> Vec<u64> {
         let mut files = Vec::new();
         for (&space, versions) in &self.0 {
-            files.extend(
-                versions.all().flat_map(|it| {
-                    journal.outlived_cutoffs(space, &it.members, |ty, end_ms| it.last_sign_ms(ty, end_ms))
-                }),
-            );
+            for version in versions.all() {
+                let has_outlived = |entry: &Entry| versions.outliving(entry).any(|it| std::ptr::eq(it, version));
+                let outlived = journal.outlived_cutoffs(space, &version.members, has_outlived);
+                if !outlived.is_empty() {
+                    note(format_args!(
+                        "warning: no expiry of {} is repeated that {} may have gone on without; run `instep cluster expire`",
+                        label(space, &version.members),
+                        version.holder
+                    ));
+                }
+                files.extend(outlived);
+            }
         }
         journal.suppose_removed(&files);
         files
@@ -123,7 +172,7 @@ impl Timelines {
     /// What the sources cannot bring, since the cluster already has a deletion that they have gone on without. In words.
     pub fn shut_out(&self) -> Vec<String> {
         let mut lines = Vec::new();
-        for (&space, Versions { cluster, sources }) in &self.0 {
+        for (&space, Versions { cluster, sources, .. }) in &self.0 {
             for source in sources {
                 lines.extend(source.outlived(cluster).iter().map(|deletion| {
                     format!(

@@ -12,6 +12,7 @@ use instep_model::{ChangeId, Members, SpaceId};
 use instep_net::{Client, ClientError, ClusterFolder, clock_ms};
 use serde::{Deserialize, Serialize};
 
+use super::dating::{DeletionTimes, logs_of_owners};
 use super::{Comparison, SPACES_AT_ONCE, describe, read};
 use crate::operate::cluster::notes;
 use crate::operate::survey::{SpaceSummary, Survey};
@@ -171,7 +172,7 @@ impl<'a> Audit<'a> {
         if self.agreed.get(&space) != Some(&state) {
             let (members, edits) = self.client.members_and_edits(space).await?;
             // A lost cutoff needs no repeat, since `cluster expire` signs whatever is due.
-            visit.outlived = self.journal.outlived_cutoffs(space, &members, |_, _| u64::MAX);
+            visit.outlived = self.journal.outlived_cutoffs(space, &members, |_| true);
             let lacking = self.journal.lacking(space, &members, &edits, Reach::Open).into_iter();
             visit.gaps.extend(lacking.filter(|gap| !matches!(gap.intent, Intent::CutOff { .. })));
             visit.copies = self.copies_of_edits(space, &members, &edits, &visit.gaps).await?;
@@ -188,7 +189,7 @@ impl<'a> Audit<'a> {
         if !limits.is_empty() {
             self.comparison(space).repeat(&self.client.members_among(space, &[]).await?, limits).await?;
         }
-        visit.copies.extend(self.copy_of_erasures(space).await?);
+        visit.copies.extend(self.copies_of_erasures(space).await?);
         Ok(visit)
     }
 
@@ -214,7 +215,7 @@ impl<'a> Audit<'a> {
             }
         }
         let name = members.name().unwrap_or_default();
-        let copy = |(intent, changes)| Entry { space, name: name.into(), time_ms: clock_ms(), intent, changes };
+        let copy = |(intent, changes)| Entry::new(space, name, clock_ms(), intent, changes);
         Ok(intents.into_iter().map(copy).collect())
     }
 
@@ -223,26 +224,30 @@ impl<'a> Audit<'a> {
         let mut copies = Vec::new();
         for space in self.deleted.iter().filter(|space| space.can_be_checked() && !self.journal.deletes(space.id)) {
             if let Err(ClientError::Deleted(change)) = self.client.members_among(space.id, &[]).await {
-                let (name, intent) = (space.name.clone().unwrap_or_default(), Intent::DeleteSpace);
-                copies.push(Entry { space: space.id, name, time_ms: clock_ms(), intent, changes: vec![change] });
+                let name = space.name.as_deref().unwrap_or_default();
+                let time_ms = DeletionTimes::read(&self.client, space.id).await.of(None);
+                let copy = Entry::new(space.id, name, time_ms, Intent::DeleteSpace, vec![change]);
+                copies.push(Entry { logs: logs_of_owners(&self.client, space.id).await, ..copy });
             }
         }
         copies
     }
 
-    async fn copy_of_erasures(&self, space: SpaceId) -> Result<Option<Entry>> {
+    async fn copies_of_erasures(&self, space: SpaceId) -> Result<Vec<Entry>> {
         let recorded = self.journal.erased(space);
         let unrecorded = &self.comparison(space).purged(&recorded).await? - &recorded;
         if unrecorded.is_empty() {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let found = self.client.find_objects(space, &unrecorded).await?;
-        let roots = Vec::from_iter(found.into_values().filter(|object| object.is_erased).map(|object| object.root));
-        if roots.is_empty() {
-            return Ok(None);
+        let (times, mut by_time) = (DeletionTimes::read(&self.client, space).await, BTreeMap::<_, Vec<_>>::new());
+        for (id, object) in found.into_iter().filter(|(_, object)| object.is_erased) {
+            by_time.entry(times.of(Some(id))).or_default().push(object.root);
         }
-        let name = self.client.members_among(space, &[]).await?.name().unwrap_or_default().into();
-        Ok(Some(Entry { space, name, time_ms: clock_ms(), intent: Intent::Erase(roots), changes: Vec::new() }))
+        let members = self.client.members_among(space, &[]).await?;
+        let name = members.name().unwrap_or_default();
+        let copy = |(time_ms, roots)| Entry::new(space, name, time_ms, Intent::Erase(roots), Vec::new());
+        Ok(by_time.into_iter().map(copy).collect())
     }
 
     fn loss(&self, space: &SpaceSummary, gap: Gap) -> Loss {

@@ -8,8 +8,10 @@ use instep_backup::{Entry, Intent, Journal, Pending};
 use instep_model::{Root, SpaceId};
 use instep_net::{Client, ClientError, ClusterFolder, clock_ms, fresh_random};
 
+use super::dating::logs_of_owners;
 use super::{JournalFolder, describe, is_read_only};
 use crate::operate::retain::date;
+use crate::operate::survey::ClusterClock;
 use crate::output::note;
 
 /// A deletion that a command is about to send. If it is dropped, it stays in doubt.
@@ -20,8 +22,19 @@ pub struct Deleting {
 }
 
 impl Deleting {
-    pub fn begin(journal: JournalFolder, space: SpaceId, name: &str, intent: Intent) -> Result<Self> {
-        let entry = Entry { space, name: name.into(), time_ms: clock_ms(), intent, changes: Vec::new() };
+    pub async fn begin(
+        journal: JournalFolder,
+        client: &Client,
+        space: SpaceId,
+        name: &str,
+        intent: Intent,
+    ) -> Result<Self> {
+        let mut entry = Entry::new(space, name, clock_ms(), intent, Vec::new());
+        if entry.intent == Intent::DeleteSpace && matches!(journal, JournalFolder::At(_)) {
+            // A restore compares its time with those of backups, which go by the nodes' clocks.
+            let (logs, clock) = tokio::join!(logs_of_owners(client, space), ClusterClock::read_unchecked(client));
+            entry = Entry { logs, time_ms: clock.now_ms(), ..entry };
+        }
         let pending = match &journal {
             JournalFolder::At(folder) => match Pending::begin(folder, entry.clone(), fresh_random()) {
                 // Recording it warns of that.

@@ -2,11 +2,13 @@
 //!
 //! | module | job |
 //! |---|---|
+//! | `dating` | asking the owners when a deletion was made |
 //! | `deletions` | noting a deletion before it is sent, and learning what came of an interrupted one |
 //! | `replay` | signing afresh what a space lacks |
 //! | `audit` | comparing the open spaces with the journal, in both directions |
 
 pub mod audit;
+pub mod dating;
 pub mod deletions;
 mod replay;
 
@@ -18,7 +20,7 @@ use instep_backup::{Entry, Intent, Journal};
 use instep_disk::durable;
 use instep_model::{ChangeId, SpaceId};
 use instep_net::{Client, ClusterFolder, clock_ms, read_cluster, read_key};
-pub use replay::{Comparison, Membership, describe, membership, replay};
+pub use replay::{Comparison, Membership, describe, memberships, replay};
 
 use crate::output::note;
 
@@ -51,7 +53,7 @@ impl JournalFolder {
 
     /// Call it once the `changes` are saved, and before reporting success.
     pub fn record(&self, space: SpaceId, name: &str, intent: Intent, changes: Vec<ChangeId>) -> Result<()> {
-        self.record_all(&[Entry { space, name: name.into(), time_ms: clock_ms(), intent, changes }])
+        self.record_all(&[Entry::new(space, name, clock_ms(), intent, changes)])
     }
 
     pub fn record_all(&self, entries: &[Entry]) -> Result<()> {

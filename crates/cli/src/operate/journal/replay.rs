@@ -1,6 +1,6 @@
 //! Finding what a space lacks of the journal, and signing that afresh.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -21,13 +21,23 @@ pub struct Membership {
 }
 
 /// `None` if the space is deleted. One that the cluster lacks has no edits.
-pub async fn membership(client: &Client, space: SpaceId) -> Result<Option<Membership>> {
+async fn membership(client: &Client, space: SpaceId) -> Result<Option<Membership>> {
     let (members, edits) = match client.members_and_edits(space).await {
         Err(ClientError::NoSuchSpace) => (Members::new(space, client.id()), BTreeSet::new()),
         Err(ClientError::Deleted(_)) => return Ok(None),
         found => found.with_context(|| format!("space {space}"))?,
     };
     Ok(Some(Membership { members, edits }))
+}
+
+/// What the cluster has of each space's members, unless it has deleted the space.
+pub async fn memberships(
+    client: &Client,
+    spaces: impl Iterator<Item = SpaceId>,
+) -> Result<BTreeMap<SpaceId, Membership>> {
+    let look = async |space| anyhow::Ok(membership(client, space).await?.map(|membership| (space, membership)));
+    let answers: Vec<_> = stream::iter(spaces).map(look).buffered(SPACES_AT_ONCE).try_collect().await?;
+    Ok(answers.into_iter().flatten().collect())
 }
 
 /// What an entry is, as a noun.
@@ -122,7 +132,7 @@ impl Comparison<'_> {
             }
             // A deletion shows in the cluster by its effect, and all else only by the ids of its edits.
             if matches!(intent, Intent::Limit { .. } | Intent::Retain { .. }) {
-                let entry = Entry { space, name: name.into(), time_ms, intent, changes };
+                let entry = Entry::new(space, name, time_ms, intent, changes);
                 JournalFolder::At(folder.0.clone()).record_all(&[entry])?;
             }
         }

@@ -506,7 +506,6 @@ fn a_backup_shows_an_empty_start_of_all_nodes_although_it_has_lost_its_ledger() 
 }
 
 #[test]
-#[should_panic(expected = "one node's damage has closed a space")]
 fn a_node_that_loses_its_ledger_beside_a_returning_one_closes_nothing() {
     let mut cluster = Cluster::new(3);
     cluster.create_space("depot");

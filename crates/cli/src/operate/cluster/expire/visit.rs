@@ -13,6 +13,7 @@ use instep_node::{AdminReply, AdminRequest};
 use instep_rules::{Expiry, PeriodWatch};
 use tokio::sync::OnceCell;
 
+use crate::operate::journal::dating::logs_of_owners;
 use crate::operate::journal::{JournalFolder, audit};
 use crate::operate::survey::{ClusterClock, SpaceSummary, ask_each};
 
@@ -139,13 +140,8 @@ impl Signer<'_> {
         if let Some(intent) = intent.filter(|intent| !self.journal.has_retention(space.id, intent)) {
             // A restore compares its time with those of backups, which go by the nodes' clocks.
             let (name, time_ms) = (space.name.clone().unwrap_or_default(), self.clock.now_ms());
-            self.folder.record_all(&[Entry {
-                space: space.id,
-                name,
-                time_ms,
-                intent,
-                changes: Vec::from_iter(change),
-            }])?;
+            let entry = Entry::new(space.id, &name, time_ms, intent, Vec::from_iter(change));
+            self.folder.record_all(&[Entry { logs: logs_of_owners(self.client, space.id).await, ..entry }])?;
         }
         Ok(())
     }
