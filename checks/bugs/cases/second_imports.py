@@ -19,3 +19,21 @@ def an_order_loses_a_photo_that_is_brought_back_twice(rig: Rig) -> Seen:
         _delete_all(office)
     _import(rig, office, "all")
     return _has_lost_its_photo(office)
+
+
+@case(5)
+def an_order_loses_a_photo_that_is_erased_and_brought_back_again(rig: Rig) -> Seen:
+    """In the control the photo is only deleted."""
+    rig.start()
+    office = rig.device("office")
+    office.save("order", {"photo": office.save("photo", bytes(50_000))["id"]})
+    _export(rig, office, "all")
+    _delete_all(office)
+    _import(rig, office, "all")
+    photo = _live(office, "photo")[0]["id"]
+    office.ok("DELETE", f"{office.base}/objects/{photo}?wait=saved")
+    if not rig.is_control:
+        rig.instep("space", "erase", "yard", photo, "--yes", *rig.admin)
+    office.sync()
+    _import(rig, office, "all")
+    return _has_lost_its_photo(office)

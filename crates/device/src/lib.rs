@@ -27,6 +27,7 @@
 //! The protocol itself is in `instep-replica`. This crate gives it a disk, a clock, links and threads.
 
 mod batch;
+mod brought_back;
 mod changed;
 mod clock;
 mod derived;
@@ -45,6 +46,8 @@ mod space;
 mod views;
 mod write;
 
+#[doc(hidden)]
+pub use brought_back::Identity;
 pub use changed::{ChangedPage, ChangedQuery, HeldValue};
 #[doc(hidden)]
 pub use derived::Derived;

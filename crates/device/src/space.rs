@@ -190,7 +190,7 @@ impl Space {
     }
 
     /// Does all for a batch but its commit.
-    fn stage<'a>(&self, key: Option<&str>, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Closed> {
+    pub(crate) fn stage<'a>(&self, key: Option<&str>, writes: impl IntoIterator<Item = Write<'a>>) -> Result<Closed> {
         // Staging writes to the folder, which may be another opening's once this device has closed.
         self.driver.ensure_writable()?;
         // That opening clears away this one's drafts, which is no fault of the disk.

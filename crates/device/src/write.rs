@@ -3,8 +3,8 @@
 use std::{fmt::Display, io::Read};
 
 use bytes::Bytes;
-use instep_model::{ChangeId, Heads, Kind, TreeId, TypeName, limits};
-use instep_replica::{Staged, Stager, Target};
+use instep_model::{ChangeId, Heads, Kind, Name, Origin, SpaceId, TreeId, TypeName, limits};
+use instep_replica::{Put, Puts, Staged, Stager, Target};
 use serde::Serialize;
 
 use crate::{Error, Result};
@@ -78,24 +78,33 @@ fn without_mark(patch: Bytes) -> Result<Bytes> {
 
 /// One or more changes in a row to one object.
 pub struct Write<'a> {
-    target: Target,
-    contents: Vec<Content<'a>>,
+    pub(crate) target: Target,
+    pub(crate) contents: Vec<Content<'a>>,
+    pub(crate) start: Start,
+}
+
+/// What the first change of a new object says of that.
+pub(crate) enum Start {
+    Plain,
+    InPlaceOf(Origin),
+    /// It is the first put under this name.
+    Put(SpaceId, Name),
 }
 
 impl<'a> Write<'a> {
     /// Starts an object.
     pub fn create(ty: TypeName, content: Content<'a>) -> Self {
-        Self { target: Target::Create(ty), contents: vec![content] }
+        Self { target: Target::Create(ty), contents: vec![content], start: Start::Plain }
     }
 
     /// Changes an object, on top of the heads that the device holds.
     pub fn change(object: TreeId, content: Content<'a>) -> Self {
-        Self { target: Target::Append { object, parents: None }, contents: vec![content] }
+        Self { target: Target::Append { object, parents: None }, contents: vec![content], start: Start::Plain }
     }
 
     /// Changes an object on top of `parents`: an editor passes the heads that it showed.
     pub fn change_from(object: TreeId, parents: Heads, content: Content<'a>) -> Self {
-        Self { target: Target::Append { object, parents: Some(parents) }, contents: vec![content] }
+        Self { target: Target::Append { object, parents: Some(parents) }, contents: vec![content], start: Start::Plain }
     }
 
     /// Adds a further change, on top of the last.
@@ -109,7 +118,23 @@ impl<'a> Write<'a> {
             return Err(Error::Deleted("a change follows the tombstone by which its object is deleted".into()));
         }
         let mut contents = Vec::with_capacity(self.contents.len());
-        for content in self.contents {
+        let mut given = self.contents.into_iter();
+        match (self.start, &self.target, given.next()) {
+            (_, _, None) => {}
+            (Start::Put(space, name), Target::Create(ty), Some(Content { source: Source::Memory(row), .. })) => {
+                if let Put::Write(put) = stager.put((space, ty, &name), &row, Puts::default())? {
+                    contents.extend(put.contents);
+                }
+            }
+            (Start::Put(..), ..) => return Err(Error::Invalid("a named object starts with a row".into())),
+            (start, _, Some(first)) => {
+                contents.push(first.stage(stager)?);
+                if let Start::InPlaceOf(origin) = start {
+                    stager.set_origin(&mut contents[0], origin);
+                }
+            }
+        }
+        for content in given {
             contents.push(content.stage(stager)?);
         }
         Ok(Staged { target: self.target, contents })

@@ -5,6 +5,7 @@ mod objects;
 mod scalars;
 mod spaces;
 mod tables;
+mod transfer;
 mod writes;
 
 pub use changes::{Change, Changed, ChangedInSpace, ChangedInSpaces, ChangedObjects, Changes};
@@ -14,6 +15,8 @@ pub use scalars::{Base64, Id, Type};
 pub(crate) use scalars::{STATES, StateName};
 pub use spaces::{AllTypes, Counts, DeviceInfo, Pacing, Progress, Resolved, Select, Status, Types};
 pub use tables::{Rows, SqlQuery, Table};
+#[doc(hidden)]
+pub use transfer::{BroughtBack, Descent, KnownBy};
 pub use writes::{
     Batch, BatchWrite, BatchWritten, Refusal, Refusals, Unsaved, UnsavedChanges, Written, WrittenInBatch,
 };

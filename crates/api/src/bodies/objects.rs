@@ -6,7 +6,7 @@ use instep_model::{ChangeId, DeviceId, Heads, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Base64, Id, StateName};
+use super::{Base64, Descent, Id, StateName};
 use crate::JsonText;
 
 /// An object's place in the index.
@@ -189,6 +189,14 @@ pub struct Content {
     pub json: Option<JsonText>,
     /// Its last opaque payload.
     pub bytes: Option<Opaque>,
+    /// Only for `instep export` and `instep import`: the row that its puts come to, if that is not its value,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(ignore)]
+    pub row: Option<String>,
+    /// and what it stands for, if it has been brought back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(ignore, value_type = Value)]
+    pub descent: Option<Descent>,
 }
 
 /// An opaque payload.

@@ -4,12 +4,12 @@ use std::{collections::HashSet, io::Read};
 
 use axum::{Json, http::HeaderMap};
 use instep_device::{self as device, ChangeInfo, Heads, Kind, Moment, Space, TreeId};
-use instep_model::{Mark, merge_patch, parse_patch};
+use instep_model::{Mark, Origin, merge_patch, parse_patch};
 
 use super::reads::Filter;
 use crate::{
     Code, JsonText,
-    bodies::{Base64, Content, Contents, Entry, Opaque},
+    bodies::{Base64, Content, Contents, Descent, Entry, Opaque},
     error::Result,
     extract::{Joined, ObjectPath, Paging, Path, Query, SpacePath},
     limits,
@@ -17,13 +17,21 @@ use crate::{
 
 const TRIES: usize = 8;
 
+/// Whom content is for.
+#[derive(Clone, Copy, PartialEq)]
+enum Reader {
+    App,
+    /// An export or import, which also needs what an object's history says of it.
+    Transfer,
+}
+
 /// An object's JSON and its last opaque payload, as far as they are held.
 #[utoipa::path(
     get, path = "/v1/spaces/{space}/objects/{object}/content", tag = "objects", params(SpacePath, ObjectPath),
     responses((status = 200, description = "The content", body = Content)),
 )]
 pub async fn get_content(space: Joined, Path(path): Path<ObjectPath>) -> Result<Json<Content>> {
-    space.call(move |space| content(&space, space.entry(path.object)?).map(Json)).await
+    space.call(move |space| content(&space, space.entry(path.object)?, Reader::App).map(Json)).await
 }
 
 /// Lists objects with their content. A page ends early once it carries 4 MiB.
@@ -52,25 +60,25 @@ fn page_of_contents(space: &Space, query: &device::Query, moment: Option<Moment>
     let page = space.list(query)?;
     let index_complete = was_complete && space.status()?.index_complete;
     let mut contents = Contents { objects: Vec::new(), index_complete, next: page.next };
-    let mut carried = 0;
+    let (reader, mut carried) = (if moment.is_some() { Reader::Transfer } else { Reader::App }, 0);
     for entry in page.items {
         if carried >= limits::CONTENT_PAGE_BYTES {
             contents.next = contents.objects.last().map(|last| last.id);
             break;
         }
         let id = entry.id;
-        let content = match content(space, entry).and_then(|now| as_of(space, now, moment)) {
+        let content = match content(space, entry, reader).and_then(|now| as_of(space, now, moment)) {
             Ok(Some(content)) => content,
             Ok(None) => continue,
             // Its creation has been refused since it was listed.
             Err(_) if matches!(space.entry(id), Err(device::Error::NotFound(_))) => continue,
             Err(error) if error.error == Code::Erased => {
                 let device::Entry { ty, state, .. } = space.entry(id)?;
-                Content { id, ty, state, name: None, deleted: true, json: None, bytes: None }
+                Content { id, ty, state, name: None, deleted: true, json: None, bytes: None, row: None, descent: None }
             }
             Err(error) => return Err(error),
         };
-        carried += content.json.as_ref().map_or(0, |json| json.0.len());
+        carried += content.json.as_ref().map_or(0, |json| json.0.len()) + content.row.as_ref().map_or(0, String::len);
         carried += content.bytes.as_ref().and_then(|bytes| bytes.data.as_ref()).map_or(0, |data| data.0.len());
         contents.objects.push(content);
     }
@@ -78,21 +86,21 @@ fn page_of_contents(space: &Space, query: &device::Query, moment: Option<Moment>
 }
 
 /// The device may have given the content up since `entry` was read, as it does once an on-demand object is saved.
-fn content(space: &Space, entry: device::Entry) -> Result<Content> {
+fn content(space: &Space, entry: device::Entry, reader: Reader) -> Result<Content> {
     let id = entry.id;
-    match content_at(space, entry) {
+    match content_at(space, entry, reader) {
         Err(error) if error.error == Code::NotHeld => match space.entry(id)? {
-            entry if entry.state == device::State::Skipped => content_at(space, entry),
+            entry if entry.state == device::State::Skipped => content_at(space, entry, reader),
             _ => Err(error),
         },
         outcome => outcome,
     }
 }
 
-fn content_at(space: &Space, entry: device::Entry) -> Result<Content> {
+fn content_at(space: &Space, entry: device::Entry, reader: Reader) -> Result<Content> {
     let (entry, history, value) = at_one_instant(space, entry)?;
     let Entry { id, ty, state, .. } = entry.into();
-    content_of(space, (id, ty, state), &history, value)
+    content_of(space, (id, ty, state), &history, value, reader)
 }
 
 /// The content that has been read `now`, without this device's changes since `moment` and all that follows those. It is
@@ -114,13 +122,22 @@ fn as_of(space: &Space, now: Content, moment: Option<Moment>) -> Result<Option<C
     }
     history.retain(|change| !later.contains(&change.id));
     drop_repeats(&mut history);
+    let value = merged(space, now.id, patches(&history).filter(|_| patches(&history).nth(1).is_some()))?;
+    content_of(space, (now.id, now.ty, now.state), &history, value, Reader::Transfer).map(Some)
+}
+
+fn merged<'a>(
+    space: &Space,
+    id: TreeId,
+    patches: impl Iterator<Item = &'a ChangeInfo>,
+) -> Result<Option<device::Json>> {
     let mut value = None;
-    for change in patches(&history).filter(|_| patches(&history).nth(1).is_some()) {
-        if let Ok(patch) = parse_patch(&payload(space, now.id, change)?) {
+    for change in patches {
+        if let Ok(patch) = parse_patch(&payload(space, id, change)?) {
             merge_patch(value.get_or_insert_default(), patch);
         }
     }
-    content_of(space, (now.id, now.ty, now.state), &history, value).map(Some)
+    Ok(value)
 }
 
 /// What a `history` without repeats comes to. `value` is its patches merged, if it has several.
@@ -129,6 +146,7 @@ fn content_of(
     (id, ty, state): (TreeId, device::TypeName, device::State),
     history: &[ChangeInfo],
     value: Option<device::Json>,
+    reader: Reader,
 ) -> Result<Content> {
     let of_kind = |kind| history.iter().filter(move |change| change.kind == Some(kind));
     let deleted = of_kind(Kind::Tombstone).next().is_some();
@@ -136,9 +154,17 @@ fn content_of(
         Some(Mark::Name(name)) => Some(name.as_str().to_owned()),
         _ => None,
     });
-    let mut content = Content { id, ty, state, name, deleted, json: None, bytes: None };
+    let descent = history
+        .iter()
+        .filter(|_| reader == Reader::Transfer)
+        .find_map(|change| Some(Descent { origin: Origin::in_mark(change.mark.as_ref()?)?, time_ms: change.time_ms }));
+    let mut content = Content { id, ty, state, name, deleted, json: None, bytes: None, row: None, descent };
     if deleted {
         return Ok(content);
+    }
+    if reader == Reader::Transfer && value.is_some() {
+        let puts = patches(history).filter(|change| matches!(change.mark, Some(Mark::Name(_) | Mark::Put(_))));
+        content.row = merged(space, id, puts)?.filter(|row| Some(row) != value.as_ref()).map(|row| row.to_string());
     }
     content.json = match (value, patches(history).next()) {
         (Some(value), _) => Some(JsonText(value.to_string())),

@@ -1,5 +1,6 @@
 //! The list of routes, from which both the router and the OpenAPI description are made.
 
+mod brought_back;
 mod changed;
 mod contents;
 mod events;
@@ -16,7 +17,7 @@ use axum::{
     Router,
     http::{Method, Uri},
     middleware,
-    routing::get,
+    routing::{get, post},
 };
 use utoipa::openapi::{
     self, Content, ObjectBuilder, Ref, RefOr, Required, ResponseBuilder, Type,
@@ -84,6 +85,7 @@ pub fn router() -> Router<Api> {
     let (routes, described) = described().split_for_parts();
     routes
         .route_layer(middleware::from_fn_with_state(Arc::new(described.paths), parameters::refuse_unknown))
+        .route("/v1/spaces/{space}/brought-back", post(brought_back::bring_back))
         .route("/v1/openapi.json", get(async || axum::Json(description())))
         .fallback(async |uri: Uri| Code::NotFound.because(format!("there is no route {}", uri.path())))
         .method_not_allowed_fallback(async |method: Method| {

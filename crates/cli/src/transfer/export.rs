@@ -1,6 +1,7 @@
 //! `instep export`. It writes everything that was asked for, or fails and says what is missing.
 
 use std::{
+    collections::HashMap,
     io::Write,
     path::{Path, PathBuf},
 };
@@ -13,12 +14,12 @@ use instep_api::{
     bodies::{Content, Status},
 };
 use instep_device::TypeName;
-use instep_model::Json;
+use instep_model::{Json, Origin};
 use serde_json::json;
 
 use super::{
-    Summary, file_label::FileLabel, folder_writer::FolderWriter, holdings::Holdings, id_paths, import_records::name_in,
-    local_files::is_standard_output, write_output,
+    Summary, exported::About, file_label::FileLabel, folder_writer::FolderWriter, holdings::Holdings, id_paths,
+    import_records::name_in, local_files::is_standard_output, write_output,
 };
 use crate::{
     everyday::{Action, Space},
@@ -50,7 +51,7 @@ pub struct Export {
     /// Only objects of this type [default: the selected types, and what is held of those on demand]
     #[arg(long = "type", short, value_name = "TYPE")]
     ty: Option<TypeName>,
-    /// Write imported files under their types and ids too, for `import --objects`
+    /// Write imported files under their types and ids too, and a TYPE/ID.about of each object, for `import --objects`
     #[arg(long, conflicts_with = "records")]
     objects: bool,
     /// Write each object's name in this field of its record, for `import --name-field`
@@ -118,9 +119,12 @@ fn may_displace(content: &Content) -> bool {
 }
 
 fn to_folder(wanted: &Holdings, folder: &Path, all_by_id: bool) -> Result<Summary> {
-    let mut may_any_displace = false;
+    let (mut may_any_displace, mut with_origin) = (false, HashMap::<_, u32>::new());
     let check = |content: &Content| {
         may_any_displace |= may_displace(content);
+        if all_by_id {
+            *with_origin.entry(content.descent.map_or(Origin::of(content.id), |it| it.origin)).or_default() += 1;
+        }
         FileLabel::ensure_has_bytes(content)
     };
     wanted.each("checking", check).context("nothing was exported")?;
@@ -140,7 +144,13 @@ fn to_folder(wanted: &Holdings, folder: &Path, all_by_id: bool) -> Result<Summar
         let label = FileLabel::path_of(content).filter(|_| !all_by_id);
         let unnamed = id_paths::path_by_id(content);
         let json = json_of(content).filter(|json| label.is_none() || !FileLabel::is_all_of(json));
-        for (extension, text) in [(id_paths::JSON, json.map(str::trim)), (id_paths::NAME, content.name.as_deref())] {
+        // Objects that live beside each other are two, whatever they began as.
+        let descent = content.descent.filter(|descent| with_origin.get(&descent.origin) == Some(&1));
+        let about =
+            || About { ty: content.ty.to_string(), name: content.name.clone(), row: content.row.clone(), descent };
+        let about = all_by_id.then(|| serde_json::to_string(&about())).transpose()?;
+        let texts = [about.as_deref(), json.map(str::trim), content.name.as_deref()];
+        for (extension, text) in [id_paths::ABOUT, id_paths::JSON, id_paths::NAME].into_iter().zip(texts) {
             if let Some(text) = text {
                 write(id, &unnamed.with_extension(extension), text.len() as u64 + 1, &|out| {
                     Ok(writeln!(out, "{text}")?)

@@ -65,6 +65,15 @@ impl<'a> Holdings<'a> {
 
     /// Shows `each` those that are not deleted, by type and then id. Fails once any has stopped being present.
     pub fn each(&self, doing: &'static str, mut each: impl FnMut(&Content) -> Result<()>) -> Result<()> {
+        self.each_even_if_deleted(doing, |content| if content.deleted { Ok(()) } else { each(content) })
+    }
+
+    /// [`Holdings::each`], with those that are deleted or erased too.
+    pub fn each_even_if_deleted(
+        &self,
+        doing: &'static str,
+        mut each: impl FnMut(&Content) -> Result<()>,
+    ) -> Result<()> {
         let bar = object_bar(doing, self.types.iter().map(|(_, objects)| objects).sum());
         let contents = |ty: &str| self.space.get("/contents").query("type", ty).header(MOMENT_HEADER, self.moment);
         for &(ty, objects) in &self.types {
@@ -77,9 +86,7 @@ impl<'a> Holdings<'a> {
                     ensure!(content.state == State::Present, failure(Code::NotHeld, message()));
                     seen += 1;
                     bar.inc(1);
-                    if !content.deleted {
-                        each(content)?;
-                    }
+                    each(content)?;
                 }
                 Ok(())
             })?;
@@ -89,8 +96,7 @@ impl<'a> Holdings<'a> {
         for ty in self.on_demand {
             let request = contents(ty).query("state", State::Present.as_str());
             self.space.each_page(request, |page: Contents| {
-                for content in page.objects.iter().filter(|content| content.state == State::Present && !content.deleted)
-                {
+                for content in page.objects.iter().filter(|content| content.state == State::Present) {
                     signals::check()?;
                     each(content)?;
                 }

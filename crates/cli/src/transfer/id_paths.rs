@@ -18,6 +18,8 @@ use crate::{everyday::Space, exit::code_of};
 
 /// The extension for an object's JSON,
 pub const JSON: &str = "json";
+/// that for an [`About`](super::exported::About),
+pub const ABOUT: &str = "about";
 /// and that for its name. Its bytes have none.
 pub const NAME: &str = "name";
 /// How much of an id is added to a name that is taken, at the first try.
@@ -28,14 +30,15 @@ pub fn path_by_id(content: &Content) -> PathBuf {
     Path::new(&content.ty.as_str().replace('/', "%2F")).join(content.id.to_string())
 }
 
-/// The id in a path that ends like `ID`, `ID.json` or `ID.name`.
+/// The id in a path that ends like `ID`, `ID.json`, `ID.about` or `ID.name`.
 pub fn id_in(path: &Path) -> Option<TreeId> {
-    let has_known_extension = path.extension().is_none_or(|extension| extension == JSON || extension == NAME);
+    let has_known_extension =
+        path.extension().is_none_or(|extension| [JSON, ABOUT, NAME].iter().any(|it| extension == *it));
     path.file_stem()?.to_str()?.parse().ok().filter(|_| has_known_extension)
 }
 
-/// The type and id of the object that an export to `folder` has written at this `path` in it.
-pub fn object_at(folder: &Path, path: &Path) -> Option<(TypeName, TreeId)> {
+/// The id of the object that an export to `folder` has written at this `path` in it, and the type that the path suggests.
+pub fn object_at(folder: &Path, path: &Path) -> Option<(Option<TypeName>, TreeId)> {
     let (id, above) = (id_in(path)?, path.parent().filter(|above| above.iter().count() == 1)?);
     // A file can have taken the type's name.
     let taken = split_suffix(above).map(|(name, _)| name).filter(|name| folder.join(name).exists());
@@ -43,7 +46,8 @@ pub fn object_at(folder: &Path, path: &Path) -> Option<(TypeName, TreeId)> {
         dots @ ("%2E" | "%2E%2E") => dots.replace("%2E", "."),
         name => name.replace("%2F", "/"),
     };
-    Some((TypeName::new(&ty).ok()?, id))
+    let ty = TypeName::new(&ty).ok();
+    (ty.is_some() || folder.join(path.with_extension(ABOUT)).exists()).then_some((ty, id))
 }
 
 /// Where an export first tries to write the file of object `id` if its `path` is taken.

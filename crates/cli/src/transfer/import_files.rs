@@ -1,7 +1,7 @@
 //! `instep import FOLDER`. Running it again finishes an interrupted import, and takes in what has changed since.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap},
     fs::File,
     io::Read,
     panic::resume_unwind,
@@ -25,11 +25,11 @@ use walkdir::WalkDir;
 use super::{
     Secrets, Steady, Summary,
     batches::Batches,
-    ensure_selected,
+    ensure_selected, exported,
     file_label::{FileLabel, default_type},
     holdings::Holdings,
     id_paths,
-    import_objects::{self, Exported},
+    import_objects::{Outcome, Plan},
     leftovers,
     steady::Changed,
 };
@@ -37,7 +37,7 @@ use crate::{
     everyday::{Space, wait_for_types},
     exit::failure,
     link::Turn,
-    output::{byte_bar, count, note, object_bar},
+    output::{byte_bar, count, note},
     signals,
 };
 
@@ -84,7 +84,7 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, mode: Mode) -
     let (all_new, mut objects) = (mode == Mode::AllNew, Vec::new());
     if mode == Mode::BringBack {
         let mut paths = files.iter().map(|file| file.path.clone()).collect();
-        objects = import_objects::gather(folder, &mut paths).context("nothing was imported")?;
+        objects = exported::gather(folder, &mut paths).context("nothing was imported")?;
         files.retain(|file| paths.contains(&file.path));
     }
     if !all_new {
@@ -98,6 +98,7 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, mode: Mode) -
         let message = format!("{} extensions are more types than a space can have; give --type", types.len());
         return Err(failure(Code::Invalid, message));
     }
+    let mut plan = None;
     if !all_new {
         let is_wanted = |ty: &str| types.iter().any(|wanted| wanted.as_str() == ty);
         let status = wait_for_types(space, is_wanted).context("nothing was imported")?.or_offline();
@@ -105,9 +106,9 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, mode: Mode) -
             "nothing was imported, as objects that are not here may be these very files (--always-new does not look)",
         )?;
         match_earlier(&earlier, folder, &mut files).context("nothing was imported")?;
-    }
-    for object in &objects {
-        object.check_name(space).with_context(|| object.at()).context("nothing was imported")?;
+        if mode == Mode::BringBack {
+            plan = Some(Plan::new(space, &earlier, &objects).context("nothing was imported")?);
+        }
     }
     let stays = |file: &mut Found| match file.earlier {
         Earlier::Nothing => false,
@@ -133,10 +134,9 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, mode: Mode) -
             HumanCount(unchanged)
         );
     }
-    if mode == Mode::BringBack {
+    if let Some(plan) = plan {
         drop(bar);
-        let new_ids = make_all(space, &objects).context(stopped)?;
-        let (made, kept) = (new_ids.len() as u64, (objects.len() - new_ids.len()) as u64);
+        let Outcome { new_ids, made, kept } = plan.carry_out().context(stopped)?;
         text += &format!("; and {}, beside {} that the space still had", count(made, "other object"), HumanCount(kept));
         report["imported"] = (new + made).into();
         report["ids"] = json!(new_ids);
@@ -144,24 +144,8 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, mode: Mode) -
     Ok((report, text))
 }
 
-/// Gives the new id of each of the `objects` that the space did not have under its old one.
-fn make_all(space: &Space, objects: &[Exported]) -> Result<BTreeMap<TreeId, TreeId>> {
-    let bar = object_bar("importing", objects.len() as u64);
-    let make = |object: &Exported| {
-        let (id, has_written) = object.make(space).with_context(|| object.at())?;
-        bar.inc(1);
-        Ok((has_written || id != object.id).then_some((object.id, id)))
-    };
-    let made = share_among_threads(objects, |objects| objects.map(make).collect::<Result<Vec<_>>>())?;
-    let new_ids = BTreeMap::from_iter(made.into_iter().flatten().flatten());
-    share_among_threads(&Vec::from_iter(new_ids.values().copied()), |ids| {
-        ids.copied().try_for_each(|id| import_objects::relink(space, id, &new_ids))
-    })?;
-    Ok(new_ids)
-}
-
 /// Has several threads `work` on the `items`. After a failure they take no more.
-fn share_among_threads<'a, T: Sync, R: Send>(
+pub fn share_among_threads<'a, T: Sync, R: Send>(
     items: &'a [T],
     work: impl Fn(&mut dyn Iterator<Item = &'a T>) -> Result<R> + Sync,
 ) -> Result<Vec<R>> {
@@ -171,7 +155,7 @@ fn share_among_threads<'a, T: Sync, R: Send>(
             .inspect_err(|_| next.store(items.len(), Relaxed))
     };
     thread::scope(|scope| {
-        let threads: Vec<_> = (0..THREADS).map(|_| scope.spawn(work)).collect();
+        let threads: Vec<_> = (0..THREADS.min(items.len())).map(|_| scope.spawn(work)).collect();
         threads.into_iter().map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic))).collect()
     })
 }

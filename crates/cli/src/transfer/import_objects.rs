@@ -1,81 +1,204 @@
 //! `instep import FOLDER --objects`: making the objects again that an export has written under their ids.
 //!
-//! Each gets a new id, under a key or its name, so running it again finishes an interrupted one.
+//! Each is made whole in one batch, with its name or its [`Origin`]. So the space itself says what has been brought back,
+//! whichever device or export that was from, and every run does just what is left.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs::{self, File},
-    io::Cursor,
-    path::{Path, PathBuf},
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap, HashSet},
+    fs::File,
+    io::{self, Cursor, Read},
 };
 
 use anyhow::{Context, Result, ensure};
-use indicatif::ProgressBar;
 use instep_api::{
     Code, IMPORT_HEADER, JsonText,
-    bodies::{Batch, BatchWrite, BatchWritten, Content, Written},
+    bodies::{Batch, BatchWrite, BatchWritten, BroughtBack, Content, Descent, KnownBy, Object, Written},
 };
-use instep_device::{TreeId, TypeName};
-use instep_model::{Json, Name, Root, limits::PATCH_BYTES, merge_patch, patch_between};
+use instep_device::TreeId;
+use instep_model::{Json, Origin, Root, merge_patch, patch_between};
 use ureq::http::Method;
 
-use super::{FileLabel, Steady, id_paths};
+use super::{
+    Steady,
+    exported::Exported,
+    holdings::Holdings,
+    import_files::share_among_threads,
+    relinking::{NewIds, Relinker, with_new_ids},
+};
 use crate::{
     everyday::Space,
     exit::{code_of, failure},
-    link::Request,
+    link::{Payload, Request},
+    output::{note, object_bar},
 };
 
-/// One object, as the files that an export has written for it.
-pub struct Exported {
-    pub id: TreeId,
-    pub ty: TypeName,
-    name: Option<Name>,
-    json: Option<PathBuf>,
-    bytes: Option<PathBuf>,
+/// What the files of one object have in common, whichever export they are from.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Identity {
+    /// The id that follows from its name.
+    Named(TreeId),
+    Origin(Origin),
 }
 
-/// The objects among the `files` below `folder`. It takes their files out of that set.
-pub fn gather(folder: &Path, files: &mut BTreeSet<PathBuf>) -> Result<Vec<Exported>> {
-    let mut objects = BTreeMap::new();
-    for path in std::mem::take(files) {
-        let Some((ty, id)) = id_paths::object_at(folder, &path) else {
-            files.insert(path);
-            continue;
-        };
-        let object = objects.entry(id).or_insert(Exported { id, ty, name: None, json: None, bytes: None });
-        let file = folder.join(&path);
-        match path.extension() {
-            None => object.bytes = Some(file),
-            Some(extension) if extension == id_paths::JSON => object.json = Some(file),
-            Some(_) => object.name = Some(read_name(&file).with_context(|| format!("at {path:?}"))?),
+/// One object to have in the space.
+struct Wanted<'a> {
+    identity: Identity,
+    /// Its newest files.
+    files: &'a Exported,
+    /// The ids under which the folder has it.
+    old_ids: Vec<TreeId>,
+    /// The ids that earlier imports have given it, of objects that are deleted.
+    dead_ids: Vec<TreeId>,
+    /// Its id in the space, once it is there.
+    live: Option<TreeId>,
+}
+
+/// What the space has of the export's types.
+#[derive(Default)]
+struct Held {
+    live: HashSet<TreeId>,
+    dead: HashSet<TreeId>,
+    descents: HashMap<TreeId, Descent>,
+    by_origin: HashMap<Origin, Vec<TreeId>>,
+}
+
+impl Held {
+    fn read(holdings: &Holdings, objects: &[Exported]) -> Result<Self> {
+        let mut held = Self::default();
+        holdings.each_even_if_deleted("comparing", |content| {
+            let origin = content.descent.map_or(Origin::of(content.id), |descent| descent.origin);
+            held.by_origin.entry(origin).or_default().push(content.id);
+            held.descents.extend(content.descent.map(|descent| (content.id, descent)));
+            if content.deleted { &mut held.dead } else { &mut held.live }.insert(content.id);
+            Ok(())
+        })?;
+        // Without an `.about` file the type is a guess, so the space may have the object under another.
+        for Exported { id, .. } in objects.iter().filter(|it| it.descent.is_none() && !held.dead.contains(&it.id)) {
+            if !held.live.contains(id) && is_live(holdings.space, *id)? {
+                held.live.insert(*id);
+            }
         }
+        Ok(held)
     }
-    for object in objects.values_mut() {
-        object.complete(folder, files).with_context(|| object.at())?;
-    }
-    Ok(objects.into_values().collect())
 }
 
-fn read_name(file: &Path) -> Result<Name> {
-    let line = fs::read_to_string(file)?;
-    line.strip_suffix('\n').unwrap_or(&line).parse::<Name>().map_err(|error| failure(Code::Invalid, error.to_string()))
-}
-
-/// What a space has under one id.
-enum Held {
-    Nothing,
-    /// It is deleted or erased.
-    Dead,
-    Live(Content),
-}
-
-fn held(space: &Space, id: TreeId) -> Result<Held> {
+fn is_live(space: &Space, id: TreeId) -> Result<bool> {
     match space.client.call::<Content>(space.get(&format!("/objects/{id}/content"))) {
-        Err(error) if code_of(&error) == Some(Code::NotFound) => Ok(Held::Nothing),
-        Err(error) if code_of(&error) == Some(Code::Erased) => Ok(Held::Dead),
-        Ok(content) if content.deleted => Ok(Held::Dead),
-        content => content.map(Held::Live),
+        Err(error) if matches!(code_of(&error), Some(Code::NotFound | Code::Erased)) => Ok(false),
+        content => Ok(!content?.deleted),
+    }
+}
+
+/// What an import is to do.
+pub struct Plan<'a> {
+    space: &'a Space,
+    wanted: Vec<Wanted<'a>>,
+    /// Those of the export's ids that are live, and so are never replaced.
+    kept: HashSet<TreeId>,
+}
+
+/// What an import has come to.
+pub struct Outcome {
+    /// For each old id whose object has been brought back, now or earlier.
+    pub new_ids: NewIds,
+    /// How many objects those are,
+    pub made: u64,
+    /// and how many the space has under their old ids.
+    pub kept: u64,
+}
+
+impl<'a> Plan<'a> {
+    /// Writes nothing. It fails if one of the `objects` cannot be brought back.
+    pub fn new(space: &'a Space, holdings: &Holdings, objects: &'a [Exported]) -> Result<Self> {
+        let held = Held::read(holdings, objects)?;
+        let descent_of = |object: &Exported| object.descent.unwrap_or_else(|| held.descents.get(&object.id).copied());
+        let identity_of = |object: &Exported| match &object.name {
+            Some(name) => Identity::Named(Root::named(space.id, object.ty.clone(), name).id()),
+            None => Identity::Origin(descent_of(object).map_or(Origin::of(object.id), |descent| descent.origin)),
+        };
+        let mut newest_first = Vec::from_iter(objects.iter().map(|object| (identity_of(object), object)));
+        newest_first.sort_by_key(|(identity, object)| {
+            Reverse((*identity == Identity::Named(object.id), descent_of(object).map(|descent| descent.time_ms)))
+        });
+        let (mut wanted, mut places) = (Vec::<Wanted>::new(), HashMap::new());
+        for (identity, files) in newest_first {
+            let place = *places.entry(identity).or_insert(wanted.len());
+            match wanted.get_mut(place) {
+                Some(newer) => newer.supersede(files),
+                None => Wanted::new(identity, files, &held).map(|it| wanted.push(it)),
+            }
+            .with_context(|| files.at())?;
+        }
+        let kept = objects.iter().map(|object| object.id).filter(|id| held.live.contains(id)).collect();
+        Ok(Self { space, wanted, kept })
+    }
+
+    /// Makes the objects that the space lacks, and mends the links of those that have been brought back.
+    pub fn carry_out(mut self) -> Result<Outcome> {
+        let (space, mut new_ids, mut made) = (self.space, NewIds::new(), HashSet::new());
+        for wanted in &self.wanted {
+            let named = if let Identity::Named(id) = wanted.identity { Some(id) } else { None };
+            if let Some(id) = wanted.live.or(named) {
+                new_ids.extend(wanted.replacements(id, &self.kept));
+            }
+        }
+        let waves = self.waves();
+        let bar = object_bar("importing", waves.iter().map(|wave| wave.len() as u64).sum());
+        for wave in waves {
+            let make = |&place: &usize| {
+                let wanted = &self.wanted[place];
+                let id = wanted.make(space, &new_ids).with_context(|| wanted.files.at())?;
+                bar.inc(1);
+                Ok((place, id))
+            };
+            let ids = share_among_threads(&wave, |places| places.map(make).collect::<Result<Vec<_>>>())?;
+            for (place, id) in ids.into_iter().flatten() {
+                self.wanted[place].live = Some(id);
+                new_ids.extend(self.wanted[place].replacements(id, &self.kept));
+                made.insert(id);
+            }
+        }
+        let mut all = new_ids.clone();
+        all.extend(self.wanted.iter().flat_map(|it| it.dead_ids.iter().filter_map(|dead| Some((*dead, it.live?)))));
+        share_among_threads(&self.wanted, |some| {
+            for wanted in some {
+                wanted.relink(space, &new_ids, &all).with_context(|| wanted.files.at())?;
+            }
+            Ok(())
+        })?;
+        let kept = self.wanted.iter().filter(|it| it.live.is_some_and(|id| self.kept.contains(&id))).count() as u64;
+        new_ids.extend(self.wanted.iter().map(|it| (it.files.id, it.files.id)).filter(|(id, _)| made.contains(id)));
+        Ok(Outcome { new_ids, made: self.wanted.len() as u64 - kept, kept })
+    }
+
+    /// The places of the objects to make, each after those whose new ids it needs. That fails only for a cycle of objects
+    /// without names, which are relinked afterwards.
+    fn waves(&self) -> Vec<Vec<usize>> {
+        let missing = (0..self.wanted.len()).filter(|place| self.wanted[*place].live.is_none());
+        let (named, unnamed): (Vec<_>, Vec<_>) = missing.partition(|place| self.wanted[*place].files.name.is_some());
+        let places = unnamed.iter().flat_map(|place| self.wanted[*place].old_ids.iter().map(|id| (*id, *place)));
+        let (places, mut waiting) = (HashMap::<_, _>::from_iter(places), BTreeMap::new());
+        let mut followers = HashMap::<_, Vec<_>>::new();
+        for &place in &unnamed {
+            let needed = HashSet::<_>::from_iter(self.wanted[place].files.links.iter().filter_map(|id| places.get(id)));
+            waiting.insert(place, needed.len());
+            needed.into_iter().for_each(|other| followers.entry(*other).or_default().push(place));
+        }
+        let mut wave = Vec::from_iter(waiting.extract_if(.., |_, needs| *needs == 0).map(|(place, _)| place));
+        let mut waves = Vec::new();
+        while !wave.is_empty() {
+            let mut next = Vec::new();
+            for follower in wave.iter().filter_map(|place| followers.get(place)).flatten() {
+                waiting.entry(*follower).and_modify(|needs| *needs -= 1);
+                if waiting.get(follower) == Some(&0) {
+                    next.extend(waiting.remove(follower).map(|_| *follower));
+                }
+            }
+            waves.push(std::mem::replace(&mut wave, next));
+        }
+        waves.extend([waiting.into_keys().collect(), named]);
+        waves
     }
 }
 
@@ -83,116 +206,106 @@ fn post(space: &Space, path: &str) -> Request {
     space.request(Method::POST, path).header(IMPORT_HEADER, 1)
 }
 
-fn write_patch(space: &Space, request: Request, json: String) -> Result<Written> {
-    space.client.write(request.header("content-type", "application/json"), &mut Cursor::new(json.into_bytes()))
+/// The value of an object that has only this patch.
+fn value_of(text: &str) -> Result<Json> {
+    let mut value = Json::Null;
+    merge_patch(&mut value, text.parse()?);
+    Ok(value)
 }
 
-impl Exported {
-    /// Names it in an error.
-    pub fn at(&self) -> String {
-        format!("at {}/{}", self.ty, self.id)
-    }
-
-    fn read_json(&self) -> Result<Option<String>> {
-        let Some(file) = &self.json else { return Ok(None) };
-        let message = format!("its JSON is over the {PATCH_BYTES} bytes that one write can have");
-        ensure!(file.metadata()?.len() <= PATCH_BYTES + 1, failure(Code::TooLarge, message));
-        Ok(Some(fs::read_to_string(file)?.trim_end().into()))
-    }
-
-    /// Checks it. If it is an imported file with added fields, it takes the one of the `files` that has its bytes.
-    fn complete(&mut self, folder: &Path, files: &mut BTreeSet<PathBuf>) -> Result<()> {
-        let text = self.read_json()?;
-        let value = text.as_deref().map(str::parse::<Json>).transpose();
-        let value = value.map_err(|error| failure(Code::Invalid, format!("its JSON is not valid: {error}")))?;
-        let has_row = value.is_some_and(|value| value.is_object());
-        ensure!(has_row || self.name.is_none(), failure(Code::Invalid, "a name needs a JSON object beside it"));
-        if let Some(path) = text.and_then(|text| FileLabel::path_in(&text)).filter(|_| self.bytes.is_none()) {
-            let found = files.take(&id_paths::with_suffix(&path, self.id)).or_else(|| files.take(&path));
-            let message = format!("its bytes are not at {path:?}; move their file here");
-            self.bytes = Some(folder.join(found.ok_or_else(|| failure(Code::Invalid, message))?));
-        }
-        Ok(())
-    }
-
-    fn named_id(&self, space: &Space) -> Option<TreeId> {
-        self.name.as_ref().map(|name| Root::named(space.id, self.ty.clone(), name).id())
-    }
-
-    /// Fails if its name can no longer be used.
-    pub fn check_name(&self, space: &Space) -> Result<()> {
-        let is_dead = matches!(self.named_id(space).map(|id| held(space, id)).transpose()?, Some(Held::Dead));
-        let message = "the object with its name is deleted or erased; write another name in its .name file";
-        ensure!(!is_dead, failure(Code::Invalid, message));
-        Ok(())
-    }
-
-    /// Writes what the space lacks of it. Gives its id there, and whether anything was written.
-    pub fn make(&self, space: &Space) -> Result<(TreeId, bool)> {
-        let (mut id, mut has_written) = (self.named_id(space).unwrap_or(self.id), false);
-        let content = loop {
-            if let Held::Live(content) = held(space, id)? {
-                break content;
+impl<'a> Wanted<'a> {
+    fn new(identity: Identity, files: &'a Exported, held: &Held) -> Result<Self> {
+        let ids = match identity {
+            Identity::Named(id) => {
+                let message = "the object with its name is deleted or erased; write another name in its .name file";
+                ensure!(!held.dead.contains(&id), failure(Code::Invalid, message));
+                vec![id]
             }
-            // That can be an object which an earlier import has made, and which has been deleted in its turn.
-            let successor = self.start_in_place_of(space, id)?;
-            ensure!(successor != id || !has_written, failure(Code::Deleted, "it has been deleted meanwhile"));
-            id = successor;
-            has_written = true;
+            Identity::Origin(origin) => [&[files.id][..], held.by_origin.get(&origin).map_or(&[], |it| it)].concat(),
         };
-        if let Some(file) = self.bytes.as_ref().filter(|_| content.bytes.is_none()) {
-            upload(space, post(space, &format!("/objects/{id}/changes")), file)?;
-            has_written = true;
-        }
-        Ok((id, has_written))
+        let live = ids.iter().copied().find(|id| held.live.contains(id));
+        let dead_ids = ids.into_iter().filter(|id| held.dead.contains(id) && held.descents.contains_key(id)).collect();
+        Ok(Self { identity, files, old_ids: vec![files.id], dead_ids, live })
     }
 
-    /// Makes its first write, unless an earlier import has, and gives the id of the object that stands for the `old` one.
-    fn start_in_place_of(&self, space: &Space, old: TreeId) -> Result<TreeId> {
-        let create =
-            post(space, "/objects").query("type", &self.ty).query("key", format!("import of {} for {old}", self.id));
-        match (&self.name, self.read_json()?, &self.bytes) {
-            (None, Some(json), _) => Ok(write_patch(space, create, json)?.id),
-            (None, None, Some(file)) => Ok(upload(space, create, file)?.id),
-            (name, row, _) => {
-                let (ty, name) = (Some(self.ty.to_string()), name.as_ref().map(|name| name.as_str().into()));
-                let writes = vec![BatchWrite { ty, name, patch: row.map(JsonText), ..BatchWrite::default() }];
-                space.client.write_json::<BatchWritten>(post(space, "/batch"), &Batch { writes }).map(|_| old)
+    /// Takes in the `older` files that the folder has of the same object.
+    fn supersede(&mut self, older: &Exported) -> Result<()> {
+        let newer = self.files.id;
+        let is_rival = matches!(self.identity, Identity::Named(id) if id != newer);
+        let message = format!("{newer:.8} has the same name; take one of them out, or write another in its .name file");
+        ensure!(!is_rival, failure(Code::Invalid, message));
+        note(format_args!("left out {}/{}: {newer:.8} has taken its place", older.ty, older.id));
+        self.old_ids.push(older.id);
+        Ok(())
+    }
+
+    fn replacements(&self, new: TreeId, kept: &HashSet<TreeId>) -> impl Iterator<Item = (TreeId, TreeId)> {
+        self.old_ids.iter().filter(move |old| **old != new && !kept.contains(old)).map(move |old| (*old, new))
+    }
+
+    fn make(&self, space: &Space, new_ids: &NewIds) -> Result<TreeId> {
+        let json = self.files.json()?;
+        let relinked = json.as_ref().map(|text| with_new_ids(text, new_ids));
+        let (known_by, patches) = match (self.identity, &self.files.name, self.files.row()?.or(json), relinked) {
+            (Identity::Origin(origin), _, _, relinked) => (KnownBy::Origin(origin), Vec::from_iter(relinked)),
+            // Its source will put its own row again, and that must undo neither the edits nor the new ids.
+            (_, Some(name), Some(row), Some(relinked)) => {
+                let edit = patch_between(&value_of(&row)?, &value_of(&relinked)?).map(|edit| edit.to_string());
+                (KnownBy::Name(name.to_string()), [row].into_iter().chain(edit).collect())
             }
+            _ => unreachable!("a named object has a name, and has been checked for JSON"),
+        };
+        let bytes = self.files.bytes.as_ref().map(|file| Steady::new(File::open(file)?)).transpose()?;
+        let object = BroughtBack { ty: self.files.ty.to_string(), known_by, patches, has_bytes: bytes.is_some() };
+        let mut body = Body { line: Cursor::new((serde_json::to_string(&object)? + "\n").into()), bytes };
+        match (space.client.write::<Written>(post(space, "/brought-back"), &mut body), body.bytes) {
+            (Err(error), Some(bytes)) => Err(bytes.blame(error)),
+            (written, _) => Ok(written?.id),
+        }
+    }
+
+    fn relink(&self, space: &Space, exported: &NewIds, all: &NewIds) -> Result<()> {
+        let Some(id) = self.live else { return Ok(()) };
+        let has_own_id = self.old_ids.contains(&id);
+        // Only a named object can have been brought back under its own id.
+        if has_own_id && self.files.name.is_none() || !self.files.links.iter().any(|link| exported.contains_key(link)) {
+            return Ok(());
+        }
+        let now: Object = space.client.call(space.get(&format!("/objects/{id}")))?;
+        let Some(text) = self.files.json()?.filter(|_| !now.deleted) else { return Ok(()) };
+        let value = now.value.0.parse()?;
+        let relinked = Relinker { exported, all, has_own_id }.relinked(&value, &value_of(&text)?);
+        let Some(patch) = patch_between(&value, &relinked).map(|patch| JsonText(patch.to_string())) else {
+            return Ok(());
+        };
+        let edit =
+            BatchWrite { object: Some(id), parents: Some(now.held_heads), patch: Some(patch), ..BatchWrite::default() };
+        space.client.write_json::<BatchWritten>(post(space, "/batch"), &Batch { writes: vec![edit] }).map(drop)
+    }
+}
+
+/// An object on its way to the device.
+struct Body {
+    line: Cursor<Vec<u8>>,
+    bytes: Option<Steady>,
+}
+
+impl Read for Body {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        match (self.line.read(buffer)?, &mut self.bytes) {
+            (0, Some(bytes)) => bytes.read(buffer),
+            (count, _) => Ok(count),
         }
     }
 }
 
-fn upload(space: &Space, request: Request, file: &Path) -> Result<Written> {
-    space.upload(request, Steady::new(File::open(file)?)?, &ProgressBar::hidden())
-}
-
-/// Edits the object `id` so that its JSON has the `new_ids` wherever it has the old ones.
-pub fn relink(space: &Space, id: TreeId, new_ids: &BTreeMap<TreeId, TreeId>) -> Result<()> {
-    let Held::Live(Content { json: Some(JsonText(text)), .. }) = held(space, id)? else { return Ok(()) };
-    let value_of = |text: &str| {
-        let mut value = Json::Null;
-        merge_patch(&mut value, text.parse()?);
-        anyhow::Ok(value)
-    };
-    let relinked = with_new_ids(&text, new_ids);
-    if relinked != text
-        && let Some(patch) = patch_between(&value_of(&text)?, &value_of(&relinked)?)
-    {
-        write_patch(space, post(space, &format!("/objects/{id}/changes")), patch.to_string())?;
+impl Payload for Body {
+    fn size(&self) -> u64 {
+        self.line.size() + self.bytes.as_ref().map_or(0, Steady::size)
     }
-    Ok(())
-}
 
-fn with_new_ids(text: &str, new_ids: &BTreeMap<TreeId, TreeId>) -> String {
-    let is_no_digit = |it: char| !it.is_ascii_hexdigit();
-    let mut relinked = String::with_capacity(text.len());
-    for piece in text.split_inclusive(is_no_digit) {
-        let (digits, rest) = piece.split_at(piece.trim_end_matches(is_no_digit).len());
-        match digits.parse().ok().and_then(|old| new_ids.get(&old)) {
-            Some(new) => relinked += &format!("{new}{rest}"),
-            None => relinked += piece,
-        }
+    fn start_over(&mut self) -> Result<()> {
+        self.bytes.as_mut().map(Steady::start_over).transpose()?;
+        self.line.start_over()
     }
-    relinked
 }

@@ -2,6 +2,7 @@
 
 mod batches;
 mod export;
+mod exported;
 mod file_label;
 mod folder_writer;
 mod holdings;
@@ -12,6 +13,7 @@ mod import_records;
 mod leftovers;
 mod local_files;
 mod names;
+mod relinking;
 mod secrets;
 mod steady;
 

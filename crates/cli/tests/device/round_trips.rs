@@ -64,6 +64,50 @@ fn an_export_brings_back_what_is_deleted_or_erased_and_sets_nothing_else_back() 
 }
 
 #[test]
+fn a_create_only_writer_brings_back_whole_objects_with_their_links() {
+    let cluster = Cluster::start();
+    let [office, tablet] = ["office", "tablet"].map(|name| cluster.device(name, "--all"));
+    let bytes = noise_bytes("photo", 100_000);
+    let mut old = vec![office.pipe("put - --type signoff", &bytes).text()];
+    for name in ["", "", "--name S-1"] {
+        let id = office.pipe(&format!("put - --type signoff {name}"), json!({"of": old.last()}).to_string()).text();
+        office.pipe(&format!("put - --object {id}"), &bytes).text();
+        old.push(id);
+    }
+    office.run("export copy --objects").text();
+    fs::write(cluster.path(&format!("copy/signoff/{}.name", old[3])), "S-2\r\n").unwrap();
+    for id in &old {
+        office.run(&format!("rm {id}")).text();
+    }
+    office.sync();
+    let device = tablet.run("device id").text();
+    cluster.admin(&format!("grant {} {device} --role writer --create-only signoff", office.space));
+    tablet.sync();
+
+    let report = tablet.run("import copy --objects --wait --json").json();
+    office.sync();
+    let new = Vec::from_iter(old.iter().map(|id| report["ids"][id].as_str().unwrap()));
+    for pair in new.windows(2) {
+        assert_eq!(office.run(&format!("get {} --json", pair[1])).json()["value"], json!({"of": pair[0]}));
+    }
+    office.run("export back").text();
+    let back = read_files(&cluster.path("back"));
+    assert!(new.iter().all(|id| back[Path::new(&format!("signoff/{id}"))] == bytes));
+    assert_eq!(office.run("import copy --objects --json").json(), report);
+}
+
+#[test]
+fn an_erased_name_fails_an_import_before_it_begins() {
+    let cluster = Cluster::start();
+    let office = cluster.device("office", "--all");
+    let order = office.pipe("put - --type order --name K-1 --wait", "{}").text();
+    office.run("export copy --objects").text();
+    cluster.admin(&format!("erase {} {order} --yes", office.space));
+    office.sync();
+    office.run("import copy --objects").fails(2, "write another name");
+}
+
+#[test]
 fn a_file_never_takes_the_place_of_an_objects_json() {
     let cluster = Cluster::offline();
     let office = cluster.device("office", "--all");

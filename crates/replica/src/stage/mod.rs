@@ -3,6 +3,7 @@
 mod edit;
 mod late_side;
 mod named;
+mod origin;
 mod periods;
 mod row_text;
 mod sign;
