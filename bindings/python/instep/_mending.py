@@ -1,12 +1,12 @@
 """What the generated module lacks: checks on arguments, quick reading of lists, and records that act as values."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import is_dataclass
 from datetime import timedelta
 from typing import Any
 
 from ._native import instep as _native
-from ._native.instep import Content, Event, State, Write, Written
+from ._native.instep import Content, Event, Pace, State, Write, Written
 
 _errors: Any = _native.InstepError
 
@@ -63,6 +63,8 @@ def check_arguments() -> None:
     _require(_native._UniffiFfiConverterTypeWrite, Write, "a Write, such as Write.CREATE(...)")
     _require(_native._UniffiFfiConverterTypeWritten, Written, "the Written that a write has returned")
     _require(_native._UniffiFfiConverterTypeState, State, "a State, such as State.PRESENT")
+    _require(_native._UniffiFfiConverterTypePace, Pace, "a Pace, such as Pace.LIVE")
+    _require(_native._UniffiFfiConverterMapStringTypeContent, Mapping, "a dict of names and their Content")
     _require(_native._UniffiFfiConverterDuration, timedelta, "a timedelta")
 
 

@@ -171,6 +171,10 @@ def test_an_argument_of_the_wrong_type_is_named_and_changes_nothing(site: Site) 
         space.wait_saved("a change", timedelta(0))  # type: ignore[arg-type]
     with pytest.raises(TypeError, match="State"):
         space.list_objects(state="present")
+    with pytest.raises(TypeError, match="a dict"):
+        space.put_all_named("note", [("N-1", instep.patch({}))])  # type: ignore[arg-type]
+    with pytest.raises(TypeError, match="Pace"):
+        site.devices[0].set_pace("live")  # type: ignore[arg-type]
     with pytest.raises(instep.Invalid, match="surrogate"):
         space.create("note", instep.patch("\ud83d"))
     with pytest.raises(instep.Invalid):

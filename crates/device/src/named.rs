@@ -110,7 +110,7 @@ impl Space {
         let lasts = Vec::from_iter(lasts.map(|(_, (name, (_, row)))| Row {
             name,
             object: Root::named(self.id(), ty.clone(), name).id(),
-            json: row.to_string(),
+            json: row.to_string().trim_start_matches('\u{feff}').into(),
         }));
         self.driver.ensure_writable()?;
         self.check_may_write(&ty, Right::Create)?;

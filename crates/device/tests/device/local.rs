@@ -226,6 +226,8 @@ fn a_patch_is_stored_without_its_byte_order_mark_which_counts_towards_no_limit()
         let written = space.create("note", content).unwrap();
         assert!(io::read_to_string(space.payload(written.id, written.change).unwrap()).unwrap() == longest);
     }
+    let put = space.put_named("note", "N-1", &marked).unwrap();
+    assert_eq!(space.put_named("note", "N-1", "{}").unwrap(), put);
     let too_long = space.create("note", Content::stream(Kind::Patch, marked.as_bytes().chain(&b" "[..])));
     assert!(matches!(too_long, Err(Error::TooLarge(_))));
     let utf16 = space.create("note", Content::new(Kind::Patch, &b"\xff\xfe{\0}\0"[..]));
