@@ -32,4 +32,17 @@ An earlier disk, or a node that has slept through two moves, can bring back a pu
 ## Left
 
 - A follower that runs 0.9.0 takes a lapsed put. So does one that has lost its data at the same time as the shipper.
-- In two-owner mode a claim outlasts its maker's crash until the third owner is back or replaced. The put may have been shipped to that one alone, and a disk cannot prove otherwise, since any start may be on an old copy. A tester has pointed out a way that is untried: ship such a put to the third only once the partner has it.
+- In two-owner mode a claim outlasts its maker's crash until the third owner is back or replaced. The put may have been shipped to that one alone, and a disk cannot prove otherwise, since any start may be on an old copy.
+
+## Claims that a crash leaves behind
+
+Most of that window was the upload, which can take minutes. Beside an absent owner a claim is now closed while payloads are coming, and made again at the next offer. That costs one pause, and the loser of a race has uploaded in vain.
+What is left is the round trip between a claim and its put, and the 15 s for which a claim waits out a rival. These ways to close that were worked through, and not built:
+
+| option | why not |
+|---|---|
+| ship such a put to the third only once the partner has it | streams are in log order. If the partner's disk is full, the put is never acknowledged, the third can never read to the end, and two-owner mode never ends. Today the third's return mends just that |
+| forget the claim, and treat the third's copy as a lapsed record | a starting node indexes on any acknowledgement, and names no doubts about what it has indexed. So a wait would become a saved object that changes |
+| tell the partner before any link to the third opens | a dead partner then keeps the third from reading this node in all their other groups |
+
+`claims::beside_a_dead_owner_a_crash…` in the node is expected to fail.

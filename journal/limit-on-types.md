@@ -1,7 +1,7 @@
-# The limit on types is a quota at each owner
+# The limit on types
 
 A space was said to have at most 4,096 types. Three writers at three owners each added 3,000 at once, and all were saved.
-This is why the limit was not made exact, and what holds in its place.
+This is why the limit cannot always be exact, and what holds in its place.
 
 ## No exact limit fits the other promises
 
@@ -43,8 +43,8 @@ So an exact limit can be built only by making saving less available, and would s
 An owner refuses a new type once it knows of 4,096. Each of three can admit that many unseen by the others, so a space can have up to 12,288, and all of it works.
 A device that brings back saved changes after a restore [says so](bugs/own-saved-change-is-refused-past-the-limit-on-types.md), and is held only to that number.
 
-The case that asks for an exact limit stays, as expected to fail.
-`large_data/space_past_the_limit_on_types_fails_or_keeps_growing` passes the limit in the same way, and then requires that each owner refuses further types,
+A model that checked this argument saw that it covers only an absent owner and a restore. So while all three answer, [the limit is exact](bugs/owners-pass-the-limit-on-types-together.md).
+`large_data/space_past_the_limit_on_types_fails_or_keeps_growing` passes the limit beside an absent owner, and then requires that each owner refuses further types,
 that the saved ones can be written to, that a wiped owner refills, and that a new device gets them all.
 
 That case once failed on a loaded machine, where the new device took 40 s. Work that grows with the square of the types was suspected, since each of a device's turns goes over all of them. But a turn takes in all that has come, so a slower one is also a rarer one.

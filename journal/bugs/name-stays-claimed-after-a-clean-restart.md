@@ -8,6 +8,6 @@
 
 **Fix.** A node that is told to stop closes its claims, makes no more, and stays for three heartbeats after the last.
 
-**Cost.** Such a stop takes up to a second longer. [A crash](../claims-to-names.md#left) still leaves the claim.
+**Cost.** Such a stop takes up to a second longer. A crash during the upload leaves no claim either, since [none is kept for that long](../claims-to-names.md#claims-that-a-crash-leaves-behind) beside an absent owner.
 
-**Test.** `claims::beside_a_dead_owner…` in the node, and the case `name_stays_claimed_after_its_node_is_back`.
+**Test.** `claims::beside_a_dead_owner…` in the node, and the cases `name_stays_claimed_after_…`.

@@ -30,8 +30,8 @@ def last_type_within_the_limit_is_refused(rig: Rig) -> Seen:
     return refused > 0, f"{refused} of {len(types)} types were refused"
 
 
-def _add_types_together(rig: Rig) -> tuple[list[Device], Device]:
-    """One writer at each owner adds 3,000 types. Gives the writers, and a tablet that has synced since.
+def _add_types_together(rig: Rig, is_one_away: bool = True) -> tuple[list[Device], Device]:
+    """One writer at each owner that is up adds 3,000 types. Gives the writers, and a tablet that has synced since.
 
     In the control they take turns."""
     nodes, link = rig.init(), Link(rtt=0.2, buffer=1 << 20)
@@ -47,20 +47,27 @@ def _add_types_together(rig: Rig) -> tuple[list[Device], Device]:
         writer.batch([{"type": f"{writer.name}-{number}", "patch": {}} for number in range(3000)])
         waited(writer.is_saved, 60, 0.5)
 
+    if is_one_away:
+        writers.pop().kill()
+        nodes[2].kill()
+        time.sleep(2)
     side_by_side(write, writers, 1 if rig.is_control else 3)
+    if is_one_away:
+        nodes[2].start()
+        rig.ready()
     tablet.sync()
     return writers, tablet
 
 
 @case(70)
 def writers_pass_the_limit_on_types_together(rig: Rig) -> Seen:
-    types = len(_add_types_together(rig)[1].status()["by_type"])
+    types = len(_add_types_together(rig, is_one_away=False)[1].status()["by_type"])
     return types > 4096, f"the space has {types} types"
 
 
 @case(100)
 def space_past_the_limit_on_types_fails_or_keeps_growing(rig: Rig) -> Seen:
-    """Owners admit types side by side. All that they have saved must work, and then each must refuse further types."""
+    """Two owners admit types side by side. All that they save must work, and then each must refuse further types."""
     writers, _ = _add_types_together(rig)
     saved = {f"{it.name}-{number}" for it in writers if not it.status()["refused"] for number in range(3000)}
     need(rig.is_control or len(saved) > 4096, "the writers pass the limit together")

@@ -129,7 +129,10 @@ impl Intake {
             let contest = match &outcome {
                 Outcome::Log(new) if !is_restore => {
                     let for_names = self.naming.contest(log, ledger, (conn, cleared), batch, new, brings_back);
-                    for_names.max(announced.contest(log, ledger, cleared, new))
+                    match for_names.max(announced.contest(log, ledger, cleared, new)) {
+                        Contest::Won if !brings_back => self.growth.contest(log, ledger, cleared, new, now),
+                        contest => contest,
+                    }
                 }
                 _ => Contest::Won,
             };
@@ -155,7 +158,7 @@ impl Intake {
             }
             match contest {
                 Contest::Waits => {}
-                Contest::Won if self.uploads.is_parked(&(conn, last_id(batch))) => {
+                Contest::Won if self.uploads.parked(&(conn, last_id(batch))).is_some() => {
                     self.naming.keep_for_upload(conn, batch, now)
                 }
                 Contest::Won | Contest::Yields => self.naming.close(conn, batch),
@@ -418,7 +421,7 @@ impl Intake {
         if is_sealed {
             return Ok(Outcome::Now(Verdict::Contested));
         }
-        // Owners admit types side by side, so what a restored cluster gets back may have been saved past the limit.
+        // Owners that miss one admit types side by side, so what a restored cluster gets back may have been saved past the limit.
         let most_types = TYPES_PER_SPACE * if brings_back { OWNERS } else { 1 };
         let types = || records().filter(|it| it.nonce.is_some()).map(|record| &record.ty);
         if !log.has_room_for(space, types(), most_types)

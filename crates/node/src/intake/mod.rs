@@ -18,6 +18,7 @@ mod answers;
 mod deciding;
 mod freezes;
 mod gathering;
+mod growth;
 mod isolation;
 mod live_names;
 mod lost_cutoffs;
@@ -46,6 +47,7 @@ use answers::Answers;
 use deciding::Admitted;
 use freezes::Freezes;
 use gathering::{Gathered, Gathering};
+use growth::Growth;
 use instep_model::{ChangeId, DeviceId, Role, SecretKey, SpaceId};
 use instep_wire::{Capabilities, ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
@@ -106,6 +108,9 @@ struct Arrival {
 struct Waiting {
     conn: ConnId,
     announced: Announced,
+    /// How many types it would add, and whether that takes a claim.
+    adds: usize,
+    grows: bool,
     standing: Option<Standing>,
     offered: Arc<Offered>,
     foresight: Foresight,
@@ -133,6 +138,7 @@ pub(crate) struct Intake {
     decided: BTreeMap<SpaceId, VecDeque<Decided>>,
     uploads: Uploads,
     naming: Naming,
+    growth: Growth,
     live_names: LiveNames,
     pub restored: Restored,
     pub freezes: Freezes,
@@ -279,13 +285,17 @@ impl Intake {
         {
             self.naming.claim(&members.logged, ledger, replication, (conn, space, &offered), now);
         }
+        let brings_back = self.restorers.has(conn) || standing.is_some_and(Standing::brings_back);
+        let adds = if brings_back { 0 } else { growth::count_new_types(log, space, sender, &offered) };
+        let ahead = || self.waiting.get(&space).into_iter().flatten().map(|it| it.adds).sum::<usize>();
+        let grows = adds > 0 && self.growth.claim(log, ledger, replication, (space, ahead() + adds), now);
         let announced = if self.restorers.has(conn) {
             Announced::default()
         } else {
             self.announce(log, ledger, replication, (from, space, &offered), now)
         };
         let foresight = Foresight::default();
-        let waiting = Waiting { conn, announced, standing, offered, foresight, cost, round, since: now };
+        let waiting = Waiting { conn, announced, standing, offered, foresight, cost, round, since: now, adds, grows };
         self.waiting.entry(space).or_default().push_back(waiting);
     }
 
@@ -322,7 +332,10 @@ impl Intake {
                 && let Some(Waiting { conn, standing, announced, offered, foresight, cost, round, .. }) = queue
                     .pop_front_if(|it| {
                         let does_not_fit = is_full && !it.offered.records.iter().any(is_essential);
-                        it.round <= passed
+                        let awaits_third = it.grows
+                            && now < it.since + QUORUM_WAIT
+                            && self.growth.is_unanswered(ledger, replication, space);
+                        it.round <= passed && !awaits_third
                             || does_not_fit
                             || self.has_waited_in_vain(ledger, replication, space, it.since, now)
                     })

@@ -6,10 +6,14 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{Members, SpaceId};
+use instep_payload::Files;
 use instep_rules::Contest;
 use instep_wire::{ConnId, Now, Offered, Record, ShortName};
 
-use super::{Intake, LONGEST_WAIT, last_id, uploads::Name};
+use super::{
+    Intake, LONGEST_WAIT, last_id,
+    uploads::{Name, Parked},
+};
 use crate::{
     ledger::{Claim, ClaimId, Closure, Ledger},
     log::{Log, News},
@@ -120,12 +124,28 @@ impl Intake {
     }
 
     /// Closes the claims whose batches are decided, and on a `beat` those whose devices have not come back.
-    pub fn close_claims(&mut self, replication: &mut Replication, beat: bool, now: Now) {
+    ///
+    /// Beside an absent owner a claim would outlast a crash. So none is kept then for as long as an upload takes.
+    pub fn close_claims(
+        &mut self,
+        ledger: &Ledger,
+        replication: &mut Replication,
+        files: &Files,
+        beat: bool,
+        now: Now,
+    ) {
         let Naming { open, closed, opened } = &mut self.naming;
+        let is_growing = |space: &SpaceId| self.waiting.get(space).into_iter().flatten().any(|it| it.grows);
+        closed.extend(self.growth.lapse(is_growing, now));
         if beat {
             opened.take_if(|(_, until)| now >= *until);
+            let keeps_claim = |batch: &Parked| {
+                replication.has_two_sound_co_owners(ledger, &ledger.place(batch.space), now)
+                    || batch.unheld().all(|key| files.has(key))
+            };
             let lapsed = open.extract_if(.., |name, (_, until)| {
-                !self.loads.contains_key(&name.0) || now >= *until && !self.uploads.is_parked(name)
+                !self.loads.contains_key(&name.0)
+                    || now >= *until && !self.uploads.parked(name).is_some_and(keeps_claim)
             });
             closed.extend(lapsed.map(|(_, (id, _))| id));
         }

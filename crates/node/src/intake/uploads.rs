@@ -141,8 +141,8 @@ impl Uploads {
         Ok(())
     }
 
-    pub fn is_parked(&self, name: &Name) -> bool {
-        self.parked.contains_key(name)
+    pub fn parked(&self, name: &Name) -> Option<&Parked> {
+        self.parked.get(name)
     }
 
     pub fn ask_for_more(&mut self, store: &mut Payloads, name: Name) {

@@ -330,10 +330,15 @@ impl Log {
 
     /// Whether trees of these `types` would leave the space no more than the `most` types.
     pub fn has_room_for<'a>(&self, space: SpaceId, types: impl Iterator<Item = &'a TypeName>, most: usize) -> bool {
+        let more = self.count_new_types(space, types);
+        more == 0 || self.types(space).count() + more <= most
+    }
+
+    /// How many of these `types` the space has no tree of.
+    pub fn count_new_types<'a>(&self, space: SpaceId, types: impl Iterator<Item = &'a TypeName>) -> usize {
         let new_types = self.unsaved.get(&space).map(|unsaved| &unsaved.new_types);
         let is_known = |ty| self.store.summary(space, ty).trees > 0 || new_types.is_some_and(|it| it.contains(ty));
-        let more = types.filter(|ty| !is_known(*ty) && !ty.is_members()).collect::<BTreeSet<_>>().len();
-        more == 0 || self.types(space).count() + more <= most
+        types.filter(|ty| !is_known(*ty) && !ty.is_members()).collect::<BTreeSet<_>>().len()
     }
 
     /// Frees memory that only `busy` spaces need.

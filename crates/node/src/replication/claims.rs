@@ -183,7 +183,7 @@ impl Replication {
     }
 
     /// Whether an own claim is open, and the log has all that either co-owner had logged before it heard of that.
-    pub(super) fn is_known_to_all(&self, ledger: &Ledger, id: ClaimId) -> bool {
+    pub fn is_known_to_all(&self, ledger: &Ledger, id: ClaimId) -> bool {
         let claim = ledger.claims.get(&id).filter(|_| self.claims.open.contains(&id.number));
         claim.is_some_and(|claim| self.have_all_answered(ledger.me(), &ledger.place(claim.space), id))
     }

@@ -55,6 +55,11 @@ impl<'a> Clearance<'a> {
         self.replication.lacks_room(log, ledger, self.space, now)
     }
 
+    /// [`Replication::has_two_sound_co_owners`].
+    pub fn has_two_sound_co_owners(self, ledger: &Ledger, now: Now) -> bool {
+        self.replication.has_two_sound_co_owners(ledger, &ledger.place(self.space), now)
+    }
+
     /// [`Replication::contest`].
     pub fn contest(self, ledger: &Ledger, claim: ClaimId) -> Contest {
         self.replication.contest(ledger, claim)

@@ -144,7 +144,7 @@ impl Saver {
         self.sync_log();
         self.intake.freezes.advance(&mut self.ledger, &mut self.replication, beat, now);
         self.replication.send_out(&mut self.log, &self.ledger, &mut self.ready, self.barriers.are_awaited(), self.now);
-        self.intake.close_claims(&mut self.replication, beat, now);
+        self.intake.close_claims(&self.ledger, &mut self.replication, &self.payloads.files, beat, now);
         if beat {
             self.replication.forget_claims(&self.log, &mut self.ledger, self.salvage.salvaged(), now);
         }

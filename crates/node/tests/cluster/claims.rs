@@ -104,6 +104,16 @@ fn both_co_owners_tell_an_admin_whose_grants_a_crashed_owner_may_have_logged() {
 
 #[test]
 fn beside_a_dead_owner_a_clean_restart_leaves_no_name_claimed() {
+    restart_with_an_open_claim(true);
+}
+
+#[test]
+#[should_panic(expected = "the name is still claimed")]
+fn beside_a_dead_owner_a_crash_leaves_no_name_claimed() {
+    restart_with_an_open_claim(false);
+}
+
+fn restart_with_an_open_claim(is_clean: bool) {
     let (mut cluster, space, _) = with_permits();
     cluster.stop_for_long(2);
     let [abandoned, later] = ["{}", "{ }"].map(|row| first_put(space, "permit", "track-7", row));
@@ -113,12 +123,14 @@ fn beside_a_dead_owner_a_clean_restart_leaves_no_name_claimed() {
     cluster.run(seconds(1));
     assert_eq!(cluster.verdict(offers[0], &abandoned), Some(Verdict::Contested));
 
-    cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
-    cluster.until("it may stop", seconds(2), |it| it.node(0).may_stop());
+    if is_clean {
+        cluster.machines[0].node.as_mut().unwrap().prepare_to_stop();
+        cluster.until("it may stop", seconds(2), |it| it.node(0).may_stop());
+    }
     cluster.stop(0);
     cluster.start(0);
     cluster.run(seconds(3));
     let conn = cluster.offer_as(&writer(), 1, space, std::slice::from_ref(&later));
     cluster.run(seconds(1));
-    assert_eq!(cluster.verdict(conn, &later), Some(Verdict::Saved));
+    assert_eq!(cluster.verdict(conn, &later), Some(Verdict::Saved), "the name is still claimed");
 }

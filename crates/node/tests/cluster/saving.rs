@@ -204,7 +204,31 @@ fn a_space_has_a_limit_on_types() {
     assert_eq!(offer(standing.bringing_back(true)), Verdict::Saved);
 }
 
-/// Owners admit types side by side, so a space can pass its limit, and a device has a cursor for each type.
+#[test]
+fn writers_at_different_owners_do_not_pass_the_limit_on_types_together() {
+    for counts in [[3000; 3], [4000, 100, 100]] {
+        let mut cluster = Cluster::new(3);
+        let space = cluster.create_space("depot");
+        cluster.run(seconds(1));
+        let of_type = |name: String| {
+            let root = Root { space, ty: name.parse().unwrap(), author: writer().id(), nonce: [0; 16] };
+            first(&writer(), &root, Payload::Inline("".into()))
+        };
+        let mut left =
+            [0, 1, 2].map(|node| Vec::from_iter((0..counts[node]).map(|number| of_type(format!("t{node}-{number}")))));
+        for _ in 0..30 {
+            let conns = [0, 1, 2].map(|node| cluster.offer(node, space, &left[node]));
+            cluster.run(seconds(2));
+            for (records, conn) in left.iter_mut().zip(conns) {
+                records.retain(|it| cluster.verdict(conn, it) == Some(Verdict::Contested));
+            }
+        }
+        assert!(left.iter().all(Vec::is_empty));
+        assert_eq!(cluster.agree(space), instep_model::limits::TYPES_PER_SPACE as u64);
+    }
+}
+
+/// Owners that miss one admit types side by side, so a space can pass its limit, and a device has a cursor for each type.
 #[test]
 fn a_device_with_cursors_for_more_types_than_the_limit_is_served() {
     let mut cluster = Cluster::new(3);
