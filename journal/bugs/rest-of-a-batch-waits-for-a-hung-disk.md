@@ -1,6 +1,6 @@
 # The rest of a batch waits for a device's hung disk
 
-**Found by** the simulator, seeds 8522, 16350 and 36357 with a hung disk, and 13849 and 18870 with a full one. **Open.**
+**Found by** the simulator, seeds 8522, 16350 and 36357 with a hung disk, and 13849 and 18870 with a full one.
 
 **Symptom.** A tablet offers a batch again and again, and the node answers `Gone`. It ends once the disk works.
 
@@ -8,11 +8,15 @@
 With a flush that hangs it takes no more frames. With a full disk, its reserve was spent. The simulator's reserve is 8 KiB.
 With a real one of 1 MiB and up to 3 MB of expired writes, the rest was saved within 0.3 s in ten trials.
 
-**Why it is open.** Letting the membership pass the backlog is not enough, since comparisons and signatures need jobs, which a hung disk can hold up too.
-The device would have to check the cutoff and split the batch in memory alone, beside a store that knows of neither.
+**Fix.** A device that is told `Gone` while its disk holds up the feed asks its node for the purges and cutoffs, as a full one does anyway. It checks their signatures at once, since jobs can hang too.
+A cutoff that comes so reaches only unsaved writes, and the periods are dropped when the feed brings it. The split is a commit of its own. Up to 8 KiB of it may wait in memory for room, so it needs no reserve.
+
+**Left.** With the reserve spent, a larger dead part, or an erased one, still waits for room. More in memory could take the last room from narrowing.
+
+**Wrong guess.** That the batch would have to be split beside a store that knows nothing of it. A commit needs no fsync to count in memory, and the rest of the batch is durable already.
 
 A node could log the live part instead, for devices that say that they expect it. But a device takes a batch for saved once any of it is shown, so its write to the expired object would miss the refused list. That was read through, and not built.
 
 **Wrong turn.** The check of progress was first made to excuse such writes. That was taken back.
 
-**Test.** `retention::a_tablet_whose_flush_hangs_saves_the_rest_of_a_batch_with_an_expired_change`, which is expected to fail.
+**Tests.** `retention::a_tablet_whose_flush_hangs_saves_the_rest…` and the one after it, and `suspected/the_rest_of_a_batch_waits_for_a_hung_disk_once_a_part_is_erased`.

@@ -80,10 +80,8 @@ impl Local {
                 self.purges.has_reviewed_all = true;
                 break;
             };
-            // No node need be asked about an expired object that none has had. But a purge takes only the root.
-            let creation = self.refused.creation_of(tree);
-            let is_never_saved = creation.is_some_and(|first| self.refused.changes[&first].ruling.is_final);
-            if !is_never_saved && self.has_expired_writes(core, tree) {
+            // Even an object that no node has had can have been erased, since a purge takes only the root.
+            if self.has_expired_writes(core, tree) {
                 self.purges.add(tree);
             } else {
                 self.maybe_erased.insert(tree);

@@ -108,7 +108,7 @@ impl Local {
             result.unwrap_or_else(|error| tracing::warn!(%error, "cannot remove the payloads of a skipped type"));
             reclaim.running = None;
         }
-        reclaim.due.retain(|ty| !self.trees.selects(ty) || self.trees.has_expired(ty));
+        reclaim.due.retain(|ty| !self.trees.selects(ty) || self.trees.is_dropped(core, ty));
         if reclaim.due.is_empty() && reclaim.payloads.is_empty()
             || self.must_reload
             || self.marks.may_be_in_doubt(&core.store)
@@ -178,7 +178,7 @@ impl Local {
             BTreeSet::from_iter(queued.chain(self.refused.payloads.keys()).chain(self.backstop.payloads()).cloned());
         let (types, interrupted) = (std::mem::take(&mut reclaim.due), Arc::new(AtomicBool::new(false)));
         let (space, sweep, job_types, stop) = (self.id, core.files.sweep(), types.clone(), interrupted.clone());
-        let is_dead = |ty: &&TypeName| self.trees.has_expired(ty) && local.iter().all(|key| key.ty != **ty);
+        let is_dead = |ty: &&TypeName| self.trees.is_dropped(core, ty) && local.iter().all(|key| key.ty != **ty);
         let dead = BTreeSet::from_iter(types.iter().filter(is_dead).cloned());
         let ticket = core.spawn("remove payloads", move || {
             let keep =

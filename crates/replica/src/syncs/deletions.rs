@@ -3,6 +3,7 @@
 //! The feed has only the head of a skipped tree's purge, and nothing of one whose period has expired. And a full disk takes
 //! no frame at all, so such a device asks again and again what has been erased, and whether a period has expired.
 //! A disk that is only short takes heads, but may never fetch the purges behind them, so it asks for those too.
+//! A disk that hangs or fails holds up the feed as well, so there the device asks once a batch waits for a deletion.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -73,6 +74,10 @@ impl Deletions {
                 self.send(core, local, stream, Question::Cutoffs);
             }
         }
+        if (core.is_backlogged() || core.is_blocked()) && local.take_news_of_gone() {
+            self.send(core, local, stream, Question::Purges);
+            self.send(core, local, stream, Question::Cutoffs);
+        }
         local.review_refused(core);
         for tree in local.awaited_purges().take(ASKED).filter(|_| !self.needs_members).collect::<Vec<_>>() {
             if self.asked.len() < ASKED {
@@ -124,6 +129,8 @@ impl Deletions {
                 self.purges = next;
                 if trees.is_empty() {
                     self.poll_at = core.clock.now + POLL_EVERY;
+                } else {
+                    self.send(core, local, stream, Question::Purges);
                 }
                 for tree in trees {
                     local.note_listed_purge(core, tree);
@@ -131,8 +138,19 @@ impl Deletions {
             }
             (Question::Purges, _) => self.poll_at = core.clock.now + POLL_EVERY,
             (Question::Cutoffs, Finding::Tree { records, is_cut, .. }) => {
-                let deletes = |it: Record| Deletion::of(space, &it.ty, it.change.tree(), &it.change).is_some();
-                if is_cut || records_in(&records, space).any(deletes) {
+                let mut deletes = is_cut;
+                for Record { ty, change, .. } in records_in(&records, space) {
+                    let deletion = Deletion::of(space, &ty, change.tree(), &change);
+                    deletes |= deletion.is_some();
+                    if let Some(Deletion::Cutoff { ty: cut, end_ms }) = deletion
+                        && change.tree() == local.trees().members().tree()
+                        && local.trees().members().is_valid(&change, &ty)
+                        && verify_changes([&change])
+                    {
+                        local.note_cutoff_ahead(cut, end_ms);
+                    }
+                }
+                if deletes {
                     self.fetch_members(core, stream);
                 }
             }

@@ -56,6 +56,11 @@ impl Trees {
         self.members.has_expired(ty)
     }
 
+    /// Whether such a period has left the store too. The commit that drops it can fail, and its objects are shown until one fits.
+    pub fn is_dropped(&self, core: &Core, ty: &TypeName) -> bool {
+        self.has_expired(ty) && core.store.summary(self.space, ty).trees == 0
+    }
+
     /// Follows a change in what the members say of retention.
     pub(super) fn note_retention(&mut self, core: &Core) {
         core.stager.periods.follow(self.space, Some(&self.members));
@@ -98,7 +103,8 @@ impl Trees {
         }
         self.expiry.untold.push_back(Untold { period: period.clone(), stubs, last_told: None, are_logged });
         core.store.remove_type(self.space, period);
-        core.txn.set_purpose(Purpose::Clearing);
+        // Nothing of the period is freed before this commit, so it may draw what a flush has to leave.
+        core.txn.set_purpose(Purpose::Releasing);
         core.txn.write_at_once();
         if self.remains.has(period) {
             Remains::store(&mut core.store, self.space, period, None)?;

@@ -613,6 +613,23 @@ fn tables_are_wiped_when_an_object_expires_that_was_only_in_the_outbox() {
 }
 
 #[test]
+fn the_refused_list_gives_up_an_object_that_was_never_saved_and_was_erased_before_it_expired() {
+    let (mut world, space, _) = cluster(packing(18));
+    let tablet = world.join(space, &["order"]);
+    retain(&mut world, space, "order", true);
+    world.sync(tablet);
+    world.isolate(tablet);
+    let object = world.create(tablet, "order").object;
+    refuse_the_write(&mut world, tablet);
+    world.isolate(tablet);
+    erase(&mut world, object);
+    expire_all(&mut world, space);
+    world.reconnect(tablet);
+    world.sync(tablet);
+    world.wait_until("it leaves the list", secs(60), |world| world.status(tablet).refused == 0);
+}
+
+#[test]
 fn the_refused_list_gives_up_what_was_erased_before_it_expired_and_keeps_what_has_only_expired() {
     return_after_an_erasure_and_an_expiry(false);
 }

@@ -280,25 +280,73 @@ fn a_tablet_whose_disk_is_full_or_hangs_takes_a_cutoff_and_saves_the_rest_of_a_b
     }
 }
 
-/// An open bug: a tablet whose flush hangs takes no more frames, and so never gets the cutoff.
+/// A tablet has a batch with an edit of an object that expires, and its disk is `harmed`. It may lose power before that ends.
+fn save_the_rest_of_a_batch(options: &Options, harm: impl Fn(&mut World, Tablet)) {
+    for loses_power in [false, true] {
+        let (mut world, writer, _) = depot(options.clone());
+        let tablet = world.join(writer.space, &["photo", "order"]);
+        let old = fill(&mut world, writer, "photo", 1, None);
+        world.sync(tablet);
+        world.isolate(tablet);
+        let writes = [Target::Create("order".parse().unwrap()), Target::Append { object: old[0], parents: None }];
+        let written = world.write_batch(tablet, writes.map(|target| (target, None)).into()).unwrap();
+        world.run_for(secs(3));
+        harm(&mut world, tablet);
+        expire_all(&mut world, writer.space);
+        world.reconnect(tablet);
+        world.wait_until("the rest is saved", secs(45), |world| world.is_saved(written[0].change));
+        if loses_power {
+            world.crash(tablet, Crash::PowerLoss);
+        }
+        world.set_disk_stalled(tablet, false);
+        if loses_power {
+            world.start(tablet);
+            world.run_for(secs(20));
+        }
+        world.set_free_bytes(tablet, None);
+        world.settle();
+        let state = world.replica(tablet).save_state(tablet.space, written[1].change);
+        assert!(matches!(state, Ok(SaveState::Refused(_))), "{state:?}, with a power cut: {loses_power}");
+    }
+}
+
+/// A tablet whose flush hangs takes no more frames, and so has to ask for the cutoff.
 #[test]
-#[should_panic(expected = "the rest is saved")]
 fn a_tablet_whose_flush_hangs_saves_the_rest_of_a_batch_with_an_expired_change() {
-    let (mut world, writer, _) = depot(Options { overlay_bytes: Some(2048), ..Options::small(21) });
-    let tablet = world.join(writer.space, &["photo", "order"]);
-    let old = fill(&mut world, writer, "photo", 1, None);
+    save_the_rest_of_a_batch(&Options { overlay_bytes: Some(2048), ..Options::small(21) }, |world, tablet| {
+        world.set_disk_stalled(tablet, true);
+        for _ in 0..100 {
+            world.create(tablet, "order");
+        }
+    });
+}
+
+#[test]
+fn so_does_one_whose_disk_is_full_and_whose_reserve_is_spent() {
+    let options = Options { reserve_bytes: Some(0), ..Options::small(21) };
+    save_the_rest_of_a_batch(&options, |world, tablet| world.set_free_bytes(tablet, Some(0)));
+}
+
+/// The members in memory have the cutoff, although its commit has failed.
+#[test]
+fn an_expired_object_has_its_payload_for_as_long_as_a_full_disk_shows_it() {
+    let (mut world, writer, _) = depot(Options { reserve_bytes: Some(0), ..Options::small(22) });
+    let tablet = world.join(writer.space, &["photo"]);
+    let [photo] = fill(&mut world, writer, "photo", 1, Some(20_000))[..] else { panic!("one was asked for") };
     world.sync(tablet);
     world.isolate(tablet);
-    let writes = [Target::Create("order".parse().unwrap()), Target::Append { object: old[0], parents: None }];
-    let written = world.write_batch(tablet, writes.map(|target| (target, None)).into()).unwrap();
-    world.run_for(secs(3));
-    world.set_disk_stalled(tablet, true);
-    for _ in 0..100 {
-        world.create(tablet, "order");
-    }
     expire_all(&mut world, writer.space);
+    world.set_quota(tablet, 200);
     world.reconnect(tablet);
-    world.wait_until("the rest is saved", secs(45), |world| world.is_saved(written[0].change));
+    for _ in 0..1000 {
+        world.run_for(ms(5));
+        if let Ok(entry) = world.replica(tablet).entry(tablet.space, photo) {
+            world.replica(tablet).payload(tablet.space, photo, entry.held_heads[0]).expect("it is shown");
+        }
+    }
+    world.set_free_bytes(tablet, None);
+    world.settle();
+    assert_eq!(listed(&world, tablet), [].into());
 }
 
 #[test]

@@ -414,7 +414,9 @@ impl Segments {
     }
 
     /// Writes zeros over whatever else the files have in `range`. It adds to no file.
-    pub fn zero(&self, range: Range<u64>) -> io::Result<()> {
+    ///
+    /// A bad sector can pass for zeros and keep its bytes, so `plain` is a view of the files that does not forgive one.
+    pub fn zero(&self, range: Range<u64>, plain: &Self) -> io::Result<()> {
         const ZEROS: [u8; PAGE_BYTES as usize] = [0; PAGE_BYTES as usize];
         let mut start = range.start;
         while start < range.end {
@@ -422,6 +424,9 @@ impl Segments {
             let zeros = &ZEROS[..(end - start) as usize];
             if !self.has(start, zeros) {
                 self.write(start, zeros)?;
+            } else if is_bad_sector(&plain.read_files(start, &mut [0])) {
+                // A disk may refuse a part of such a page, and an error would hold up all wiping.
+                self.write(start, zeros).ok();
             }
             start = end;
         }
@@ -518,9 +523,14 @@ impl Segments {
 
     /// Leaves nothing of the bytes before `offset`: the segment that has it gets zeros, durably.
     pub fn wipe_before(&self, offset: u64) -> io::Result<()> {
+        self.wipe_with_view(offset, self)
+    }
+
+    /// The same, with a `plain` view as in [`Segments::zero`].
+    pub fn wipe_with_view(&self, offset: u64, plain: &Self) -> io::Result<()> {
         self.drop_before(offset)?;
         let range = offset - offset % self.segment_bytes..offset;
-        self.zero(range.clone())?;
+        self.zero(range.clone(), plain)?;
         self.sync(range)
     }
 

@@ -37,6 +37,8 @@ const MOST_LOST_BYTES: u64 = 64 << 20;
 pub struct Spare {
     files: Arc<Segments>,
     disk: Arc<dyn Disk>,
+    /// The same, without forgiving bad sectors.
+    plain_disk: Arc<dyn Disk>,
     length_path: String,
     salt: u64,
     /// Where the copy ended at opening. It may have records up to there that the log lacks.
@@ -81,6 +83,7 @@ impl Spare {
         let spare = Self {
             files,
             disk,
+            plain_disk: folder.disk.clone(),
             length_path,
             salt: folder.salt,
             kept_end: end,
@@ -126,7 +129,9 @@ impl Spare {
     pub fn wipe_before(&self, offset: Offset) -> io::Result<()> {
         let written = &mut *locked(&self.written);
         // A failed fsync may have dropped what was written.
-        self.files.wipe_before(offset).inspect_err(|_| written.end = written.synced)
+        self.files
+            .wipe_with_view(offset, &self.files.through(self.plain_disk.clone()))
+            .inspect_err(|_| written.end = written.synced)
     }
 
     /// Has the record at `offset` fsynced here too, before it counts as durable.

@@ -88,13 +88,15 @@ impl Round {
         let records = std::mem::take(&mut self.records).into_iter();
         let content = Vec::from_iter(records.filter_map(|(number, records)| Some((files_of(number)?, records))));
         let (wipe_commits, bury_files) = (index.commits.wiper(flushed), index.outbox.burial(&self.evacuation));
+        let disk = index.folder.disk.clone();
         let work = move || {
             for (files, records) in content {
+                let plain = files.through(disk.clone());
                 let (mut start, mut end) = (Offset::MAX, 0);
                 for record in records {
                     start = start.min(record.start);
                     end = end.max(record.end);
-                    files.zero(record)?;
+                    files.zero(record, &plain)?;
                 }
                 files.sync(start..end)?;
             }

@@ -1,6 +1,6 @@
 //! The order of the steps that take erased bytes out of a device's files.
 
-use instep_disk::SimDisk;
+use instep_disk::{Disk, PAGE_BYTES, SimDisk};
 use instep_model::Root;
 use instep_store::device::{Leeway, Store, Wiped};
 
@@ -62,6 +62,29 @@ fn wipe_for_one_pause(store: &mut Store, disk: &SimDisk) -> u64 {
 
 fn has(disk: &SimDisk, text: &str) -> bool {
     disk.snapshot().any_durable(|_, bytes| bytes.windows(text.len()).any(|part| part == text.as_bytes()))
+}
+
+/// Such a page reads as zeros, or as its copy does, and may be readable again later.
+#[test]
+fn an_unreadable_page_is_wiped_too() {
+    let (disk, order) = (SimDisk::new(0), ty("order"));
+    let mut store = device(&disk, 1 << 20);
+    for number in 0..200 {
+        hold(&mut store, &root(&order, number), if number == 0 { "personal" } else { "other" }).unwrap();
+        store.commit_durably().unwrap();
+    }
+    erase(&mut store, &root(&order, 0));
+    store.commit_durably().unwrap();
+    store.wipe(Leeway { copy_bytes: u64::MAX, may_begin_round: false }).unwrap();
+    store.commit_durably().unwrap();
+    let is_personal = |path: &str| disk.read(path).unwrap().unwrap().windows(8).any(|part| part == b"personal");
+    let paths = Vec::from_iter(disk.files().into_iter().map(|(path, _)| path).filter(|path| is_personal(path)));
+    assert_eq!(paths.len(), 3, "the content, the commit log and its spare: {paths:?}");
+    for path in &paths {
+        disk.fail_reads(path, 0..PAGE_BYTES);
+    }
+    wipe_for_one_pause(&mut store, &disk);
+    assert!(!store.is_wiping() && !has(&disk, "personal"));
 }
 
 #[test]
