@@ -23,6 +23,9 @@ Another tester then rescued a space within those minutes, and lost it again. So 
 
 **Cost.** A restore reads the objects of its spaces once more. At first it read those of all spaces, and a tester had it fail for damage in one that was not chosen. A backup whose first run was killed can be refused beside an older one. Give only the older one.
 
-**What is left.** A node's folder tells only when its cluster was last opened, so one from after an unnoticed rollback shows that it has outlived a cutoff only by the times of its changes. Devices' clocks set those, so they count only [if its log does not clear it](../dating-by-logs.md). Nothing shows it for a backup that has both the cutoff and what followed its loss; all its runs since have failed, and said so.
+**What is left.** A node's folder tells only when its cluster was last opened, so one from after an unnoticed rollback shows that it has outlived a cutoff only by the times of its changes. Devices' clocks set those, so they count only [if its log does not clear it](../dating-by-logs.md).
+
+**A backup that has both.** Its runs since the rollback have failed, but have added the newer objects, and the restore dropped those in silence. No owner sends a deleted period's changes, so such changes after a cutoff, with a later full run that lacks it, show the loss without any clock.
+The restore leaves that cutoff out, with the edits that descend from it, and fails with a warning. That was rejected above for a second source, but here the cluster had lost those edits too, and refusing would leave no way to the newer objects. The case is `backup_with_a_lost_cutoff…`.
 
 **Test.** The cases `restoring_a_folder_…`, `a_restore_deletes_all_that_was_saved_since_a_lost_rule…`, `a_restore_deletes_objects_that_a_rollback…` and `a_restore_deletes_what_was_saved_while_it_asked`.

@@ -7,7 +7,7 @@ from cases.seals import _due_reading, _expire
 from cases.suspected import _roll_back, _snapshot, _start_on_images
 from catalogue import Seen, case
 from rig import Rig
-from waits import need, until
+from waits import need, say, until
 
 
 @case(40)
@@ -34,3 +34,27 @@ def restoring_a_folder_repeats_a_lost_cutoff_over_all_that_was_saved_since(rig: 
     _open(rig)
     lacking = _lacking(rig, readings)
     return lacking > 0, f"{lacking} of 20 readings are gone, which are younger than `keep`"
+
+
+@case(40)
+def backup_with_a_lost_cutoff_and_all_that_was_saved_since_restores_none_of_it(rig: Rig) -> Seen:
+    """Disks are rolled back past a rule and its expiry, which the backup has. It goes on running, and failing.
+
+    In the control, it runs only afterwards."""
+    disks, first = _start_on_images(rig), rig.device("first")
+    _snapshot(disks)
+    _due_reading(rig, first, 4)
+    need("expired 1" in _expire(rig).out, "the reading expires")
+    if not rig.is_control:
+        _back_up(rig)
+    first.wipe()
+    _roll_back(rig, disks)
+    tablet = rig.device("tablet")
+    readings = [tablet.save("reading", {"n": number}) for number in range(20)]
+    tablet.wipe()
+    say(rig.attempt("cluster", "backup", rig.cluster, _folder(rig)))
+    _rebuild(rig)
+    restored = rig.attempt("cluster", "restore", rig.cluster, _folder(rig), "--yes")
+    _open(rig)
+    lacking = _lacking(rig, readings)
+    return lacking > 0, f"{lacking} of 20 readings are gone, after {restored}"

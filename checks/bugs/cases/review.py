@@ -87,7 +87,7 @@ def interrupted_space_delete_takes_all_that_was_saved_since(rig: Rig) -> Seen:
     return is_deleted and (is_saved or not is_shown or not is_journalled), seen
 
 
-def _revoke_an_admin_beside_its_hidden_grant(rig: Rig) -> tuple[bool, Ran]:
+def _revoke_an_admin_beside_its_hidden_grant(rig: Rig, is_by_itself: bool = False) -> tuple[bool, Ran]:
     """Gives whether the grant has taken effect afterwards, and what the revocation said."""
     link = _far_apart(rig)
     admin, guest = rig.enrol("admin", role="admin"), rig.enrol("guest", role=None)
@@ -95,7 +95,9 @@ def _revoke_an_admin_beside_its_hidden_grant(rig: Rig) -> tuple[bool, Ran]:
     crashed = _crash_in(
         rig, link, "space", "grant", "yard", guest.id, "--role", "writer", "--cluster", rig.map, "--admin", key
     )
-    revoked = rig.attempt("space", "revoke", "yard", admin.id, *rig.admin)
+    access = ["--cluster", rig.map, "--admin", key] if is_by_itself else rig.admin
+    revoked = rig.attempt("space", "revoke", "yard", admin.id, *access)
+    need(admin.id not in rig.instep("space", "members", "yard", "--json", *rig.admin), "the admin is revoked")
     need(guest.id not in rig.instep("space", "members", "yard", "--json", *rig.admin), "the guest is no member")
     crashed.start()
     need(rig.is_healthy(60), "the cluster is healthy again")
@@ -114,6 +116,12 @@ def revoked_admin_lets_a_device_in_after_the_members_were_checked(rig: Rig) -> S
 def grant_on_a_crashed_owner_takes_effect_after_its_admin_was_revoked(rig: Rig) -> Seen:
     is_in, revoked = _revoke_an_admin_beside_its_hidden_grant(rig)
     return is_in, f"the guest is a member: {is_in}; the revocation exited with {revoked.code}"
+
+
+@case(40)
+def grant_on_a_crashed_owner_takes_effect_after_its_admin_has_revoked_itself(rig: Rig) -> Seen:
+    is_in, revoked = _revoke_an_admin_beside_its_hidden_grant(rig, is_by_itself=True)
+    return is_in, f"the guest is a member: {is_in}; the revocation said: {revoked}"
 
 
 @case(40)

@@ -1,6 +1,7 @@
 //! Adding the changes of backups and of nodes' folders to a running cluster.
 
 mod lane;
+mod relapses;
 mod source;
 mod unfinished;
 mod upload;
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use instep_model::{ChangeId, Deletion, DeviceId, Members, SpaceId, TreeId};
 use instep_node::backup_protocol::{Block, Tier};
 use instep_wire::{PayloadKey, Record};
+use relapses::Relapse;
 pub use source::Source;
 use unfinished::Unfinished;
 use upload::Upload;
@@ -66,15 +68,21 @@ impl Plan {
         let mut damage = BTreeSet::new();
         let mut versions = BTreeMap::<_, Vec<_>>::new();
         let (mut partial, mut whole) = (BTreeSet::new(), BTreeSet::new());
+        let mut lost_edits = BTreeSet::new();
         for source in &sources {
-            let mut own = BTreeMap::new();
+            let (mut own, mut relapses) = (BTreeMap::new(), BTreeMap::new());
             let is_wanted = |space, tier| {
                 spaces.entry(space).or_default();
                 tier != Tier::Objects || chosen.is_empty() || chosen.contains(&space)
             };
             let keep = |block: Block| {
                 let version = own.entry(block.space).or_insert_with(|| Version::new(&source.name, block.space, admin));
-                version.add(&decode(&block)?.records);
+                let records = decode(&block)?.records;
+                version.add(&records);
+                if !source.is_folder_of_a_node() {
+                    let relapse = relapses.entry(block.space).or_insert_with(|| Relapse::new(block.space, admin));
+                    records.iter().for_each(|record| relapse.add(record));
+                }
                 if block.tier != Tier::Objects {
                     blocks.push(block);
                 }
@@ -91,11 +99,22 @@ impl Plan {
                 for written_ms in version.written_ms.values_mut().filter(|_| !source.is_folder_of_a_node()) {
                     *written_ms = alive_ms.min(*written_ms);
                 }
-                versions.entry(space).or_default().push(Version { alive_ms, log_end: source.log_end(), ..version });
+                if let Some((edits, members)) = relapses.remove(&space).and_then(Relapse::lost_edits) {
+                    damage.insert(format!(
+                        "{}: the cluster had lost an expiry in space {space}, and gone on. That is left out with the edits of \
+                         the members that follow it, {} in all, so check `instep space members`",
+                        source.name,
+                        edits.len()
+                    ));
+                    version.members = members;
+                    lost_edits.extend(edits);
+                }
+                let (is_backup, log_end) = (!source.is_folder_of_a_node(), source.log_end());
+                versions.entry(space).or_default().push(Version { is_backup, alive_ms, log_end, ..version });
             }
         }
         let (edits, purges): (Vec<_>, _) = blocks.into_iter().partition(|block| block.tier == Tier::Members);
-        let mut seen = BTreeSet::new();
+        let mut seen = lost_edits;
         for block in edits {
             for record in decode(&block)?.records.into_iter().filter(|record| seen.insert(record.change.id())) {
                 if record.change.tree() != Members::new(block.space, admin).tree() {

@@ -19,6 +19,8 @@ const UNDER_WAY_MS: u64 = 300_000;
 pub struct Version {
     /// Who has it, in words.
     pub holder: String,
+    /// Whether that is a backup. Nothing in one was saved after its last run.
+    pub is_backup: bool,
     /// Its members.
     pub members: Members,
     /// The latest time at which devices are known to have been able to save in it.
@@ -42,6 +44,7 @@ impl Version {
     pub fn new(holder: &str, space: SpaceId, admin: DeviceId) -> Self {
         Self {
             holder: holder.into(),
+            is_backup: false,
             members: Members::new(space, admin),
             alive_ms: 0,
             written_ms: BTreeMap::new(),

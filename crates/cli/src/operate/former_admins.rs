@@ -17,6 +17,15 @@ pub fn among(members: &Members, devices: &[DeviceId]) -> Vec<DeviceId> {
     devices.iter().copied().filter(|device| members.ever_allowed(device, &TypeName::members())).collect()
 }
 
+/// Call it before the client's key takes its own role of admin away, with that of the other `admins`. It signs nothing afterwards.
+pub async fn prepare_to_resign(client: &Client, journal: &JournalFolder, space: SpaceId, admins: &[DeviceId]) {
+    if client.hear_all_owners(space).await.is_err()
+        && let Err(error) = cancel_grants(client, journal, space, admins).await
+    {
+        note(format_args!("warning: no unsaved grant could be cancelled: {error:#}"));
+    }
+}
+
 /// Call it once the `admins` have lost that role. It fails if an owner is away, which may have logged an edit of theirs.
 pub async fn settle(client: &Client, journal: &JournalFolder, space: SpaceId, admins: &[DeviceId]) -> Result<()> {
     let Err(absent) = client.hear_all_owners(space).await else { return Ok(()) };

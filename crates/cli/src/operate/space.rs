@@ -295,6 +295,10 @@ async fn set_grant(access: &Access, whom: Whom, grant: Option<&Grant>, reinstate
     }
     // A revocation goes ahead even if the journal cannot be read.
     let journal = if grant.is_some() { folder.read()? } else { Journal::default() };
+    let key = client.id();
+    if key != members.cluster_admin() && devices.contains(&key) && grant.map(Grant::role) != Some(Role::Admin) {
+        former_admins::prepare_to_resign(client, &folder, space, &former_admins::among(&members, &devices)).await;
+    }
     let edited = match grant {
         Some(grant) if reinstate => client.reinstate(space, &devices, grant).await,
         Some(grant) => grant_unless_revoked(client, &journal, space, &devices, grant).await,

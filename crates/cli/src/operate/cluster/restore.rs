@@ -139,6 +139,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     undertaking.end(&folder, &client, &Survey::take(&client, Depth::Spaces).await).await?;
     // What was shown above counts as their listing, once two owners serve each.
     if let Ok(survey) = survey {
+        timelines.tell_ages(&client, &survey).await;
         Listing::of(&survey).keep_only(&spaces, &folder);
     }
     report(&restored, spaces.len(), &partial)

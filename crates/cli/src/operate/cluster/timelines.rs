@@ -90,6 +90,17 @@ impl Timelines {
         self.0.iter().map(|(space, it)| (*space, it.all().map(|it| it.alive_ms).max().unwrap_or(0))).collect()
     }
 
+    /// Tells the nodes how old the spaces are that have come from backups alone, for the cutoffs that devices bring back.
+    /// A node that does not hear it goes by the cutoffs' seals.
+    pub async fn tell_ages(&self, client: &Client, survey: &Survey) {
+        let mut ages = self.alive_ms();
+        ages.retain(|space, _| {
+            let Versions { cluster, sources, .. } = &self.0[space];
+            cluster.members.name().is_none() && sources.iter().all(|source| source.is_backup)
+        });
+        ask_each(client, survey.answering(), &AdminRequest::RestoredAsOf(ages)).await;
+    }
+
     /// Fails if the journal would delete a space that may have been used since.
     pub fn ensure_no_deleted_space_is_alive(&self, folder: &ClusterFolder, journal: &Journal) -> Result<()> {
         for (&space, versions) in &self.0 {
