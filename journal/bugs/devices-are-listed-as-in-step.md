@@ -13,6 +13,7 @@
 **Left.** For the round trip between a new selection and its first request, a device still counts as in step.
 
 **Again.** A model testing the fix showed that a space which a device had left held its time back for good. Passing over all spaces that have not seen it lately would call a device in step that cannot reach their owners.
-So a space is passed over only if one of its current owners has heard the device 10 s later. A device that leaves and meets none of them cannot be told from one that is cut off, and keeps the older time. One that is just reconnecting can pass for having left.
+At first a space was passed over if one of its current owners had heard the device 10 s later. A model testing the core showed that this also passed over one that could not serve the device's last visit.
+No silence proves a leaving, so now the device says so as it unsubscribes, and nothing else counts (`left_spaces/…`, `missed_spaces/…`). One that leaves while offline keeps the older time, which is true.
 
 **Test.** The cases `watching/…as_in_step`, `…dead_tablet_as_seen…` and `…still_listed…`.

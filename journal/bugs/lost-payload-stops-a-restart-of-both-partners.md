@@ -28,7 +28,10 @@ Its first two forms passed without the fix, since the pledges ended before the n
 **A window, found by a review.** The entry reached the disk up to a second after the finding, and each stage of the map outdated it. Both still waited if they restarted then.
 It is now durable before the node goes on, and holds for a whole map, as a witness does. The tests are `both_can_restart_the_moment…` in the same file.
 
-**Open.** The entry names the whole set. From when one of several lost payloads begins to come back until a second after it has arrived, it proves nothing of the others. The test is `both_can_restart_while_one_of_several…`, which is expected to fail.
+**One of several.** The entry names the whole set. From when one of several lost payloads began to come back, it proved nothing of the others, nor after a file was put back by hand.
+The ledger now also lists up to 1,000 lost records, and durably strikes one out when a holder is known to have it. That costs up to 5 kB, and a write of the ledger for each that comes back. The tests are `both_can_restart_…one_of_several…`.
+
+**Open** beyond that number, for the reasons below. `both_can_restart_while_one_of_over_a_thousand…` is expected to fail.
 
 | considered | why not |
 |---|---|

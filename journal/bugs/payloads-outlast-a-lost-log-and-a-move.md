@@ -9,3 +9,5 @@
 **Fix.** After any change of map, a node removes the payloads of other nodes' spaces of which it has no record. It looks whenever it has ceased to be a possible holder of last copies.
 
 **Test.** `recovery::moved_spaces::a_former_owner_that_has_lost_its_log…`. The cause was read from the seed's trace; the seed was not replayed with the fix on its own commit.
+
+**Again.** A model testing the operator's tools showed that they stayed until a restart if the log had been quarantined: the node noted that at its start, and never that the old log was gone. The case is `quarantined_moves/…`.

@@ -10,6 +10,6 @@
 
 **Cost.** A new owner may pledge after 30 s of absence, and not 60. At first it did so even when its own timer was right, and `a_change_that_outlives_its_second_copy…` showed the needless wait that followed.
 
-**Left.** `both_can_restart_while_one_of_several_lost_payloads_is_coming_back` still fails.
+**Left.** Both [still wait](lost-payload-stops-a-restart-of-both-partners.md) if one of over 1,000 lost payloads is coming back.
 
 **Test.** The cases `refilling/two_owners_…`, `refilling/a_refilled_owner_is_ready…` and `reshaping/two_new_owners_wait…`.

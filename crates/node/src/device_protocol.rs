@@ -19,6 +19,9 @@ pub struct LastSeen {
     pub types: Option<Vec<TypeName>>,
     /// The release that it said it ran.
     pub release: Option<String>,
+    /// Whether it then said that it was leaving the space.
+    #[serde(with = "instep_wire::added")]
+    pub has_left: bool,
 }
 
 instep_wire::extensible!(LastSeen);

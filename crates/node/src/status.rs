@@ -251,6 +251,9 @@ pub struct SpaceStatus {
     /// The types whose old objects take no writes, since a `cluster expire` has sealed them over 10 s ago and not gone on.
     #[serde(with = "instep_wire::added")]
     pub sealed_types: Vec<TypeName>,
+    /// How many saved purges, cutoffs and deletions of it the node has.
+    #[serde(with = "instep_wire::added")]
+    pub deletions: u64,
 }
 
 instep_wire::extensible!(SpaceStatus);

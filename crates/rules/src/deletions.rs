@@ -96,6 +96,11 @@ impl Deletions {
         self.last_purge_commit
     }
 
+    /// How many are signed.
+    pub fn signed_count(&self) -> usize {
+        self.space.len() + self.purges.len() + self.cutoffs.values().map(BTreeMap::len).sum::<usize>()
+    }
+
     /// Whether one is the purge of this tree.
     pub fn has_purge(&self, tree: TreeId) -> bool {
         self.purges.range((tree, 0)..=(tree, u64::MAX)).next().is_some()

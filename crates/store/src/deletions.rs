@@ -313,6 +313,11 @@ impl Store {
         self.side.deletions.purged.get(&space).map_or(&[], Vec::as_slice)
     }
 
+    /// How many signed ones the index has of a space.
+    pub fn deletion_count(&self, space: SpaceId) -> u64 {
+        self.omissions().ask(space, Deletions::signed_count).unwrap_or(0) as u64
+    }
+
     /// Whether one has deleted the space.
     pub fn is_deleted(&self, space: SpaceId) -> bool {
         self.omissions().ask(space, Deletions::is_space_deleted).unwrap_or(false)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use futures_util::future::join_all;
-use instep_model::{DeviceId, NodeIndex, NodeInfo, OWNERS, Role, SpaceId, TypeName};
+use instep_model::{DeviceId, NodeInfo, OWNERS, Role, SpaceId, TypeName};
 use instep_net::Client;
 use instep_node::device_protocol::{Enrolment, LastSeen};
 use instep_node::{AdminReply, AdminRequest};
@@ -13,11 +13,6 @@ use crate::{Survey, ask};
 
 /// How many spaces one request names.
 const SPACES_ASKED: usize = 16;
-/// A device has left a space if a current owner has heard from it so much later than the space has.
-const LEFT_AFTER_MS: u64 = 10_000;
-
-/// When each node has last heard each device, in any space.
-type Heard = BTreeMap<(NodeIndex, DeviceId), u64>;
 
 /// The present members of a cluster's spaces.
 #[derive(Debug, Default)]
@@ -38,7 +33,7 @@ pub struct DeviceSummary {
     /// The label that it was last given in any space.
     pub label: Option<String>,
     /// The latest that any of its spaces has seen of it. It is in step only as far as it is in all that have seen it,
-    /// but for those that it has left.
+    /// but for those that it has said it was leaving.
     #[serde(flatten)]
     pub seen: Seen,
     /// The spaces that it is a member of, by name.
@@ -70,6 +65,9 @@ pub struct Seen {
     pub types: Option<Types>,
     /// The release that it ran then.
     pub version: Option<String>,
+    /// Whether it then said that it was leaving the space. One that has only stayed away may have been unable to reach it.
+    #[serde(skip)]
+    pub has_left: bool,
 }
 
 /// A selection, or `None` for all types.
@@ -87,8 +85,14 @@ impl Serialize for Types {
 }
 
 impl From<LastSeen> for Seen {
-    fn from(LastSeen { seen_ms, in_step_ms, types, release, .. }: LastSeen) -> Self {
-        Self { last_seen_ms: Some(seen_ms), last_in_step_ms: in_step_ms, types: Some(Types(types)), version: release }
+    fn from(LastSeen { seen_ms, in_step_ms, types, release, has_left, .. }: LastSeen) -> Self {
+        Self {
+            last_seen_ms: Some(seen_ms),
+            last_in_step_ms: in_step_ms,
+            types: Some(Types(types)),
+            version: release,
+            has_left,
+        }
     }
 }
 
@@ -105,8 +109,8 @@ impl Devices {
         let mut list = Self { gaps: Vec::from_iter(survey.unheard_co_owners()), ..Self::default() };
         let enrolments = list.enrolments(client, survey).await;
         list.has_all_members = list.gaps.is_empty();
-        let (mut last_seen, heard) = list.last_seen(client, survey).await;
-        let summaries = BTreeMap::from_iter(survey.spaces().into_iter().map(|space| (space.id, space)));
+        let mut last_seen = list.last_seen(client, survey).await;
+        let names = BTreeMap::from_iter(survey.spaces().into_iter().map(|space| (space.id, space.name)));
         let mut by_device = BTreeMap::<_, Vec<_>>::new();
         for enrolment in enrolments {
             by_device.entry(enrolment.device).or_default().push(enrolment);
@@ -115,21 +119,13 @@ impl Devices {
             let label = enrolments.iter().filter_map(|it| it.label.clone()).max().map(|(_, label)| label);
             let membership = |Enrolment { space, role, .. }| {
                 let seen = last_seen.remove(&(space, id)).map(Seen::from).unwrap_or_default();
-                Membership { id: space, name: summaries.get(&space).and_then(|it| it.name.clone()), role, seen }
+                Membership { id: space, name: names.get(&space).cloned().flatten(), role, seen }
             };
             let mut spaces = Vec::from_iter(enrolments.into_iter().map(membership));
             spaces.sort_by(|a, b| a.name.cmp(&b.name));
             let in_spaces = || spaces.iter().map(|space| &space.seen);
             let latest = in_spaces().max_by_key(|seen| seen.last_seen_ms).cloned().unwrap_or_default();
-            // One that no owner hears may only be unable to reach them.
-            let is_joined = |space: &&Membership| {
-                let Some((seen_ms, summary)) = space.seen.last_seen_ms.zip(summaries.get(&space.id)) else {
-                    return false;
-                };
-                let owners = summary.owners.iter().filter(|owner| summary.has_all_changes(**owner) && !summary.closed);
-                owners.filter_map(|owner| heard.get(&(*owner, id))).all(|ms| ms.saturating_sub(seen_ms) < LEFT_AFTER_MS)
-            };
-            let joined = spaces.iter().filter(is_joined).map(|space| &space.seen);
+            let joined = in_spaces().filter(|seen| seen.last_seen_ms.is_some() && !seen.has_left);
             let seen = Seen { last_in_step_ms: joined.map(|seen| seen.last_in_step_ms).min().flatten(), ..latest };
             list.devices.push(DeviceSummary { id, label, seen, spaces });
         }
@@ -137,23 +133,12 @@ impl Devices {
     }
 
     /// Any node may have served a device, as a relay if not as an owner.
-    async fn last_seen(
-        &mut self,
-        client: &Client,
-        survey: &Survey,
-    ) -> (BTreeMap<(SpaceId, DeviceId), LastSeen>, Heard) {
+    async fn last_seen(&mut self, client: &Client, survey: &Survey) -> BTreeMap<(SpaceId, DeviceId), LastSeen> {
         let answers = join_all(survey.answering().map(|node| seen_by(client, node))).await;
         if let silent @ 1.. = survey.nodes.len() - answers.iter().flatten().count() {
             self.gaps.push(format!(
                 "{silent} of the nodes did not answer, so devices may have been seen later than it says"
             ));
-        }
-        let mut heard = Heard::new();
-        for (node, answer) in survey.answering().zip(&answers) {
-            for seen in answer.iter().flatten() {
-                let time_ms = heard.entry((node.index, seen.device)).or_default();
-                *time_ms = seen.seen_ms.max(*time_ms);
-            }
         }
         let mut latest = BTreeMap::<_, LastSeen>::new();
         for seen in answers.into_iter().flatten().flatten() {
@@ -162,7 +147,7 @@ impl Devices {
                 Entry::Vacant(place) => _ = place.insert(seen),
             }
         }
-        (latest, heard)
+        latest
     }
 
     /// Asks each space's owners in turn, those with a current copy first.

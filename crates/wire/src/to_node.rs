@@ -60,6 +60,9 @@ pub enum ToNode {
     Unsubscribe {
         /// The subscription.
         channel: Channel,
+        /// Whether the device has left the space.
+        #[serde(with = "crate::added")]
+        has_left: bool,
     },
     /// Asks for something about one type. Answers need not come in the order asked.
     Fetch {

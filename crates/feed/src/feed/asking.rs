@@ -195,9 +195,10 @@ impl Feed {
                 self.flush_by(self.now);
                 return Ok(());
             }
-            ToNode::Unsubscribe { channel } => {
+            ToNode::Unsubscribe { channel, has_left } => {
                 connection.ends.remove(&channel);
-                self.sightings.add(connection.last_sighting(channel, self.now));
+                let sighting = connection.last_sighting(channel, self.now);
+                self.sightings.add(sighting.map(|sighting| crate::Sighting { has_left, ..sighting }));
                 connection.remove_session(&mut self.rings, &mut self.desk, channel);
                 return Ok(());
             }

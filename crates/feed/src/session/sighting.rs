@@ -28,6 +28,8 @@ pub struct Sighting {
     pub types: Option<Vec<TypeName>>,
     /// The release that it says it runs.
     pub release: Option<Arc<str>>,
+    /// Whether it has said that it leaves the space.
+    pub has_left: bool,
 }
 
 /// When a session was last told of, and whether it had been in step.
@@ -66,6 +68,14 @@ impl Session {
         self.note_in_step(self.ring.and_then(|_| port.in_step_at(self.channel)));
         let at = port.seen_at();
         let in_step_at = self.in_step_at.filter(|_| !is_fetching).min(Some(at));
-        Some(Sighting { device: self.device, space: self.space, at, in_step_at, types, release: release.clone() })
+        Some(Sighting {
+            device: self.device,
+            space: self.space,
+            at,
+            in_step_at,
+            types,
+            release: release.clone(),
+            has_left: false,
+        })
     }
 }

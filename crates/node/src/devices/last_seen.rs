@@ -67,13 +67,14 @@ impl Sightings {
         let (news, questions) = (std::mem::take(&mut self.news), std::mem::take(&mut self.questions));
         let (disk, table, now_ms) = (self.disk.clone(), self.table.clone(), self.clock.time_ms(now));
         let time_ms = move |at: Now| now_ms.saturating_sub(now.saturating_sub(at).as_millis() as u64);
-        let entry = move |Sighting { device, space, at, in_step_at, types, release }| LastSeen {
+        let entry = move |Sighting { device, space, at, in_step_at, types, release, has_left }| LastSeen {
             space,
             device,
             seen_ms: time_ms(at),
             in_step_ms: in_step_at.map(time_ms),
             types,
             release: release.as_deref().map(String::from),
+            has_left,
         };
         move || {
             let mut table = table.lock().unwrap_or_else(PoisonError::into_inner);

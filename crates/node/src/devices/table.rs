@@ -133,7 +133,15 @@ mod tests {
 
     fn seen(number: u32, seen_ms: u64) -> LastSeen {
         let device = DeviceId(std::array::from_fn(|at| number.to_be_bytes()[at % 4]));
-        LastSeen { space: SpaceId::default(), device, seen_ms, in_step_ms: None, types: None, release: None }
+        LastSeen {
+            space: SpaceId::default(),
+            device,
+            seen_ms,
+            in_step_ms: None,
+            types: None,
+            release: None,
+            has_left: false,
+        }
     }
 
     #[test]

@@ -87,6 +87,8 @@ fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, 
         ledger.payloads_held = Default::default();
         ledger.payloads_lacked = Default::default();
         ledger.pledges.notes.clear();
+        // Other records may come to lie at those offsets.
+        ledger.lost_records.clear();
     }
     let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads_held, &mut ledger.sealed_at];
     let leftovers = ledger.leftovers.values_mut().flat_map(|records| [&mut records.start, &mut records.end]);

@@ -115,6 +115,8 @@ pub(crate) struct Ledger {
     pub floors: BTreeMap<(NodeIndex, Lane), Floors>,
     /// The spaces of which all lacking payloads were found lost, each with a name for the set of those.
     pub lost_payloads: BTreeMap<SpaceId, u64>,
+    /// Where the records start whose payloads were found lost, if they are few, with the version of the map then.
+    pub lost_records: BTreeMap<SpaceId, (u64, BTreeSet<Offset>)>,
     /// The claims to names whose puts may be in another log, and not in the fsynced part of this one.
     pub claims: BTreeMap<ClaimId, Arc<Claim>>,
     /// What `cluster backup` has told of its runs.
@@ -158,6 +160,7 @@ impl Ledger {
             stranded: BTreeMap::new(),
             floors: BTreeMap::new(),
             lost_payloads: BTreeMap::new(),
+            lost_records: BTreeMap::new(),
             claims: BTreeMap::new(),
             backups: None,
         }

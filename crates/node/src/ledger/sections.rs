@@ -82,6 +82,7 @@ sections! {
         71 => highest_node,
         73 => watches_former_spaces,
         75 => backups,
+        91 => lost_records,
     }
     unstored {
         old_keepers,

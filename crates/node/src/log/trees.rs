@@ -47,7 +47,7 @@ impl Log {
     }
 
     /// The end of its saved history, which the store can search in a time that does not grow with it.
-    pub(super) fn saved_tip(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<Tip> {
+    pub fn saved_tip(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> Result<Tip> {
         Ok(self.store.stub(space, ty, tree)?.map(|stub| stub.held).unwrap_or_default())
     }
 

@@ -25,7 +25,7 @@ pub(super) struct Removal {
     /// It says whether it has found anything.
     job: Option<Ticket<io::Result<bool>>>,
     again_at: Option<Now>,
-    /// Whether the start has found a log that is set apart.
+    /// Whether a log is set apart.
     has_old_logs: bool,
     /// Whether payloads without any record could be removed at the last beat.
     may_abandon: bool,
@@ -80,6 +80,11 @@ fn abandoned_copies(log: &Log, ledger: &Ledger, may_abandon: bool) -> impl Fn(Sp
 }
 
 impl Payloads {
+    /// Takes in that no log is set apart any more.
+    pub fn note_old_logs_gone(&mut self) {
+        self.removal.has_old_logs = false;
+    }
+
     /// Has the payloads looked through again, since a dead one has arrived.
     pub fn note_dead_arrival(&mut self) {
         self.removal.again_at = Some(Now::ZERO);

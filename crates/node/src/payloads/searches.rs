@@ -177,7 +177,7 @@ impl Payloads {
             self.witness.note_lost(key, layout);
         } else if missing.search.is_held_by_any(others) {
             self.witness.forget(key);
-            forget_lost_payloads(ledger, ready, key.space);
+            forget_lost_payloads(ledger, ready, key.space, &missing.starts);
         }
         for start in &missing.starts {
             self.lacks.set(key.space, *start, finding);

@@ -114,8 +114,8 @@ impl Payloads {
             return true;
         }
         if spare_bytes.saturating_add(self.files.spare_bytes()) >= least_bytes {
-            for key in pass.spare.keys() {
-                forget_lost_payloads(ledger, ready, key.space);
+            for (key, start) in &pass.spare {
+                forget_lost_payloads(ledger, ready, key.space, [start]);
             }
             // No file goes while the ledger on the disk may still say that its payload is lost.
             if ready.is_held() {

@@ -239,6 +239,7 @@ impl Report<'_> {
                 deleted,
                 bytes_by_type,
                 sealed_types,
+                deletions: log.store.deletion_count(space),
             });
         }
         let types = self.saver.log.store.types(space).filter(|(ty, _)| !ty.is_members());
@@ -257,6 +258,7 @@ impl Report<'_> {
             deleted,
             bytes_by_type,
             sealed_types,
+            deletions: log.store.deletion_count(space),
         })
     }
 

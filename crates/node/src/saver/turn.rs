@@ -160,6 +160,9 @@ impl Saver {
             self.take_relay_events();
             let take_used = |keys: &mut _| _ = self.intake.take_used(keys);
             let claims = Claims { take_used: &take_used, has_old_logs: self.salvage.log_bytes() > 0 };
+            if !claims.has_old_logs {
+                self.payloads.note_old_logs_gone();
+            }
             self.payloads.free_orphans(
                 &self.log,
                 &self.ledger,

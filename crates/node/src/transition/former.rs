@@ -2,6 +2,7 @@
 //!
 //! No deletion reaches such a copy, and a former owner need not have a link to the present ones. So its driver asks them
 //! what they have. Once all three are current, the copy is as needless as at the end of a change with all present.
+//! Two are enough once they have a deletion that the copy lacks: they have all that is saved, and the erasure must not wait.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +11,7 @@ use instep_model::{NodeIndex, SpaceId};
 use crate::{
     ledger::{Ledger, LossId},
     log::Log,
+    map::QUORUM,
     status::{SpaceStatus, Status},
 };
 
@@ -34,25 +36,27 @@ pub(crate) fn awaiting_word(log: &Log, ledger: &Ledger) -> BTreeSet<SpaceId> {
     log.spaces().into_iter().chain(ledger.leftovers.keys().copied()).filter(is_former).collect()
 }
 
-/// Those of which each owner has a current copy, payloads included.
+/// Those of which enough owners have a current copy, payloads included.
 pub(crate) fn needless(log: &Log, ledger: &Ledger, words: &[OwnersWord]) -> BTreeSet<SpaceId> {
     let is_sound = |status: &Status| {
         let is_steady = status.confirmed && status.transition.is_none() && status.map == ledger.layout.map;
         is_steady && !status.recovering && !status.has_loss && status.closure.is_empty()
     };
-    let mut holders = BTreeMap::<_, BTreeSet<NodeIndex>>::new();
+    let mut holders = BTreeMap::<_, BTreeMap<NodeIndex, u64>>::new();
     // An owner that knows of a further loss may lack what only this copy has. The node's peers will tell it of that.
     let past = ledger.losses.past();
     for OwnersWord { status, spaces, .. } in
         words.iter().filter(|it| is_sound(&it.status) && it.past_losses.is_subset(&past))
     {
         for space in spaces.iter().filter(|space| space.serving && space.lack.is_none() && !space.closed) {
-            holders.entry(space.space).or_default().insert(status.index);
+            holders.entry(space.space).or_default().insert(status.index, space.deletions);
         }
     }
     let mut spaces = awaiting_word(log, ledger);
     spaces.retain(|space| {
-        holders.get(space).is_some_and(|it| ledger.place(*space).owners().iter().all(|owner| it.contains(owner)))
+        let deletions = ledger.place(*space).owners().map(|owner| holders.get(space)?.get(&owner).copied());
+        let own = Some(log.store.deletion_count(*space));
+        deletions.iter().all(Option::is_some) || deletions.iter().filter(|count| **count > own).count() >= QUORUM
     });
     spaces
 }

@@ -50,3 +50,23 @@ fn a_batch_with_a_dead_change_is_called_saved_only_if_it_has_live_ones_and_all_t
         assert_eq!(cluster.verdict(conn, batch[1]), Some(verdict));
     }
 }
+
+#[test]
+fn a_purge_does_not_overtake_a_revocation_on_its_way_to_a_full_node() {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let erased = cluster.write(0, space, 1, 10).remove(0);
+    let disk = cluster.machines[2].disk.clone();
+    instep_disk::Disk::replace(&disk, "filler", &vec![0; 20_000_000]).unwrap();
+    disk.set_capacity(Some(disk.used_bytes() + 1_000_000));
+    cluster.run(seconds(3));
+    cluster.write(0, space, 10, 15_000);
+    let revocation = cluster.client.set_role(space, &writer(), None);
+    cluster.save(0, space, std::slice::from_ref(&revocation));
+    cluster.run(seconds(1));
+    assert!(!cluster.shows(2, space, &revocation), "it is behind changes that do not fit");
+    let purge = Change::purge(&admin(), &erased.root(space).unwrap()).unwrap();
+    cluster.save(0, space, &[Record { ty: erased.ty, nonce: None, change: purge }]);
+    cluster.until("the purge is there", seconds(5), |it| it.node(2).store().has_purge(space, erased.change.tree()));
+    assert!(cluster.shows(2, space, &revocation), "the purge has overtaken the revocation");
+}

@@ -362,7 +362,7 @@ impl Space {
 
     /// Stops all that a space is doing once it has been left.
     pub fn close(mut self, core: &mut Core) {
-        self.stream.end_session(core);
+        self.stream.leave(core);
         self.local.close(core);
         core.stager.periods.follow(self.id(), None);
     }

@@ -125,13 +125,22 @@ impl Stream {
 
     /// Closes the subscription. What has arrived and is not yet applied is dropped; the cursors do not cover it.
     pub fn end_session(&mut self, core: &mut Core) -> Option<NodeIndex> {
+        self.unsubscribe(core, false)
+    }
+
+    /// The same for good, so that the operator's list no longer counts the space.
+    pub fn leave(&mut self, core: &mut Core) {
+        self.unsubscribe(core, true);
+    }
+
+    fn unsubscribe(&mut self, core: &mut Core, has_left: bool) -> Option<NodeIndex> {
         let phase = std::mem::take(&mut self.phase);
         let line = phase.line()?;
         self.sent_bytes += line.sent_bytes();
         core.close_channel(line.channel);
         core.links.openings.leave(self.space, core.clock.now);
         if phase.subscription().is_some() {
-            core.send(line.conn, &ToNode::Unsubscribe { channel: line.channel });
+            core.send(line.conn, &ToNode::Unsubscribe { channel: line.channel, has_left });
         }
         if matches!(&phase, Phase::Following(following) if core.clock.now > following.since() + PROVEN_AFTER) {
             self.route.worked();

@@ -449,6 +449,23 @@ fn one_whose_first_reserve_is_taken_too_frees_both_with_its_second() {
     world.wait_until("the payloads go", secs(10), |world| payloads_on(world, former, space) == 0);
 }
 
+/// An open bug: see journal/bugs/full-disks-free-nothing.md.
+#[test]
+#[should_panic(expected = "nothing is freed")]
+fn so_does_one_beside_a_program_that_takes_all_room_at_once() {
+    let (mut world, space, former) = moved_and_unpacked(Options { reserve_bytes: None, ..Options::large(11) });
+    world.set_free_bytes(former, Some(100_000_000));
+    world.run_for(secs(5));
+    for turn in 0..4000 {
+        if turn == 500 {
+            world.hold_jobs(former, None);
+        }
+        world.set_free_bytes(former, Some(0));
+        world.run_for(ms(10));
+    }
+    assert_eq!(payloads_on(&world, former, space), 0, "nothing is freed");
+}
+
 #[test]
 fn a_former_owner_keeps_large_payloads_for_as_long_as_their_records() {
     let reserving = Options { reserve_bytes: Some(400_000), ..Options::large(11) };

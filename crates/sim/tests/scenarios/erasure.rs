@@ -743,7 +743,7 @@ fn half_a_payload_goes_with_the_pin_of_its_object() {
 }
 
 #[test]
-fn a_former_owner_that_was_away_keeps_and_counts_its_copy_until_all_owners_are_current() {
+fn a_former_owner_that_was_away_keeps_and_counts_its_copy_until_enough_owners_are_current() {
     let (mut world, first, owners) = cluster(packing(11));
     let spaces = Vec::from_iter(std::iter::once(first).chain((0..5).map(|_| world.create_space())));
     let objects = Vec::from_iter(spaces.iter().map(|space| {
@@ -763,16 +763,21 @@ fn a_former_owner_that_was_away_keeps_and_counts_its_copy_until_all_owners_are_c
     assert_ne!(world.files_with(world.disk(absent), &[object]), [""; 0]);
     assert_eq!(world.node(absent).status().former_spaces, moved.len() as u64);
 
-    let owner = world.owners(moved[0].0)[0];
+    let [owner, second, _] = world.owners(moved[0].0);
     world.isolate(owner);
+    world.isolate(second);
     world.run_for(secs(20));
     world.tell_of_owners(absent);
     world.run_for(secs(60));
     assert_ne!(world.files_with(world.disk(absent), &[object]), [""; 0], "one owner cannot tell what it lacks");
-    world.reconnect(owner);
+    world.reconnect(second);
     world.run_for(secs(20));
     world.tell_of_owners(absent);
     world.wait_until_freed(&[absent], moved[0].0);
+    world.reconnect(owner);
+    world.run_for(secs(20));
+    world.tell_of_owners(absent);
+    world.run_for(secs(10));
     assert_eq!(world.node(absent).status().former_spaces, 0);
     world.change_map(false, world.nodes().last().copied());
     world.settle();

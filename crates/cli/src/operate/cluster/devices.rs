@@ -55,7 +55,8 @@ fn table(devices: &[DeviceSummary], now_ms: u64) -> Result<String> {
     };
     let mut table = tabwriter::TabWriter::new(Vec::new());
     write!(table, "ID\tSEEN\tIN STEP\tVERSION\tSPACES\tTYPES\tLABEL")?;
-    for DeviceSummary { id, label, seen: Seen { last_seen_ms, last_in_step_ms, types, version }, spaces } in devices {
+    for DeviceSummary { id, label, seen: Seen { last_seen_ms, last_in_step_ms, types, version, .. }, spaces } in devices
+    {
         let name = |space: &Membership| space.name.clone().unwrap_or_else(|| space.id.to_string());
         let types = match types {
             Some(Types(Some(types))) => name_some(types.iter().map(TypeName::to_string)),

@@ -219,7 +219,7 @@ impl Drop for Handle {
     fn drop(&mut self) {
         let mut shared = lock(&self.connection.shared);
         if let Some(User { channel: Some(channel), .. }) = shared.users.remove(&self.user) {
-            shared.session.send(&ToNode::Unsubscribe { channel });
+            shared.session.send(&ToNode::Unsubscribe { channel, has_left: false });
         }
     }
 }

@@ -13,7 +13,9 @@ type Payload = (String, Vec<u8>);
 fn with_lost_payloads(count: usize) -> (Cluster, Vec<Payload>) {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
-    cluster.write(0, space, count, 100_000);
+    for left in (1..=count).rev().step_by(100) {
+        cluster.write(0, space, left.min(100), 100_000);
+    }
     let backups = cluster.back_up();
     let payloads = payloads(&backups[0]);
     for disk in &backups {
@@ -115,21 +117,41 @@ fn a_node_that_has_heard_of_a_payloads_return_does_not_recall_its_loss() {
     cluster.until_ready();
 }
 
-/// A known issue: the ledger names a space's lost payloads only as a whole.
+#[test]
+fn both_can_restart_although_one_of_several_lost_payloads_is_put_back_meanwhile() {
+    let (mut cluster, payloads) = beside_the_dead(3);
+    cluster.put_back(0, &payloads[1]);
+    cluster.restart_both();
+    cluster.until_both_are_ready();
+    cluster.until_lost(&[0, 1], 2);
+}
+
+#[test]
+fn both_can_restart_while_one_of_several_lost_payloads_is_coming_back() {
+    restart_while_one_is_coming_back(2);
+}
+
+/// A known issue: the ledger names so many only as a whole.
 #[test]
 #[should_panic(expected = "both wait for a payload that they knew to be lost")]
-fn both_can_restart_while_one_of_several_lost_payloads_is_coming_back() {
-    let (mut cluster, payloads) = beside_the_dead(2);
+fn both_can_restart_while_one_of_over_a_thousand_is_coming_back() {
+    restart_while_one_is_coming_back(1002);
+}
+
+fn restart_while_one_is_coming_back(count: usize) {
+    let (mut cluster, payloads) = beside_the_dead(count);
     cluster.machines[1].held_label = Some("sync payloads");
     cluster.put_back(0, &payloads[0]);
-    cluster.until_lost(&[1], 1);
+    cluster.until_lost(&[1], count - 1);
     cluster.machines[1].held_label = None;
     cluster.restart_both();
     cluster.run(seconds(10));
     let is_waiting = |node: usize| {
         let (status, partner) = (cluster.status(node), 1 - node as NodeIndex);
         let waits = [Wait { peer: partner, cause: WaitCause::Payloads }, Wait { peer: 2, cause: WaitCause::Pledge }];
-        status.waits == waits && (status.missing_payloads, status.lost_payloads) == (1, 0)
+        status.waits == waits
+            && status.missing_payloads == count as u64 - 1
+            && status.lost_payloads < status.missing_payloads
     };
     assert!(!(0..2).all(is_waiting), "both wait for a payload that they knew to be lost");
     assert!((0..2).all(|node| cluster.status(node).ready), "{:?}", [0, 1].map(|node| cluster.status(node)));

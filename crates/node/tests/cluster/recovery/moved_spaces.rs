@@ -129,15 +129,25 @@ fn a_former_owner_that_has_lost_its_log_removes_the_payloads_that_nothing_names(
     cluster.assert_placed(&spaces, 5);
 }
 
-/// A known issue: no deletion reaches the copy meanwhile.
 #[test]
-#[should_panic(expected = "the old copies stay")]
-fn a_former_owner_drops_its_copy_while_one_owner_is_cut_off() {
-    let (mut cluster, _) = with_moved_spaces();
+fn a_former_owner_drops_its_copy_while_one_owner_is_cut_off_once_two_have_erased_something() {
+    let (mut cluster, spaces) = with_moved_spaces();
     cluster.isolate(2);
     cluster.run(seconds(20));
     cluster.tell_of_owners();
-    assert_eq!(cluster.status(1).former_spaces, 0, "the old copies stay");
+    assert_eq!(cluster.status(1).former_spaces, spaces.len() as u64, "they stand in for the third copies");
+
+    let note = cluster.write(0, spaces[0], 1, 100).remove(0);
+    let change = instep_model::Change::purge(&admin(), &note.root(spaces[0]).unwrap()).unwrap();
+    let purge = [instep_wire::Record { ty: note.ty, nonce: None, change }];
+    cluster.offer_as(&admin(), 0, spaces[0], &purge);
+    cluster.run(seconds(2));
+    let word = cluster.node(0).report().word();
+    cluster.machines[1].node.as_mut().unwrap().hear_owners(&[word]);
+    cluster.run(seconds(10));
+    assert_eq!(cluster.status(1).former_spaces, spaces.len() as u64, "one owner's word is too little");
+    cluster.tell_of_owners();
+    assert_eq!(cluster.status(1).former_spaces, spaces.len() as u64 - 1, "the old copy stays");
 }
 
 #[test]
