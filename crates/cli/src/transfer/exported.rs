@@ -105,11 +105,15 @@ fn read_about(file: &Path) -> Result<About> {
 
 /// The name in the `text` of a `.name` file. That is the `exported` one, unless somebody has written another.
 fn name_in(text: &str, exported: Option<&str>) -> Result<Name> {
-    let letters = |text: &str| text.replace(['\r', '\n', '\u{feff}'], "");
+    let letters = |text: &str| text.replace(['\r', '\n', '\u{feff}'], "").trim().to_owned();
     let name = exported.filter(|name| letters(name) == letters(text)).map(Ok).unwrap_or_else(|| {
         let line = text.strip_suffix("\r\n").or(text.strip_suffix('\n')).unwrap_or(text);
         let message = "its .name file has more than one line; only `export --objects` keeps a name with a line break";
-        if line.contains(['\r', '\n']) { Err(invalid(message)) } else { Ok(line) }
+        ensure!(!line.contains(['\r', '\n']), invalid(message));
+        // Only without an `.about` file can that be the name as it was exported.
+        let message = "the new name in its .name file begins or ends with a blank; take that out";
+        ensure!(exported.is_none() || line == line.trim(), invalid(message));
+        Ok(line)
     });
     name?.parse().map_err(invalid)
 }
@@ -169,9 +173,10 @@ fn a_name_is_the_exported_one_until_another_is_written() {
         ("A\r\nB\r\n", Some("A\nB"), "A\nB"),
         ("A\n", Some("\u{feff}A"), "\u{feff}A"),
         ("B\r\n", Some("A"), "B"),
+        ("A \n \n", Some("A"), "A"),
         ("B ", None, "B "),
     ] {
         assert_eq!(read(text, exported).as_deref(), Some(name), "{text:?}");
     }
-    assert_eq!([read("B\n\n", Some("A")), read("\n", None)], [None, None]);
+    assert_eq!([read("B\n\n", Some("A")), read("B \n", Some("A")), read("\n", None)], [None, None, None]);
 }
