@@ -91,4 +91,4 @@ The first build answered `Contested` during the freeze. A device that was enroll
 - Labels, and new or shorter rules, behind a refused cutoff are lost. If a lift is behind it, its objects are back for good. That is the price of never deleting an edit.
 - A lift that the journal repeats tells no time, since a second time would move the period of keyed writes.
 - Devices of 0.9.0 still use the oldest period after a lift.
-- A writer can hold back its type's expiry, by editing an old object or making undated ones, as honest devices do. Those objects have to stay. Later periods stay with them only because a cutoff covers all before it. One that leaves periods out would be a new critical edit, at which nodes of 0.9.0 stop serving the space. It has not been tried.
+- A writer can hold back its type's expiry, by editing an old object or making undated ones, as honest devices do. Those objects have to stay. Later periods stay with them only because a cutoff covers all before it. [None can leave periods out](bugs/dishonest-writer.md#stopping-an-expiry) beside replicas of 0.9.0.

@@ -8,7 +8,7 @@
 
 **Fix.** The space stays due until it has its cut. A cut that a change follows also [ages](in-step-on-heads-from-before-a-partition.md) now, whether or not another is taken.
 
-A ring likewise noted the membership as sent without looking at how far its cut reached. No way to a shorter cut was found, but it now notes only what it has sent.
+A ring likewise noted the membership as sent without looking at how far its cut reached. No way to a shorter cut was found, but it now notes only what it has sent. No test can fail without that: an owner takes a new cut after any change, and a relay shows changes only with their cut. An assertion of it held in the scenarios of relays, rights and recovery.
 
 **Read with no find.** A lost cutoff that a device keeps in memory, a period that comes back after it was dropped, and a new type in an expired period's place.
 

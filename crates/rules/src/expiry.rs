@@ -96,3 +96,20 @@ impl Expiry {
         (cutoff_ms.is_some() || is_new_period).then(|| Extension::Expire { ty: ty.plain(), now_ms, cutoff_ms })
     }
 }
+
+#[test]
+#[should_panic(expected = "a later period has stayed")]
+fn a_writer_that_feeds_the_undated_period_holds_back_no_other() {
+    use instep_model::{Change, Heads, Kind, Members, SecretKey, SpaceId};
+    let (key, ty) = (SecretKey::from_seed([1; 32]), TypeName::new("reading").unwrap());
+    let mut members = Members::new(SpaceId::default(), key.id());
+    let rule = Retention::default().edit(&ty, Some(1000), true, 1).payload();
+    let parents = Heads::one(members.tree().as_change());
+    members.apply(&Change::sign(&key, members.tree(), parents, 0, Kind::Extension, rule).unwrap());
+    let mut watch = PeriodWatch::default();
+    let look = |objects: u64| {
+        let periods = [(0, Digest::default(), objects), (250, Digest::default(), 1)];
+        watch.look(members.retention(&ty), periods, objects * 500)
+    };
+    assert!((1..100).map(look).any(|expiry| expiry.expiring.contains(&250)), "a later period has stayed");
+}
