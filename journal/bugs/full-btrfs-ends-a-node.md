@@ -16,6 +16,6 @@ A ledger whose times show that the folder is a copy is left for the next start, 
 With three owners up, a clean stop makes none.
 
 **Again.** A snapshot shares the file's blocks, so the first write after one needs room, and ZFS has no such mark. Nothing that rests on the write has left the node, so it need not stop: it now gives up its reserves and writes again every 200 ms.
-Meanwhile it counts as full and as hung, so peers and devices go on without it. The test is `health::a_node_whose_ledger_finds_no_room…`. A start on such a disk still fails until there is room.
+Meanwhile it counts as full and as hung, so peers and devices go on without it. The tests are `health::a_node_whose_ledger_finds_no_room…` and the case `…full_btrfs_with_a_snapshot…`, in which 0.9.0 stops. A start on such a disk still fails until there is room.
 
 **Test.** `file_systems/full_btrfs_ends_a_node_when_another_restarts` in checks/bugs. 0.8.0 stops.

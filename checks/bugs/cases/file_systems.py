@@ -42,6 +42,16 @@ def one_bad_sector_fails_a_whole_folio(rig: Rig) -> Seen:
 @case(60)
 def full_btrfs_ends_a_node_when_another_restarts(rig: Rig) -> Seen:
     """The third owner is dead, so the two have to write their ledgers. In the control the disk has room."""
+    return _restart_beside_a_full_btrfs(rig, has_snapshot=False)
+
+
+@case(60)
+def full_btrfs_with_a_snapshot_ends_a_node_when_another_restarts(rig: Rig) -> Seen:
+    """The snapshot shares the ledger's blocks, so that overwriting them needs room."""
+    return _restart_beside_a_full_btrfs(rig, has_snapshot=True)
+
+
+def _restart_beside_a_full_btrfs(rig: Rig, has_snapshot: bool) -> Seen:
     full, other, dead = rig.init()
     disk = rig.disk(Btrfs, 256, full)
     shell("btrfs", "quota", "disable", disk.path)
@@ -50,6 +60,9 @@ def full_btrfs_ends_a_node_when_another_restarts(rig: Rig) -> Seen:
     writer.save("note", {"n": 0})
     time.sleep(3)
     dead.kill()
+    if has_snapshot:
+        time.sleep(3)
+        shell("btrfs", "subvolume", "snapshot", "-r", disk.path, disk.path / "snapshot")
     for _ in range(0 if rig.is_control else 3):
         disk.fill()
         shell("sync", "--file-system", disk.path)
@@ -61,6 +74,11 @@ def full_btrfs_ends_a_node_when_another_restarts(rig: Rig) -> Seen:
         return True, f"the full node stopped {after(took)}"
     if not rig.is_control:
         disk.unfill()
+    if has_snapshot:
+        # The other has restarted without a receipt, and so has to read the third first.
+        dead.start()
+        until(lambda: other.is_ready() and full.is_ready(), "both are ready", 30)
+        dead.kill()
     took = writer.time_to_save("note", {"n": 1}, 30)
     return took == NEVER, f"a small write was saved {after(took)}"
 

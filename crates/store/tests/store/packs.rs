@@ -413,6 +413,19 @@ fn a_nearly_full_disk_gets_room_back_and_a_full_one_loses_nothing() {
 }
 
 #[test]
+fn the_census_finds_the_longest_batch_from_before_a_restart() {
+    let disk = SimDisk::new(0);
+    let mut store = open(&disk, 16 * MIB);
+    for trees in [0..3, 3..53, 53..60] {
+        let roots = Vec::from_iter(trees.map(|number| root(&ty("a"), number)));
+        save_batch(&mut store, &Vec::from_iter(&roots), &"x".repeat(2000));
+    }
+    drop(store);
+    let counted = run(open(&disk, 16 * MIB).census_job(1 << 30, Default::default())).unwrap().unwrap();
+    assert!((50 * 2000..50 * 2400).contains(&counted.longest_batch_bytes), "{counted:?}");
+}
+
+#[test]
 fn a_half_packed_file_is_finished_after_a_restart_however_new_it_is() {
     let disk = long_log(3 * MIB);
     run(open(&disk, MIB).pack_job(0)).unwrap();
