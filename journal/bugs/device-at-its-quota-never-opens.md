@@ -16,5 +16,4 @@ Giving up the reserve and opening again was turned down, since the reserve may b
 
 **Test.** `taking_the_lock_changes_no_file` in `crates/disk`. `crash::a_torn_commit_that_a_quota…` in `crates/store`. `device_disk/commands_fail_on_a_device_at_its_quota` in `checks/bugs`. Removing the reserve has no test.
 
-**Seen again, and open.** At 351592db that case failed in a run of CI: on its third tablet, `select` said that the disk was full. It had passed on eight tablets at each of two earlier commits.
-The cause is not traced, and it is not known whether a recent change has brought it. The case is unchanged, and listed as expected to fail.
+**Seen again.** That case failed once more, for [another cause](narrowing-is-unconfirmed-at-a-quota.md).

@@ -16,6 +16,10 @@
 | failing writes until the first sync | a write must work offline, and that does nothing for a device that has slept |
 | signing again without being asked | the app holds the old id, and would never hear that it is void |
 
-**Cost.** The object gets a new id, and its large payloads are copied once. It still takes a retry. A device whose clock is over `keep` behind, and that has restarted since the write, can prove neither, so its object stays listed.
+**Cost.** The object gets a new id, and its large payloads are copied once. It still takes a retry.
 
-**Tests.** `retention::a_retry_saves_the_new_objects…` in `crates/cli`, and the two cases `…is_refused_for_good`.
+**A clock that is far behind.** Such an object's time proves nothing, so it was renewed only by the opening that had seen it refused, and never if it had a key. The refusal now stores the latest time that an admin has signed. Every renewal by any copy of the folder is in a later period, so none can have expired before a cutoff passes that time. A key is no reason to refuse, since it is free again once its object has expired.
+
+**Left, since nothing can tell.** The device restarts between the write and its refusal, or a cutoff passes that time before a retry after a restart. Take a copy of its folder just then, let the original save the object, let that expire, and start the copy. Its disk and all that it hears are the same as in the first story, since an expired period leaves no trace. There a renewal would bring back what has expired, or was erased. The object stays listed, with its payload. So does one whose key has an expired time in it.
+
+**Tests.** `retention::a_retry_renews_the_object…` in the simulator, where the one after it is expected to fail; `retention::a_retry_saves_the_new_objects…` in `crates/cli`, and the two cases `…is_refused_for_good`.

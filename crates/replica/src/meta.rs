@@ -90,6 +90,8 @@ pub(crate) enum Table {
     LastPuts = b'T',
     /// Such an object, and no value. It has got an older put since, which has yet to be reviewed.
     UncheckedPuts = b'U',
+    /// The id of a first change that was refused as expired; its alibi, as `NewObject` in `instep_rules` has it.
+    Alibis = b'A',
     /// No name. Only 0.8.0 has written it, and it is only ever removed.
     Born = b'y',
 }
@@ -110,7 +112,7 @@ impl Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 32] = [
+    pub const OF_A_SPACE: [Self; 33] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -142,6 +144,7 @@ impl Table {
         Self::Backstop,
         Self::LastPuts,
         Self::UncheckedPuts,
+        Self::Alibis,
         Self::Born,
     ];
 

@@ -60,7 +60,7 @@ pub use harm::{Half, Harm};
 pub use history::StoredChange;
 pub use index::{
     Candidates, FSYNC_JOB, Foreseen, HeadsRun, HeadsWriter, LookAhead, Prior, RootRange, RootSeeker, Shard, StubRange,
-    Summary, TreesAhead, read_unchecked_meta,
+    Summary, TreesAhead, is_of_commit_log, read_unchecked_meta,
 };
 pub use lacking::Lacking;
 pub use log::Contents as PackContents;

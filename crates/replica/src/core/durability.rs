@@ -98,6 +98,7 @@ impl Core {
         }
         let (sync_error, any_error) = (self.store.take_sync_error(), self.store.take_job_error());
         let synced = self.store.synced();
+        self.room.note_durable(synced);
         if synced > self.durability.told {
             self.durability.told = synced;
             self.tell(Event::Durable(Commit(synced)));

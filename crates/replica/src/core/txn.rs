@@ -98,7 +98,9 @@ impl Core {
     /// Commits all that has been written, and tells what waited for that. After a failure, call [`Core::roll_back`].
     pub fn seal(&mut self) -> Result<()> {
         let commit = if take(&mut self.txn.is_written_at_once) { Store::commit_written } else { Store::commit };
-        self.room.spend(take(&mut self.txn.purpose), || commit(&mut self.store))?;
+        let purpose = take(&mut self.txn.purpose);
+        self.room.spend(purpose, || commit(&mut self.store))?;
+        self.room.note_committed(purpose, self.store.committed());
         for event in take(&mut self.txn.told) {
             self.tell(event);
         }

@@ -453,6 +453,9 @@ impl Local {
         if let Ok(Some((ty, _))) = core.store.find(self.id, rejection.tree) {
             core.store.note_strays(self.id, &ty);
         }
+        if rejection.ruling.reason == Reason::Expired {
+            Table::Alibis.remove(&mut core.store, self.id, &id.0)?;
+        }
         let discard = Discard { seq: rejection.place.seq, is_final: rejection.ruling.is_final };
         Table::Discarded.put(&mut core.store, self.id, &id.0, &discard)?;
         Table::Refused.remove(&mut core.store, self.id, &id.0)

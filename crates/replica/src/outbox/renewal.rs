@@ -24,7 +24,7 @@ use super::{
 use crate::{
     Commit, Result, Stager,
     core::Core,
-    meta::{Table, undamaged},
+    meta::{self, Table, undamaged},
 };
 
 /// How many keys or objects one slice looks at.
@@ -156,6 +156,20 @@ impl Local {
         Ok(undamaged(records.collect::<Result<_>>())?.unwrap_or_default())
     }
 
+    fn new_object<'a>(&self, Record { ty: period, change, .. }: &'a Record) -> NewObject<'a> {
+        // Offers are counted only by the opening that has made the write, which is therefore no copy's. A key may have served
+        // a copy before, but it is free again once that object has expired.
+        let was_never_saved = self.refused.changes[&change.id()].ruling.open_offers.is_refusal_final();
+        NewObject { period, created_ms: change.time_ms, was_never_saved, alibi_ms: None }
+    }
+
+    /// Stores what lets a change that has just been listed as expired be renewed after a restart.
+    pub(super) fn store_alibi(&self, core: &mut Core, record: &Record) -> Result<()> {
+        let alibi_ms = self.new_object(record).alibi_ms(self.trees.members().retention(&record.ty));
+        let Some(alibi_ms) = alibi_ms.filter(|_| record.change.is_first()) else { return Ok(()) };
+        Table::Alibis.put(&mut core.store, self.id, &record.change.id().0, &alibi_ms)
+    }
+
     /// The root that the object with this `first` change has to have, if that is not its own.
     fn right_root(&self, core: &Core, renewal: &Renewal, first: &Record) -> Result<Option<Root>> {
         let (Record { ty: period, change, .. }, tree) = (first, first.change.tree());
@@ -171,13 +185,13 @@ impl Local {
                 return Ok(Some(original));
             }
         }
-        let key_ms = renewal.keys.get(&tree).and_then(|name| time_in_name(name));
-        let object = NewObject {
-            period,
-            created_ms: key_ms.unwrap_or(change.time_ms),
-            // Offers are counted only by the opening that has made the write, which is therefore no copy's.
-            was_never_saved: change.mark.is_none()
-                && self.refused.changes[&change.id()].ruling.open_offers.is_refusal_final(),
+        let object = match renewal.keys.get(&tree).and_then(|name| time_in_name(name)) {
+            // Such a key is known by its time alone, so that it is never used again.
+            Some(created_ms) => NewObject { period, created_ms, was_never_saved: false, alibi_ms: None },
+            None => {
+                let alibi = Table::Alibis.get(&core.store, self.id, &change.id().0).and_then(|it| meta::decode(&it));
+                NewObject { alibi_ms: undamaged(alibi)?, ..self.new_object(first) }
+            }
         };
         Ok(object.period_to_renew_in(self.trees.members().retention(period), renewal.clock_ms).map(root_in))
     }

@@ -10,7 +10,7 @@ use std::{
 use instep_backup::{Archive, BackupOptions};
 use instep_disk::SimDisk;
 use instep_model::{Role, SpaceId, TreeId};
-use instep_replica::{ChangedCursor, Error, Filter, Keyed, SaveState, Target};
+use instep_replica::{ChangedCursor, Error, Filter, Keyed, Renewal, SaveState, Target};
 use instep_sim::{Crash, Host, Options, Tablet, World, back_up, ms, restore, secs};
 use instep_wire::ToDevice;
 
@@ -689,22 +689,64 @@ fn a_cursor_from_before_a_change_of_selection_is_told_of_the_objects_that_expire
     }
 }
 
-/// An open bug: after a restart, only the object's own time can show that it was never saved.
-#[test]
-#[should_panic(expected = "it stays refused")]
-fn a_retry_renews_the_object_of_a_tablet_that_knew_neither_the_rule_nor_the_time() {
+/// An offline tablet that knows neither the rule nor the time.
+fn with_an_unset_clock() -> (World, Tablet) {
     let (mut world, writer, _) = depot(Options::small(32));
     fill(&mut world, writer, "photo", 1, None);
     expire_all(&mut world, writer.space);
     let tablet = world.join(writer.space, &["photo"]);
+    world.isolate(tablet);
     world.set_wall_clock(tablet, 0);
-    world.create(tablet, "photo");
+    (world, tablet)
+}
+
+fn be_refused(world: &mut World, tablet: Tablet) {
+    world.reconnect(tablet);
     world.run_for(secs(5));
+    assert_eq!(world.status(tablet).refused, 1);
+}
+
+fn restart(world: &mut World, tablet: Tablet) {
     world.crash(tablet, Crash::Kill);
     world.start(tablet);
-    assert_eq!(world.status(tablet).refused, 1);
-    let (replica, mut renewal) =
-        (world.replica(tablet), instep_replica::Renewal::new(tablet.space, world.true_time_ms()));
+}
+
+fn would_renew(world: &World, tablet: Tablet) -> bool {
+    let (replica, mut renewal) = (world.replica(tablet), Renewal::new(tablet.space, world.true_time_ms()));
     while replica.find_misplaced(&mut renewal).unwrap() {}
-    assert!(renewal.sign(&replica.stager()).unwrap(), "it stays refused");
+    renewal.sign(&replica.stager()).unwrap()
+}
+
+#[test]
+fn a_retry_renews_the_object_of_a_tablet_that_knew_neither_the_rule_nor_the_time() {
+    for has_key in [false, true] {
+        let (mut world, tablet) = with_an_unset_clock();
+        if has_key {
+            let write = world.plan_keyed(vec![(Target::Create("photo".parse().unwrap()), None)]);
+            world.write_keyed(tablet, &write).unwrap();
+        } else {
+            world.create(tablet, "photo");
+        }
+        be_refused(&mut world, tablet);
+        restart(&mut world, tablet);
+        assert!(would_renew(&world, tablet), "it stays refused");
+
+        // By now another copy of the folder may have renewed it, and that object have expired.
+        fill(&mut world, tablet, "photo", 1, None);
+        expire_all(&mut world, tablet.space);
+        world.sync(tablet);
+        assert!(!would_renew(&world, tablet));
+    }
+}
+
+/// An open bug: such a folder cannot be told from a copy of one whose object has been saved and has expired.
+#[test]
+#[should_panic(expected = "it stays refused")]
+fn so_it_does_after_a_restart_before_the_refusal() {
+    let (mut world, tablet) = with_an_unset_clock();
+    world.create(tablet, "photo");
+    world.run_for(secs(1));
+    restart(&mut world, tablet);
+    be_refused(&mut world, tablet);
+    assert!(would_renew(&world, tablet), "it stays refused");
 }

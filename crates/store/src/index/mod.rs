@@ -44,6 +44,7 @@ use jobs::{Cleanup, Jobs};
 pub use jobs::{FSYNC_JOB, SyncJob, sync_job_then};
 pub use lending::Shard;
 pub use look_ahead::{Candidates, Foreseen, LookAhead, StubRange, TreesAhead};
+pub use open::is_of_commit_log;
 use operation::{Draft, Operation};
 pub use operation::{counted, put_counted};
 use outbox_files::OutboxFiles;

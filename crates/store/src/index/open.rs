@@ -54,6 +54,11 @@ pub fn index_dir(edition: u64) -> String {
     format!("store/index-{edition}")
 }
 
+/// Whether a file is of the commit log, whose fsync makes commits durable. Those of its spare are not.
+pub fn is_of_commit_log(path: &str) -> bool {
+    path.contains("/commits/")
+}
+
 pub fn checkpoint_path(edition: u64) -> String {
     format!("{}/checkpoint", index_dir(edition))
 }

@@ -82,6 +82,8 @@ pub(crate) struct DiskRoom {
     pause: Duration,
     /// See [`Core::drop_earlier_commits`](super::Core::drop_earlier_commits).
     is_flush_owed: bool,
+    /// The last commit that frees room. See [`DiskRoom::note_committed`].
+    freeing_commit: u64,
 }
 
 impl DiskRoom {
@@ -110,6 +112,7 @@ impl DiskRoom {
             is_stuck: false,
             pause: Duration::ZERO,
             is_flush_owed: false,
+            freeing_commit: 0,
         };
         room.reserve.set_floor(room.floor(Purpose::Clearing));
         room
@@ -274,6 +277,21 @@ impl DiskRoom {
             Purpose::Clearing => self.ordinary_bytes / 8,
             Purpose::Releasing => self.ordinary_bytes / 16,
             Purpose::Freeing => 0,
+        }
+    }
+
+    /// Lets the fsync of a commit draw as much as the commit could. What that has drawn is put back at once, and after any
+    /// failure the fsync writes it again, which takes room on a disk that copies on write.
+    pub fn note_committed(&mut self, purpose: Purpose, commit: u64) {
+        if purpose > Purpose::Clearing {
+            self.freeing_commit = commit;
+            self.reserve.lower_log_floor(self.floor(purpose));
+        }
+    }
+
+    pub fn note_durable(&self, commit: u64) {
+        if commit >= self.freeing_commit {
+            self.reserve.raise_log_floor();
         }
     }
 

@@ -9,6 +9,7 @@ use std::{
 };
 
 use instep_disk::{Disk, File, Lock, PAGE_BYTES, Room};
+use instep_store::is_of_commit_log;
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 
 const PATH: &str = "reserve";
@@ -34,6 +35,8 @@ struct State {
     owed_bytes: u64,
     /// No write draws it below this.
     floor_bytes: u64,
+    /// One to the commit log may draw it down to this all the same.
+    log_floor_bytes: u64,
 }
 
 impl State {
@@ -50,7 +53,10 @@ impl Reserve {
     /// Takes what an earlier opening has left. Nothing is drawn before [`Self::set_floor`].
     pub fn open(disk: Arc<dyn Disk>) -> Self {
         let lens = FILES.map(|(path, _)| disk.open(path).and_then(|file| file.len()).unwrap_or(0));
-        Self { disk, state: Arc::new(State { lens, owed_bytes: 0, floor_bytes: u64::MAX }.into()) }
+        Self {
+            disk,
+            state: Arc::new(State { lens, owed_bytes: 0, floor_bytes: u64::MAX, log_floor_bytes: u64::MAX }.into()),
+        }
     }
 
     /// The disk for all that has no claim to the reserve.
@@ -93,6 +99,16 @@ impl Reserve {
 
     pub fn set_floor(&self, bytes: u64) {
         self.state().floor_bytes = bytes;
+    }
+
+    /// Lets the commit log draw this far too, until [`Self::raise_log_floor`].
+    pub fn lower_log_floor(&self, bytes: u64) {
+        let mut state = self.state();
+        state.log_floor_bytes = bytes.min(state.log_floor_bytes);
+    }
+
+    pub fn raise_log_floor(&self) {
+        self.state().log_floor_bytes = u64::MAX;
     }
 
     /// Keeps as much as the disk takes, even if it fails.
@@ -144,9 +160,10 @@ impl Reserve {
     }
 
     /// Frees up to so many `bytes`, and says whether it has freed any.
-    fn draw(&self, bytes: u64) -> bool {
+    fn draw(&self, bytes: u64, is_for_log: bool) -> bool {
         let mut state = self.state();
-        let (before, left) = (state.bytes(), state.bytes().saturating_sub(bytes).max(state.floor_bytes));
+        let floor_bytes = if is_for_log { state.floor_bytes.min(state.log_floor_bytes) } else { state.floor_bytes };
+        let (before, left) = (state.bytes(), state.bytes().saturating_sub(bytes).max(floor_bytes));
         self.shrink(&mut state, left);
         let has_drawn = state.bytes() < before;
         if has_drawn {
@@ -156,11 +173,11 @@ impl Reserve {
     }
 
     /// Draws for a step that takes about so many `bytes`, for as long as it finds the disk full.
-    fn drawing<T>(&self, bytes: usize, step: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    fn drawing<T>(&self, bytes: usize, is_for_log: bool, step: impl Fn() -> io::Result<T>) -> io::Result<T> {
         let mut drawn_bytes = (bytes as u64).max(1).next_multiple_of(PAGE_BYTES);
         loop {
             let outcome = step();
-            if !is_full(&outcome) || !self.draw(drawn_bytes) {
+            if !is_full(&outcome) || !self.draw(drawn_bytes, is_for_log) {
                 return outcome;
             }
             // A file system may need more for itself.
@@ -168,22 +185,22 @@ impl Reserve {
         }
     }
 
-    fn wrap(&self, file: Arc<dyn File>) -> Arc<dyn File> {
-        Arc::new(DrawingFile { file, reserve: self.clone() })
+    fn wrap(&self, path: &str, file: Arc<dyn File>) -> Arc<dyn File> {
+        Arc::new(DrawingFile { file, reserve: self.clone(), is_of_log: is_of_commit_log(path) })
     }
 }
 
 impl Disk for Reserve {
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        Ok(self.wrap(self.disk.open(path)?))
+        Ok(self.wrap(path, self.disk.open(path)?))
     }
 
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        Ok(self.wrap(self.drawing(0, || self.disk.create(path))?))
+        Ok(self.wrap(path, self.drawing(0, is_of_commit_log(path), || self.disk.create(path))?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.drawing(0, || self.disk.rename(from, to))
+        self.drawing(0, false, || self.disk.rename(from, to))
     }
 
     fn remove(&self, path: &str) -> io::Result<()> {
@@ -219,6 +236,7 @@ impl Disk for Reserve {
 struct DrawingFile {
     file: Arc<dyn File>,
     reserve: Reserve,
+    is_of_log: bool,
 }
 
 impl File for DrawingFile {
@@ -227,7 +245,7 @@ impl File for DrawingFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.reserve.drawing(bytes.len(), || self.file.write_at(offset, bytes))
+        self.reserve.drawing(bytes.len(), self.is_of_log, || self.file.write_at(offset, bytes))
     }
 
     fn len(&self) -> io::Result<u64> {
@@ -242,7 +260,7 @@ impl File for DrawingFile {
     fn sync(&self) -> io::Result<()> {
         let outcome = self.file.sync();
         if is_full(&outcome) {
-            self.reserve.draw(PIECE_BYTES);
+            self.reserve.draw(PIECE_BYTES, self.is_of_log);
         }
         outcome
     }

@@ -112,6 +112,26 @@ fn a_disk_that_refuses_to_truncate_still_leaves_each_purpose_its_share() {
 }
 
 #[test]
+fn the_last_of_the_reserve_is_for_the_fsync_of_a_commit_that_frees_room_too() {
+    let (disk, mut core) = device(0);
+    let reserve = core.room.reserve.clone();
+    let write = |path: &str| reserve.open_or_create(path).and_then(|file| file.write_at(file.len()?, &[1; 4096]));
+    let (flushed, log) = ("store/run", "store/index-1/commits/written-again");
+    while write(flushed).is_ok() {}
+    assert!(write(log).is_err());
+
+    store(&mut core, Purpose::Freeing, 100).unwrap();
+    leave_free(&disk, 0);
+    assert!(write(flushed).is_err());
+    write(log).expect("the commit is not durable yet");
+
+    core.store.sync().unwrap();
+    core.collect_store_jobs();
+    leave_free(&disk, 0);
+    assert!(write(log).is_err() && reserve.bytes() > 0);
+}
+
+#[test]
 fn a_disk_that_refuses_writes_is_tried_ever_less_often() {
     let (_, Core { mut room, .. }) = device(20 * MIB);
     let pauses = [(); 6].map(|()| {
