@@ -28,7 +28,7 @@ impl Connection {
         page_bytes: usize,
         now: Now,
     ) -> Option<ToDevice> {
-        self.paged_at = Some(now);
+        self.widened_at = Some(now);
         let request = &mut self.requests[at];
         let (id, &Want::Fetch(ref ty, Fetch::Page { first, last })) = (request.id, &request.want) else {
             unreachable!("the request is for a page");

@@ -20,7 +20,7 @@ use crate::{
     session::Session,
 };
 
-/// A device counts as widening for this long after its last page.
+/// A device counts as widening for this long after it has selected more, and after its last page.
 const WIDENING: Duration = Duration::from_secs(3);
 
 /// Something that a device has asked beside its streams, and that waits for a barrier.
@@ -77,7 +77,7 @@ pub(crate) struct Connection {
     pub last_channel: Channel,
     /// For each class, whether it has a place in the queue of a scheduler. It never has two.
     pub queued: [bool; 3],
-    pub(super) paged_at: Option<Now>,
+    pub(super) widened_at: Option<Now>,
     /// From when its device counts as having all the content that it has asked for in bulk. `None` until that has been sent.
     filled_at: Option<Now>,
     pub(super) ticket: Option<Ticket>,
@@ -109,7 +109,7 @@ impl Connection {
             round_lead: 0,
             last_channel: 0,
             queued: [false; 3],
-            paged_at: None,
+            widened_at: None,
             filled_at: Some(Now::ZERO),
             ticket: None,
             compared_at: None,
@@ -180,8 +180,17 @@ impl Connection {
         self.sessions.iter().find(|(_, session)| session.space == space).map(|(channel, _)| *channel)
     }
 
+    /// A crowd that selects more leaves its rings at once, and must not then be ahead of other devices.
+    pub fn note_if_wider(&mut self, message: &ToNode, now: Now) {
+        if let ToNode::Select { channel, selection } = message
+            && self.sessions.get(channel).is_some_and(|session| session.selection.clone().widen(selection))
+        {
+            self.widened_at = Some(now);
+        }
+    }
+
     pub fn is_widening(&self, now: Now) -> bool {
-        self.paged_at.is_some_and(|time| now < time + WIDENING) || self.requests.iter().any(Request::is_page)
+        self.widened_at.is_some_and(|time| now < time + WIDENING) || self.requests.iter().any(Request::is_page)
     }
 
     fn awaits_changes(&self) -> bool {

@@ -157,6 +157,9 @@ impl Feed {
     /// Takes a device's message that [its port](Port::received) has given back. Offers, operators' requests and answers
     /// about payloads are not the feed's.
     pub fn received(&mut self, conn: ConnId, message: ToNode, now: Now) {
+        if let Some(connection) = self.connections.get_mut(&conn) {
+            connection.note_if_wider(&message, now);
+        }
         self.now = now;
         self.errands.push_back(Errand::Asked(conn, message.into()));
     }

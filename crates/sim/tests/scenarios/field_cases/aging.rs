@@ -67,6 +67,8 @@ fn an_owner_that_is_behind_or_wiped_costs_each_node_a_few_reads_for_a_change_of_
 fn a_long_history_is_joined_at_the_links_pace_and_then_costs_only_what_is_new() {
     let (mut world, space, owners) = cluster(on_disk(2));
     let writer = world.join(space, &["board"]);
+    // An owner that it follows keeps all the changes in its history, and need not find them.
+    world.reach_only(writer, owners[2]);
     let object = world.create(writer, "board").object;
     age(&mut world, writer, &[object], 5 * CHANGES);
 
@@ -85,13 +87,18 @@ fn a_long_history_is_joined_at_the_links_pace_and_then_costs_only_what_is_new() 
     world.set_link(tablet, link(10.0, 100));
     let mut took = secs(0);
     let first = reads(&mut world, &owners, |world| took = world.sync(tablet));
+    let runs = |world: &World| world.node(owners[0]).feed_stats().totals.stored.made;
+    let runs_before = runs(&world);
     let second = reads(&mut world, &owners, |world| {
         let late = world.join(space, &["board"]);
         world.reach_only(late, owners[0]);
         world.set_link(late, link(10.0, 100));
         world.sync(late);
     });
-    assert!(first + second < 2 * 2 * 5 * CHANGES && second < CHANGES / 2, "{first} and {second} reads");
+    // While it measures its link, it may ask for a size of frame that the first has skipped. That costs one block and the next three.
+    let new_runs = runs(&world) - runs_before;
+    assert!(new_runs <= 4 && second < CHANGES / 2 + 2048 * new_runs, "{second} reads for {new_runs} runs");
+    assert!(first + second < 2 * 2 * 5 * CHANGES, "{first} and {second} reads");
     let needed_s = world.traffic(tablet).bytes_down as f64 * 8.0 / 10e6;
     assert!(took.as_secs_f64() < 1.3 * needed_s + 1.2, "{took:?}, of which the link needs {needed_s} s");
 
