@@ -12,6 +12,8 @@ A time-out on the device would need no new message, but could not tell a loss fr
 
 **Cost.** One optional message. It takes both a new node and a new device. The object stays pending until it is erased.
 
-**Left.** A device learns of about 1,000 such objects in a type at a time, so with more than that a `sync` still waits.
+**With over about 1,000** a `sync` still waited. That was put down to the device, which fetches so many at a time, but a trace showed the node: it keeps the keys of only so many, and said nothing of the rest. It now looks for the payload's record in its tree.
+The device then has to give all their turn. Where 512 wait, one that has been missed four times is left to the next sweep, and a lost one is no reason to change nodes. A node's word lapses only once the others have had their turns.
+It learns of about one in a round trip, so 3,000 take 20 s in the simulator, and would take minutes at 60 ms.
 
-**Tests.** `payloads::lost::a_sync_is_told…` in the simulator, and `sync_never_returns_once_an_unsaved_photo_is_lost`.
+**Tests.** `payloads::lost::a_sync_is_told…` and the one after it in the simulator, and `sync_never_returns_once_an_unsaved_photo_is_lost`.

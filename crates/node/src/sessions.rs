@@ -251,7 +251,8 @@ impl Source for Served<'_> {
     }
 
     fn has_lost(&self, key: &PayloadKey) -> bool {
-        self.payloads.has_lost(key) && clearance(self.replication, self.ledger, key.space).is_ok()
+        let is_lost = self.payloads.has_lost(key) || self.payloads.lists_as_lost(&self.log.store, key);
+        is_lost && clearance(self.replication, self.ledger, key.space).is_ok()
     }
 
     fn payload_part(&mut self, key: &PayloadKey, part: PayloadPart) -> Option<Bytes> {

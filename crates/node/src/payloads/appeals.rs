@@ -7,10 +7,10 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use instep_model::{DeviceId, SpaceId};
+use instep_model::{DeviceId, Payload, SpaceId};
 use instep_rules::Finding;
-use instep_store::Offset;
-use instep_wire::{ConnId, Now};
+use instep_store::{Offset, Store};
+use instep_wire::{ConnId, Now, PayloadKey};
 
 use super::{lacks::Lacks, payload_at};
 use crate::{
@@ -21,6 +21,8 @@ use crate::{
 
 /// How many payloads one page names, and how many pages go out on one beat.
 const PAGE: usize = 16;
+/// A lost payload's record is looked for among so many of its tree's latest changes.
+const SEARCHED_CHANGES: usize = 256;
 const PAGES: usize = 64;
 /// A device is left alone for this many times as long as its answer took, so that a thin link stays free for its work.
 const PAUSE_FACTOR: u32 = 4;
@@ -55,6 +57,21 @@ fn list_name(ledger: &Ledger, losses: u64) -> u64 {
 
 fn spaces_with_losses(lacks: &Lacks) -> impl Iterator<Item = SpaceId> {
     lacks.spaces().filter(|space| lacks.count(*space, Finding::Lost) > 0)
+}
+
+impl super::Payloads {
+    /// Whether a payload has been found lost. Of very many, only the offsets are kept, so this looks for its record.
+    pub fn lists_as_lost(&self, store: &Store, key: &PayloadKey) -> bool {
+        if self.lacks.count(key.space, Finding::Lost) == 0 || self.files.holds(key) != Some(false) {
+            return false;
+        }
+        let Ok(Some(stub)) = store.stub(key.space, &key.ty, key.tree) else { return false };
+        let history = store.history(key.space, &key.ty, key.tree, &stub.held).take(SEARCHED_CHANGES);
+        history.map_while(Result::ok).any(|stored| {
+            stored.change.payload == Payload::Large { hash: key.hash, len: key.len }
+                && self.lacks.finding(key.space, stored.offset) == Some(Finding::Lost)
+        })
+    }
 }
 
 impl Appeals {

@@ -465,7 +465,10 @@ impl Space {
     }
 
     pub fn payload_missing(&mut self, core: &mut Core, key: &PayloadKey) {
-        self.stream.payload_missing(core, key);
+        // At each new node the sweep starts again, and would never come to the last of very many.
+        if !self.syncs.knows_loss_of(key.tree) || !self.local.trees().downloads().stash().is_crowded(&key.ty) {
+            self.stream.payload_missing(core, key);
+        }
         self.local.downloads_mut().note_miss(core, key);
         self.pass_news(core);
     }

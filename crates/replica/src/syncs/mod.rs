@@ -278,6 +278,11 @@ impl Syncs {
         }
     }
 
+    /// Whether an owner has said that the cluster has lost a large payload of `object`.
+    pub fn knows_loss_of(&self, object: TreeId) -> bool {
+        self.losses.has(object)
+    }
+
     /// Asks for the barriers that are needed, and ends the syncs that can end with the open commit.
     pub fn advance(
         &mut self,

@@ -137,11 +137,13 @@ impl Downloads {
     }
 
     /// Takes in that a node has lacked a payload. A restored cluster may have lost its change, so in the end its tree is
-    /// pulled again.
+    /// pulled again. Where very many wait, it is left to the next sweep, so that all have their turn.
     pub fn note_miss(&mut self, core: &mut Core, key: &PayloadKey) {
         if self.stash.note_miss(key) {
             self.forget(core, &key.ty, key.tree);
-            self.note_pending(&key.ty, key.tree);
+            if !self.stash.is_crowded(&key.ty) || self.wanted.contains_key(&key.tree) {
+                self.note_pending(&key.ty, key.tree);
+            }
             core.clock.again();
         }
     }

@@ -79,6 +79,11 @@ impl Stash {
         self.downloading(ty) < DOWNLOADS
     }
 
+    /// Whether so many wait for payloads that they could keep others out.
+    pub fn is_crowded(&self, ty: &TypeName) -> bool {
+        self.downloading(ty) >= DOWNLOADS / 2
+    }
+
     pub fn is_busy(&self, tree: TreeId) -> bool {
         self.trees.get(&tree).is_some_and(|waiting| waiting.changes.len() >= BUSY)
     }

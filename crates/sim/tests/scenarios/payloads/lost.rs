@@ -215,3 +215,23 @@ fn a_sync_is_told_of_a_lost_payload_once_it_has_all_else() {
     assert!(world.sync_stuck_on(office).is_some_and(|object| lost.contains(&object)));
     assert_eq!(world.status(office).counts.present, 1);
 }
+
+#[test]
+fn so_it_is_of_more_than_it_can_fetch_at_a_time() {
+    let (mut world, space, owners) = cluster(Options::large(6));
+    let camera = world.join(space, &["photo"]);
+    crate::fill(&mut world, camera, "photo", 3000, Some(17_000));
+    world.select(camera, &[]);
+    world.settle();
+    restore_without_payloads(&mut world, owners);
+    world.select(camera, &["photo"]);
+    for _ in 0..20 {
+        saved_photo(&mut world, camera, 17_000);
+    }
+    world.crash(camera, Crash::Kill);
+
+    let office = world.join(space, &["photo"]);
+    world.start_sync(office).unwrap();
+    let told = world.run_until(secs(120), |world| world.sync_stuck_on(office).is_some());
+    assert_eq!((told.is_some(), world.status(office).counts.present), (true, 20));
+}
