@@ -36,6 +36,10 @@ const STEEPEST_FALL: f64 = 8.0;
 const QUICK_GROWTH: f64 = 8.0;
 /// What the bytes of a handshake add to its round trips on a link of 400 kbit/s.
 const HANDSHAKE_SENDING: Duration = Duration::from_millis(10);
+/// An earlier credit is outdated if what is left of it would take this long beyond a window,
+const LONGEST_BACKLOG: Duration = Duration::from_secs(20);
+/// and its node has been using the link for this long since, with no pause of half of that.
+const BACKLOG_SHOWS_AFTER: Duration = Duration::from_secs(10);
 
 /// How many seconds of the link a window covers.
 fn window_span(round_trip: Duration) -> f64 {
@@ -234,6 +238,10 @@ pub struct Credit {
     early_bytes: usize,
     /// When they were last seen, unless a frame has ended since.
     arriving_at: Option<Now>,
+    /// The most that has ever been allowed. A lower credit does not take back what the node has queued.
+    highest: u64,
+    /// Since when frames have kept arriving slowly under a credit for a far faster link, and when one last did.
+    backlog: Option<(Now, Now)>,
 }
 
 impl Credit {
@@ -243,7 +251,16 @@ impl Credit {
         downlink.arrived(bytes, round_trip, now);
         if let Some(before) = self.arriving_at.replace(now) {
             downlink.arrived_slowly(bytes, now.saturating_sub(before), now);
+            let drained_bytes = downlink.assumed_bytes_per_s() * LONGEST_BACKLOG.as_secs_f64();
+            let fitting = self.received + (downlink.window_bytes(round_trip) + drained_bytes as usize) as u64;
+            let recent = self.backlog.filter(|(_, last)| now < *last + BACKLOG_SHOWS_AFTER / 2);
+            self.backlog = (self.highest > fitting).then_some((recent.map_or(now, |(since, _)| since), now));
         }
+    }
+
+    /// Whether the link has become so much slower that heads and verdicts would come sooner on a new connection.
+    pub fn is_outdated(&self) -> bool {
+        self.backlog.is_some_and(|(since, last)| last >= since + BACKLOG_SHOWS_AFTER)
     }
 
     /// Takes in a whole frame of `bytes`.
@@ -270,6 +287,7 @@ impl Credit {
             return None;
         }
         self.until = until;
+        self.highest = self.highest.max(until);
         self.frame_bytes = frame_bytes;
         Some(ToNode::Credit { until, frame_bytes: frame_bytes as u32 })
     }

@@ -10,11 +10,14 @@ const TICK_MS: u16 = 10;
 /// By this share two sound clocks run apart at most.
 const DRIFT: f64 = 1e-4;
 
-/// A reading of the clock that a node gives in its echoes, in ticks. It wraps long after a link would have timed out.
+/// A reading of the clock that a node gives in its echoes, in ticks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp([u8; 2]);
 
 impl Stamp {
+    /// It wraps, so a frame must not be older than this.
+    pub const RANGE: Duration = Duration::from_millis(i16::MAX as u64 * TICK_MS as u64);
+
     /// The stamp for this reading of the node's clock.
     pub fn of(now: Now) -> Self {
         Self(((now.as_millis() / u128::from(TICK_MS)) as u16).to_le_bytes())

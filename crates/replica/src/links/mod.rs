@@ -21,7 +21,7 @@ use bytes::Bytes;
 use instep_model::{NodeIndex, SpaceId};
 use instep_payload::Fetcher;
 use instep_wire::{
-    Approach, Beginnings, Channel, ConnId, Credit, Downlink, Fragments, Now, PayloadKey, PayloadPart, RequestId,
+    Approach, Beginnings, Channel, ConnId, Credit, Downlink, Fragments, Now, PayloadKey, PayloadPart, RequestId, Stamp,
     ToNode,
     limits::{HEARTBEAT, LEAST_BYTES_PER_S, LONGEST_DIAL, PACKET_BYTES, node_silence},
 };
@@ -175,7 +175,7 @@ impl Connection {
 pub(crate) struct Links {
     pub open: BTreeMap<ConnId, Connection>,
     last: u64,
-    /// Dials that were passed over and go on, one to a node at most, since the link may be longer than was thought.
+    /// Dials that were passed over and go on, a few to a node at most, since the link may be longer than was thought.
     overdue: BTreeMap<ConnId, Connection>,
     /// The last of them that has got through.
     pub late: Option<ConnId>,
@@ -314,8 +314,7 @@ impl Links {
         !self.queue.is_zero()
     }
 
-    /// Takes in `bytes` from the node on `conn`: a whole frame, or more of one. Says whether the connection is up.
-    pub fn hear(&mut self, conn: ConnId, bytes: usize, is_whole: bool, now: Now) -> bool {
+    fn hear(&mut self, conn: ConnId, bytes: usize, is_whole: bool, now: Now) -> bool {
         let Some(link) = self.open.get_mut(&conn).filter(|link| link.up) else { return false };
         link.heard = now;
         match is_whole {
@@ -344,7 +343,7 @@ impl Links {
     }
 
     /// The longest that a frame with this `stamp` can have been on its way, if it has come on `conn` at `now`.
-    pub fn time_on_link(&self, conn: ConnId, stamp: instep_wire::Stamp, now: Now) -> Duration {
+    pub fn time_on_link(&self, conn: ConnId, stamp: Stamp, now: Now) -> Duration {
         let clock = self.open.get(&conn).and_then(|link| link.path.node_clock);
         clock.map_or(self.lag(), |clock| clock.time_on_link(stamp, now))
     }
@@ -444,6 +443,18 @@ impl Net<'_> {
         Some(link.up)
     }
 
+    /// Takes in `bytes` from the node on `conn`: a whole frame, or more of one. Says whether the connection is up.
+    pub fn hear(&mut self, conn: ConnId, bytes: usize, is_whole: bool, now: Now) -> bool {
+        let Some(link) = self.links.open.get(&conn).filter(|link| link.up) else { return false };
+        // A process that was frozen can read what has waited for it before it looks at its timers.
+        if now >= link.heard + Stamp::RANGE / 2 {
+            self.close(conn, "it has been silent for too long");
+        } else if link.credit.is_outdated() {
+            self.close(conn, "the link has become much slower");
+        }
+        self.links.hear(conn, bytes, is_whole, now)
+    }
+
     pub fn send_frame(&mut self, conn: ConnId, frame: Bytes) {
         self.stir_link(conn, self.clock.now);
         // A path that has been emptied for a probe would be in use again.
@@ -517,12 +528,12 @@ impl Net<'_> {
         }
     }
 
-    /// Has the spaces go on without a dial, which itself goes on unless an older one to its node does.
+    /// Has the spaces go on without a dial, which itself goes on unless a recent one to its node does. An older one may be from an outage.
     fn pass_over(&mut self, conn: ConnId) {
-        let Some(node) = self.links.open.get(&conn).map(|link| link.node) else { return };
+        let Some((node, began)) = self.links.open.get(&conn).map(|link| (link.node, link.heard)) else { return };
         self.links.note_failure(conn, "no answer while connecting");
         self.links.doubts.suspect(node, self.clock.now);
-        if self.links.overdue.values().any(|link| link.node == node) {
+        if self.links.overdue.values().any(|link| link.node == node && began < link.heard + LONGEST_DIAL / 4) {
             return self.close(conn, "the dial took too long");
         }
         self.links.changes += 1;

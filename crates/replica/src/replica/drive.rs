@@ -49,12 +49,12 @@ impl Replica {
 
     /// This many more bytes have come of a frame that is not whole yet.
     pub fn arriving(&mut self, conn: ConnId, bytes: usize, now: Now) {
-        self.core.links.hear(conn, bytes, false, now);
+        self.core.net().hear(conn, bytes, false, now);
     }
 
     /// A frame arrived. Most are only queued; `tick` does the work. A driver never has to stop reading.
     pub fn received(&mut self, conn: ConnId, frame: Bytes, now: Now) {
-        if !self.core.links.hear(conn, frame.len(), true, now) || frame.is_empty() {
+        if !self.core.net().hear(conn, frame.len(), true, now) || frame.is_empty() {
             return;
         }
         self.stir(now);

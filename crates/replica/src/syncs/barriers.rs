@@ -15,7 +15,6 @@ pub struct Barrier {
     token: u64,
     pub(super) call: Call,
     asked_at: Now,
-    pub(super) has_object: bool,
 }
 
 impl Barrier {
@@ -60,10 +59,10 @@ pub(super) struct Barriers {
 }
 
 impl Barriers {
-    pub fn ask(&mut self, token: u64, call: Call, has_object: bool, now: Now) -> Barrier {
+    pub fn ask(&mut self, token: u64, call: Call, now: Now) -> Barrier {
         self.wanted = token;
         self.wanted_at = now;
-        Barrier { token, call, asked_at: now, has_object }
+        Barrier { token, call, asked_at: now }
     }
 
     /// Whether a caller waits for the barrier with this `token`.

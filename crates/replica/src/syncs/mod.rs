@@ -137,7 +137,7 @@ impl Syncs {
     pub fn ask_barrier(&mut self, core: &mut Core, stream: &Stream, object: Option<TreeId>) -> Barrier {
         core.clock.again();
         let (token, now) = (stream.next_token(), core.clock.now);
-        self.barriers.ask(token, self.look_ups.note_fetch(object, token, now), object.is_some(), now)
+        self.barriers.ask(token, self.look_ups.note_fetch(object, token, now), now)
     }
 
     /// Has an object that has just been pinned looked up, if the stream is behind.
@@ -160,7 +160,7 @@ impl Syncs {
             return Passage::Passed;
         }
         // Giving up on a slow dial is of use only to a caller that has something to fall back on.
-        let is_patient = barrier.has_object && !is_present && barrier.is_recent(core.clock.now);
+        let is_patient = !is_present && barrier.is_recent(core.clock.now);
         let awaits_dial = is_patient && stream.may_have_far_owner() && !self.takes_nothing(core, stream);
         self.barriers.passage(core, stream, (barrier, ty), self.hopeless_to(core, stream).filter(|_| !awaits_dial))
     }

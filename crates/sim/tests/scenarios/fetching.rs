@@ -113,6 +113,20 @@ fn a_fetch_of_an_object_that_is_not_here_waits_for_a_dial_that_is_only_slow() {
 }
 
 #[test]
+fn so_it_does_beside_the_dials_of_an_outage_that_stay_silent() {
+    let (mut world, space, _) = cluster(Options::small(3));
+    let (office, tablet) = (world.join(space, &["photo"]), world.join(space, &["order"]));
+    world.sync(tablet);
+    world.change_address(tablet);
+    world.set_link(tablet, link(10.0, 1_000_000));
+    let photo = fill(&mut world, office, "photo", 1, None)[0];
+    world.run_for(secs(8));
+    world.set_link(tablet, link(10.0, 2000));
+    world.start_fetch(tablet, photo).unwrap();
+    world.wait_until("the barrier is passed", secs(28), |world| world.has_fetched(tablet));
+}
+
+#[test]
 fn a_fetch_gives_up_on_an_owner_that_answers_and_cannot_serve() {
     let (mut world, space, [_, others @ ..]) = cluster(Options::small(3));
     let tablet = world.join(space, &["order"]);

@@ -139,3 +139,35 @@ fn beats_that_have_waited_for_a_sleeping_device_do_not_put_it_in_step() {
     world.run_for(secs(10));
     assert!(!world.status(reader).in_step);
 }
+
+#[test]
+fn a_device_that_was_frozen_for_minutes_takes_nothing_that_has_waited_for_it() {
+    let (mut world, space, _) = cluster(Options::small(6));
+    let reader = world.join(space, &["order"]);
+    world.sync(reader);
+    world.set_paused(reader, true);
+    world.isolate(reader);
+    world.run_for(secs(340));
+    world.set_paused(reader, false);
+    world.call(reader, |replica, now| {
+        for conn in (0..10).map(instep_wire::ConnId) {
+            replica.received(conn, Default::default(), now);
+        }
+    });
+    world.run_for(ms(10));
+    assert!(!matches!(world.status(reader).link, instep_replica::Link::Connected(_)));
+}
+
+#[test]
+fn heads_do_not_wait_behind_what_was_queued_for_a_link_that_has_become_thin() {
+    let (mut world, space, _) = cluster(Options::large(6));
+    let (writer, reader) = (world.join(space, &["order"]), world.join(space, &["order"]));
+    world.set_link(reader, crate::link(100.0, 50));
+    fill(&mut world, writer, "order", 500, Some(8000));
+    world.sync(reader);
+    world.set_link(reader, crate::link(0.02, 50));
+    world.run_for(secs(10));
+    fill(&mut world, writer, "order", 100, Some(8000));
+    let digest = world.status(writer).digest;
+    world.wait_until("the digests agree", secs(62), |world| world.status(reader).digest == digest);
+}
