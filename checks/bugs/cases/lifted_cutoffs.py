@@ -43,8 +43,7 @@ def expired_object_is_back_for_good_if_the_restored_nodes_have_restarted(rig: Ri
     return _lift_and_restore(rig, _expire_after_a_backup(rig), restarts=True)
 
 
-@case(30)
-def expired_object_is_back_for_good_if_the_backup_lacks_its_last_edit(rig: Rig) -> Seen:
+def _edit_and_expire_after_a_backup(rig: Rig) -> Device:
     rig.start()
     tablet = rig.device("tablet")
     need(_retain(rig, "4s").code == 0, "the rule is set")
@@ -54,4 +53,14 @@ def expired_object_is_back_for_good_if_the_backup_lacks_its_last_edit(rig: Rig) 
     shutil.copytree(rig.cluster, rig.folder / "copy")
     need(tablet.edit(reading, {"n": 1}, "wait=saved")["saved"], "the edit is saved")
     until(lambda: "expired 1" in _expire(rig).out, "the reading expires", 30, 1)
-    return _lift_and_restore(rig, tablet, restarts=False)
+    return tablet
+
+
+@case(30)
+def expired_object_is_back_for_good_if_the_backup_lacks_its_last_edit(rig: Rig) -> Seen:
+    return _lift_and_restore(rig, _edit_and_expire_after_a_backup(rig), restarts=False)
+
+
+@case(30)
+def expired_object_is_back_for_good_after_such_a_backup_and_a_restart(rig: Rig) -> Seen:
+    return _lift_and_restore(rig, _edit_and_expire_after_a_backup(rig), restarts=True)
