@@ -13,3 +13,6 @@ That case was then played with all three disks full: on btrfs with changes of 1 
 
 **Seen again.** That case then failed in a run of CI, with only the one node full. It was far behind and taking heads, and from 26 s after it had filled it logged "cannot pack the log" for want of room.
 So the other owners play no part, and it is a race. Whether btrfs gives freed room back too late, or other writes take it first, is not known. Nothing was fixed: the case is unchanged, and now listed as expected to fail.
+
+**Traced in part.** In runs that were only slow, a pack had failed while btrfs refused all writes for a few seconds, and the node then rested for 30 s. It now tries again after 1, 2, 4 s and so on,
+and has [a reserve that its own other writes cannot take](full-disks-free-nothing.md). The run that never recovered has not been repeated, before the change or since, so it is not known to be fixed.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use instep_disk::Ticket;
 use instep_model::SpaceId;
 use instep_store::{Counted, Departed, Offset, Packed, Result, Usage};
-use instep_wire::Now;
+use instep_wire::{Backoff, Now};
 
 use crate::{
     driver::Config,
@@ -17,8 +17,8 @@ use crate::{
 const PAUSE: Duration = Duration::from_millis(100);
 /// The pause after a job that has found nothing due, unless a segment closes, and after one that has failed.
 const REST: Duration = Duration::from_secs(30);
-/// The pause after the first that has lacked room, in which the reserve is given up for it.
-const PAUSE_FOR_ROOM: Duration = Duration::from_secs(1);
+/// The pauses after those that would free room and have lacked it. A reserve is given up meanwhile, which btrfs is slow to show.
+const PAUSES_FOR_ROOM: Backoff = Backoff::new(Duration::from_secs(1), REST);
 /// How often a growing log is counted.
 const COUNT_EVERY: Duration = Duration::from_secs(3);
 
@@ -34,7 +34,7 @@ pub(super) struct Packing {
     /// Where the closed files ended when the last job began. It is `None` while a failure has to be waited out.
     closed_end: Option<Offset>,
     has_complained: bool,
-    has_asked_for_room: bool,
+    pause_for_room: Duration,
     /// When to take a census, if anything has changed since the last.
     count_at: Option<Now>,
     /// The log's durable length and the store's [`deletions`], when the last began.
@@ -60,7 +60,7 @@ impl Packing {
             pack_at: now + PAUSE,
             closed_end: Some(0),
             has_complained: false,
-            has_asked_for_room: false,
+            pause_for_room: Duration::ZERO,
             count_at: Some(now + PAUSE),
             counted_to: 0,
             counted_deletions: Default::default(),
@@ -163,7 +163,7 @@ impl Packing {
             Ok(Packed::Range(_)) => {
                 self.pack_at = now + PAUSE;
                 self.has_complained = false;
-                self.has_asked_for_room = false;
+                self.pause_for_room = Duration::ZERO;
                 self.count_by(now + if log.freeing.awaits_packs() { PAUSE } else { COUNT_EVERY });
             }
             Ok(Packed::Damaged(range)) => {
@@ -171,11 +171,11 @@ impl Packing {
                 self.closed_end = None;
             }
             Err(error) => {
-                if log.freeing.note_failure(&error) && !std::mem::replace(&mut self.has_asked_for_room, true) {
-                    self.pack_at = now + PAUSE_FOR_ROOM;
-                } else {
-                    self.complain(&error);
+                if log.freeing.note_failure(&error) {
+                    self.pause_for_room = PAUSES_FOR_ROOM.following(self.pause_for_room);
+                    self.pack_at = now + self.pause_for_room;
                 }
+                self.complain(&error);
                 self.closed_end = None;
             }
         }
@@ -183,7 +183,7 @@ impl Packing {
 
     fn complain(&mut self, error: &instep_store::Error) {
         if !std::mem::replace(&mut self.has_complained, true) {
-            tracing::warn!(%error, "cannot pack the log; trying again every 30 s");
+            tracing::warn!(%error, "cannot pack the log; trying again within 30 s");
         }
     }
 }
