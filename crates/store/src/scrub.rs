@@ -379,9 +379,7 @@ impl<S: Side> StoreOf<S> {
         }
         self.index_backlog(budget)?;
         if !S::IS_NODE {
-            // A record that is stored again would no longer show that damage may have brought it back.
-            let may_move = self.index.table(TableId::Meta).holes() == 0;
-            self.index.check_outbox_records(*budget, may_move)?;
+            self.index.check_outbox_records(*budget, true)?;
         }
         if self.scrub.spots.sweep.is_some() {
             return self.sweep_content(budget).map(|()| false);

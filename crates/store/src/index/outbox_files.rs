@@ -118,9 +118,9 @@ pub struct OutboxFiles {
     undo: Vec<Undo>,
     /// The keys whose records are lost in both copies, until the scrub removes them.
     lost: Mutex<BTreeMap<Vec<u8>, Reference>>,
-    /// Whether a record has been mended since the scrub last began with the first. Such damage seldom comes alone.
+    /// Whether an unsound copy has been met since the scrub last began with the first. Such damage seldom comes alone.
     has_mended: AtomicBool,
-    /// The keys of the mended records. No fsync covers a mend in place, so the scrub stores them again.
+    /// The keys of those records. No fsync covers a mend in place, so the scrub stores them again.
     mended: Mutex<BTreeSet<Vec<u8>>>,
     is_checking_all: bool,
     /// The key at which the scrub goes on.
@@ -446,7 +446,7 @@ impl Index {
         if self.outbox.live.contains(&shared)
             && shared.skipped == 0
             && !self.outbox.single.contains(&shared.file())
-            && let Some(record) = self.read_outbox_record(source, shared, 2)?
+            && let Some(record) = self.read_outbox_record(source, shared, 2, true)?
             && let Some((prefix, skipped)) = differing_starts(value, &record)
         {
             let reference = self.outbox.add(Reference { skipped, holder: xxh3_64(key), ..shared });
@@ -493,14 +493,21 @@ impl Index {
     pub fn outbox_record(&self, key: &[u8], stored: Vec<u8>) -> Result<Option<Vec<u8>>> {
         match Reference::decode(key, &stored, self.folder.salt) {
             Some((prefix, reference)) => {
-                Ok(self.read_outbox_record(key, reference, 1)?.map(|rest| [prefix, &rest].concat()))
+                Ok(self.read_outbox_record(key, reference, 1, true)?.map(|rest| [prefix, &rest].concat()))
             }
             None => self.table(TableId::Meta).whole_value(stored),
         }
     }
 
-    /// Reads copies until as many are sound as are `wanted`, and mends those that were not.
-    fn read_outbox_record(&self, key: &[u8], reference: Reference, wanted: usize) -> Result<Option<Vec<u8>>> {
+    /// Reads copies until as many are sound as are `wanted`. It leaves the others for the scrub if that `may_move` the record
+    /// and can, and otherwise mends them in place.
+    fn read_outbox_record(
+        &self,
+        key: &[u8],
+        reference: Reference,
+        wanted: usize,
+        may_move: bool,
+    ) -> Result<Option<Vec<u8>>> {
         let (outbox, offset, len) = (&self.outbox, reference.offset, reference.len as usize);
         let value_of = |bytes: &[u8]| {
             unseal(bytes, self.folder.salt ^ offset)?.get(reference.skipped.into()..).map(<[u8]>::to_vec)
@@ -541,15 +548,21 @@ impl Index {
             return Ok(None);
         };
         for copy in unsound {
-            let is_mended = self.folder.write_forgivingly([copy], offset, &bytes).is_ok() && copy.has(offset, &bytes);
-            if is_mended || copy.is_passed_over(reference.file()) {
-                locked(&outbox.mended).insert(key.to_vec());
-            }
-            if is_mended && !outbox.has_mended.swap(true, Ordering::Relaxed) {
+            // After a kill, a mend in place would only hide the damage from the next process, until a power cut.
+            let is_mended = may_move && self.can_move_outbox_records()
+                || self.folder.write_forgivingly([copy], offset, &bytes).is_ok() && copy.has(offset, &bytes);
+            let is_new =
+                (is_mended || copy.is_passed_over(reference.file())) && locked(&outbox.mended).insert(key.to_vec());
+            if is_mended && is_new && !outbox.has_mended.swap(true, Ordering::Relaxed) {
                 self.folder.mends.note(DIR);
             }
         }
         Ok(Some(value))
+    }
+
+    /// A record that is stored again would no longer show that damage to the metadata may have brought it back.
+    fn can_move_outbox_records(&self) -> bool {
+        self.table(TableId::Meta).holes() == 0 && self.folder.disk.room().free_bytes > 4 * self.outbox.file_bytes
     }
 
     /// See [`crate::device::Store::drop_outbox_spares`].
@@ -602,15 +615,15 @@ impl Index {
         let mut references = self.references(&from).take(most + 1).collect::<Result<Vec<_>>>()?;
         let next = references.split_off(most.min(references.len())).pop();
         for (key, reference) in references {
-            self.read_outbox_record(&key, reference, 2)?;
+            self.read_outbox_record(&key, reference, 2, may_move)?;
             let OutboxFiles { files, file_bytes, end, .. } = &self.outbox;
             let is_sparse = files.get(&reference.file()).is_some_and(|bytes| SPARSE_RATIO * bytes < *file_bytes);
             let is_closed = reference.file() < end / STRIDE_BYTES;
-            let was_mended = locked(&self.outbox.mended).remove(&key);
-            if may_move && (was_mended || is_sparse && is_closed) && self.folder.disk.room().free_bytes > 4 * file_bytes
-            {
+            let was_mended = locked(&self.outbox.mended).contains(&key);
+            if may_move && (was_mended || is_sparse && is_closed) && self.can_move_outbox_records() {
                 self.store_outbox_record_again(&key)?;
             }
+            locked(&self.outbox.mended).remove(&key);
         }
         let Some((key, _)) = next else { return Ok(true) };
         self.outbox.next_key = key;

@@ -190,12 +190,27 @@ fn writes_go_on_beside_a_bad_sector_in_each_copy_and_give_up_only_one() {
 
 #[test]
 fn a_mended_record_stays_sound_through_a_power_cut() {
+    assert_is_mended_for_good_after(|_| {});
+}
+
+/// The next process must not take a copy for sound that is so only in the system's cache.
+#[test]
+fn a_damaged_record_is_mended_for_good_although_the_process_that_met_it_was_killed() {
+    assert_is_mended_for_good_after(|disk| {
+        let store = device(disk, OVERLAY_BYTES);
+        assert_has(&store, 0..20);
+        disk.kill();
+    });
+}
+
+fn assert_is_mended_for_good_after(earlier_process: fn(&SimDisk)) {
     let before = with_records(0..20);
     let (path, _) = before.files().into_iter().find(|(path, _)| path.contains("/outbox/")).unwrap();
     before.flip_byte(&path, 500);
     for seed in 0..8 {
         let disk = SimDisk::new(seed);
         disk.rewind(&before.snapshot());
+        earlier_process(&disk);
         let mut store = device(&disk, OVERLAY_BYTES);
         scrub_all(&mut store);
         flush(&mut store).unwrap();
