@@ -1,13 +1,34 @@
 # Seeds of 0.10.0
 
-Seeds 8000000 to 8001259 of the main family ran at 998704ef, in a debug build. One of those 1,260 failed. Seeds 100 to 599 ran on an earlier commit, and one of them failed.
+Commits have other sizes than in 0.9.0, so a seed soon takes another course. That it passes on another commit shows nothing. So each cause has a scripted test, which was seen failing before its fix.
 
-Commits have other sizes than in 0.9.0, so a seed soon takes another course. That it passes there does not show a regression.
+## Seeds that failed on 0.9.0
 
-| seed | symptom | on 0.9.0 | what is known |
-|---|---|---|---|
-| 359 | a space stays closed after a restore | not run | **Open.** The simulated operator opens before lost cutoffs are saved again, and does not open a space that a refused one then closes; see [late cutoffs](late-cutoffs.md). Having it wait made the seed pass, but took that race out of all seeds, and was undone |
-| 440 | an object is "silently missing" on a tablet | passes | **Open.** The object had expired 53 s before. The joining tablet had all heads, and had yet to pull the members with the cutoff. The check wants it to know that cutoff, which is probably too strict for an object that it never had |
-| 8000358 | a node keeps the large payload of an erased object | passes | **[Fixed](bugs/payloads-outlast-a-lost-log-and-a-move.md).** The node had been wiped. Then its log's files went back, it lost power, and the object was erased while it was down |
+| seed | symptom | cause |
+|---|---|---|
+| 62936, 7105517, 7108037 | digests do not agree in time on a thin link | **[Fixed](bugs/short-membership-comes-one-answer-to-a-round-trip.md).** Each round trip of 5 s brought one edit of the membership |
+| 7105208 | a tablet moves 324 kB while it waits | **[Fixed](bugs/going-back-to-an-owner-brings-content-twice.md).** Its relay went back to an owner for which its cut was old |
+| 7111097 | a tablet moves 201 kB while it waits | **[Fixed](bugs/going-back-to-an-owner-brings-content-twice.md).** It went back to an owner that had died just before a burst |
+| 7104101 | `verify` finds a damaged file after the scrub | **[Fixed](bugs/mend-of-an-outbox-file-hides-its-damage.md).** A kill and a power cut undid a mend in place |
+| 7104108 | a tablet's commit log keeps an erased object | A page of it could not be read. It read as zeros through its spare, so the wiping passed over it |
 
-The sweep ran while the operator still waited.
+## Seeds that failed since
+
+Seeds 8000000 to 8001259 of the main family ran at 998704ef, in a debug build. One of those 1,260 failed. Seeds 100 to 599 ran on an earlier commit, which was not noted, so 359 and 440 cannot be replayed.
+
+| seed | symptom | cause |
+|---|---|---|
+| 359 | a space stays closed after a restore | **The simulator's.** Its operator opens before lost cutoffs are saved again, and a refused one then closed the space a second time; see [late cutoffs](late-cutoffs.md). Since d5a11476 it goes on opening until they are saved. That has no scenario of its own |
+| 440 | an object is "silently missing" on a tablet | **The simulator's,** see below |
+| 8000358 | a node keeps the large payload of an erased object | **[Fixed](bugs/payloads-outlast-a-lost-log-and-a-move.md).** The node had been wiped. Then its log's files went back, it lost power, and the object was erased while it was down |
+
+The sweep ran while the operator still waited for those cutoffs.
+
+### Why the check of seed 440 was wrong
+
+The object had expired 53 s before. The joining tablet had all heads, and had yet to pull the membership with the cutoff. The check wanted a complete index to have each object that was saved before the join, unless the tablet knew of its cutoff.
+
+An owner lists no object of an expired period, so no tablet can get one. The only way to pass would be to call the index incomplete until the membership is pulled. But the index is right: it has all that the cluster has, and nothing else. The tablet does not say that it is in step meanwhile.
+
+Now an object that the tablet has never shown may be absent once its cutoff is saved. One that it has shown may still go only once the tablet has the cutoff, and no object may be absent before the cutoff is saved.
+`expiry_in_the_feed::a_joining_tablet_rightly_lacks…` fails by the seed's message under the old check.

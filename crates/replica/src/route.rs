@@ -3,12 +3,11 @@
 use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use instep_model::{NodeIndex, OWNERS, SpaceId};
-use instep_wire::{ConnId, Cut, Now, StallWatch, limits::FAILED_RELAYS};
+use instep_wire::{ConnId, Cut, Now, Positions, StallWatch, limits::FAILED_RELAYS};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use crate::{
     core::Core,
-    links::Positions,
     outage::{LONGEST_PAUSE, Outage},
 };
 
@@ -159,8 +158,9 @@ impl Route {
         self.restart();
     }
 
-    /// Takes in the cursor of a frame.
-    pub fn note_cut(&mut self, cut: &Cut, now: Now) {
+    /// Takes in the cursor of a frame of so many `bytes`.
+    pub fn note_cut(&mut self, cut: &Cut, bytes: usize, now: Now) {
+        self.positions.count(bytes as u64);
         self.positions.note(cut, &self.owners, now);
     }
 
@@ -191,7 +191,7 @@ impl Route {
     /// [`Route::restart`] leads there. A device on a relay stays, since the pool sees to its own balance.
     pub fn may_go_home(&mut self, core: &mut Core) -> bool {
         let home = self.owners[0];
-        if self.relay.is_some() || self.host.is_none_or(|host| host == home) || self.positions.is_stale(home) {
+        if self.relay.is_some() || self.host.is_none_or(|host| host == home) || !self.positions.are_good_for(home) {
             return false;
         }
         let now = core.clock.now;

@@ -10,7 +10,9 @@ use std::{
 };
 
 use instep_model::{Members, NodeIndex, Selection, SpaceId};
-use instep_wire::{Channel, ConnId, End, Malformed, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice};
+use instep_wire::{
+    Channel, ConnId, End, Malformed, Now, PayloadKey, PayloadMessage, PayloadPart, Positions, RequestId, ToDevice,
+};
 
 use super::{
     copy::Copy,
@@ -108,6 +110,7 @@ pub(crate) struct Mirror {
     /// The owner that was asked last.
     tried: Option<NodeIndex>,
     home_at: Now,
+    positions: Positions,
     /// When each owner's last roster came, unless its link has been lost since.
     rostered: BTreeMap<NodeIndex, Now>,
     /// The owners that it has followed since its last barrier passed.
@@ -146,6 +149,7 @@ impl Mirror {
             retry_at: now,
             tried: None,
             home_at: now + HOMING,
+            positions: Positions::default(),
             rostered: BTreeMap::new(),
             followed: BTreeSet::new(),
             barriers: Barriers::default(),
@@ -328,14 +332,15 @@ impl Mirror {
         let owners = &self.owners;
         let is_in_reach = |owner| self.rostered.get(owner).is_some_and(|at| now < *at + STALE);
         // Stored runs are named by one owner's log, so each change of owner has them all fetched again.
-        let has_better = owners.iter().take_while(|owner| Some(**owner) != self.owner()).any(is_in_reach);
+        let is_good = |owner| is_in_reach(owner) && (!is_flowing || self.positions.are_good_for(*owner));
+        let has_better = owners.iter().take_while(|owner| Some(**owner) != self.owner()).any(is_good);
         let is_homing = is_flowing && self.is_filled() && now >= self.home_at && has_better;
         if self.rival.is_some() || now < self.retry_at || is_flowing && !is_homing {
             return;
         }
         let last = owners.iter().position(|owner| Some(*owner) == self.tried).filter(|_| !is_homing);
         let mut next = owners.iter().cycle().skip(last.map_or(0, |last| last + 1)).take(owners.len());
-        let Some(&owner) = next.find(|owner| Some(**owner) != self.owner() && is_in_reach(*owner)) else { return };
+        let Some(&owner) = next.find(|owner| Some(**owner) != self.owner() && is_good(*owner)) else { return };
         self.numbered += 1;
         self.attempts += 1;
         self.tried = Some(owner);
@@ -408,6 +413,7 @@ impl Mirror {
     }
 
     fn apply(&mut self, space: &mut Space, owner: NodeIndex, down: Down, outbox: &mut Outbox) -> Result<(), Malformed> {
+        let bytes = down.bytes();
         match down {
             Down::Started { from, boots } => {
                 self.copy.begin(space, owner, from, boots);
@@ -420,10 +426,12 @@ impl Mirror {
             Down::Members(bytes, is_last) => self.copy.take_members(&bytes, is_last)?,
             Down::Stretch(parts, end) => {
                 self.copy.take(space, parts)?;
+                self.positions.count(bytes);
                 // A new copy comes behind its backlog, however long that takes.
                 self.cut_at = if self.is_filled() { self.cut_at } else { self.now };
                 let Some(end) = end.filter(|end| end.token >= self.barriers.first) else { return Ok(()) };
                 self.pass(end.token, outbox);
+                self.positions.note(&end.cut, &self.owners, self.now);
                 if self.copy.is_splicing() {
                     self.events.push(Event::Spliced);
                 }

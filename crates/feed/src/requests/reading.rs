@@ -22,6 +22,10 @@ use crate::{
 /// The queue for the pulls of this node's own devices, unless an app waits for them.
 const DEVICE_PULLS: usize = 2;
 
+/// A pull of the membership may bring this much, however thin the link. Its cutoffs bear on the digest, and a short history
+/// comes one answer to a round trip. A long answer goes on after a cut, in fragments.
+const MEMBERS_BYTES: usize = 48 << 10;
+
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Asker {
     Device(ConnId, Channel),
@@ -139,7 +143,10 @@ pub(crate) struct Reads {
 }
 
 impl Reads {
-    pub fn add(&mut self, read: Read) {
+    pub fn add(&mut self, mut read: Read) {
+        if matches!(&read.subject, Subject::Pull { ty, .. } if ty.is_members()) {
+            read.max_bytes = read.max_bytes.max(MEMBERS_BYTES);
+        }
         self.last_number += 1;
         self.memory_bytes += read.memory_bytes();
         self.queues[read.queue()].want(self.last_number);

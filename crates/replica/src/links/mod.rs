@@ -7,7 +7,6 @@ mod doubts;
 mod hush;
 mod lanes;
 mod openings;
-mod positions;
 mod spacing;
 mod stall;
 mod uplink;
@@ -33,7 +32,6 @@ use self::{
     uplink::{Path, Uplink},
 };
 pub(crate) use self::{
-    positions::Positions,
     spacing::Spacing,
     stall::{Debtor, Stall},
 };

@@ -261,7 +261,7 @@ impl Stream {
     /// Queues a message that came in a frame of `bytes`. Says whether it answers a fetch of content.
     pub fn receive(&mut self, message: ToDevice, bytes: usize, now: Now) -> bool {
         if let ToDevice::Feed { cursor, .. } = &message {
-            self.route.note_cut(&cursor.heads, now);
+            self.route.note_cut(&cursor.heads, bytes, now);
         }
         match &mut self.phase {
             Phase::Idle | Phase::Dialling(_) => false,

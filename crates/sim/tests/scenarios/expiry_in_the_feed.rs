@@ -127,3 +127,27 @@ fn nor_does_a_pull_that_meets_one_make_held_content_look_lost() {
         world.settle();
     }
 }
+
+/// Its index is complete with the head of the membership, whose edits it has yet to pull.
+#[test]
+fn a_joining_tablet_rightly_lacks_an_expired_object_before_it_has_the_cutoff() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let writer = world.join(space, &["photo"]);
+    retain(&mut world, space, "photo", true);
+    let photo = fill(&mut world, writer, "photo", 1, None)[0];
+    expire_all(&mut world, space);
+    let tablet = world.add_device(space);
+    let grant = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(grant);
+    world.intercept(tablet, |message| match message {
+        ToDevice::Feed { ty, batch, .. } if ty.is_members() => batch.clear(),
+        _ => {}
+    });
+    world.set_link(tablet, link(1.0, 2000));
+    world.select(tablet, &["photo"]);
+    world.wait_until("it has all heads", secs(60), |world| world.status(tablet).index_complete);
+    assert!(world.replica(tablet).members(space).unwrap().retentions().is_empty() && !world.status(tablet).in_step);
+    world.check_device(tablet);
+    assert!(world.has_expired(photo) && world.heads(tablet, photo).is_empty());
+    world.settle();
+}

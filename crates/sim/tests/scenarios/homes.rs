@@ -7,7 +7,7 @@ use instep_node::FeedConfig;
 use instep_sim::{Crash, Options, Tablet, World, secs};
 use instep_wire::{End, ToDevice};
 
-use crate::cluster;
+use crate::{cluster, fill};
 
 /// How many subscriptions each owner has, the home's first.
 fn devices(world: &World, space: SpaceId) -> [u64; 3] {
@@ -101,4 +101,24 @@ fn a_device_that_has_the_map_is_not_sent_it_by_an_owner_or_a_relay() {
     }
     assert!(devices(&world, space).iter().sum::<u64>() < 12, "some are on relays");
     assert_eq!(maps.get(), 0);
+}
+
+/// The cursors have the home's position from just before a burst, all of which it would send again.
+#[test]
+fn a_device_does_not_get_a_burst_again_from_the_home_that_died_just_before_it() {
+    let (mut world, space, [home, ..]) = cluster(Options { nodes: 4, ..Options::large(5) });
+    let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+    fill(&mut world, writer, "order", 1, None);
+    world.sync(reader);
+    world.crash(home, Crash::Kill);
+    fill(&mut world, writer, "order", 50, Some(8000));
+    world.sync(reader);
+    let before = world.traffic(reader).bytes_down;
+    world.start(home);
+    world.run_for(secs(130));
+    fill(&mut world, writer, "order", 1, None);
+    world.wait_until("they are back", secs(125), |world| devices(world, space) == [2, 0, 0]);
+    world.sync(reader);
+    let bytes = world.traffic(reader).bytes_down - before;
+    assert!(bytes < 50_000, "{bytes} bytes for one small change");
 }

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, rc::Rc};
 
 use instep_model::Role;
-use instep_sim::{Options, Tablet, secs};
+use instep_sim::{Options, Tablet, World, secs};
 use instep_wire::{End, ToDevice};
 
 use crate::{cluster, fill, link};
@@ -109,9 +109,29 @@ fn a_history_that_the_node_cuts_short_is_pulled_in_many_parts_at_a_time() {
     assert!(took < secs(150), "{took:?} is over half a round trip for each edit");
 }
 
+/// The `reader` finds these edits by a comparison, and pulls them.
+fn edit_members_behind_the_feed(world: &mut World, reader: Tablet, edits: u64) {
+    world.intercept(reader, |message| match message {
+        ToDevice::Feed { ty, batch, .. } if ty.is_members() => batch.clear(),
+        _ => {}
+    });
+    for days in 1..=edits {
+        world.retain(reader.space, "log", Some(secs(86_400 * days)), true);
+    }
+}
+
 /// Under retention the digest depends on the membership, which has the cutoffs.
 #[test]
 fn a_long_membership_does_not_wait_behind_a_large_payload() {
+    membership_comes_beside_a_large_payload(100);
+}
+
+#[test]
+fn nor_do_the_parts_of_one_that_takes_several_answers() {
+    membership_comes_beside_a_large_payload(400);
+}
+
+fn membership_comes_beside_a_large_payload(edits: u64) {
     let feed = instep_node::FeedConfig { page_bytes: 500, ..Default::default() };
     let (mut world, space, _) = cluster(Options { feed, overlay_bytes: Some(512), ..Options::large(1) });
     let [writer, reader] = [(); 2].map(|()| world.join(space, &["photo"]));
@@ -120,19 +140,56 @@ fn a_long_membership_does_not_wait_behind_a_large_payload() {
     world.settle();
     world.try_create(writer, "photo", Some(2_000_000)).unwrap();
     world.run_for(secs(30));
-    // It then finds the membership by a comparison, and pulls it.
-    world.intercept(reader, |message| match message {
-        ToDevice::Feed { ty, batch, .. } if ty.is_members() => batch.clear(),
-        _ => {}
-    });
-    for days in 1..=100 {
-        world.retain(space, "log", Some(secs(86_400 * days)), true);
-    }
+    edit_members_behind_the_feed(&mut world, reader, edits);
     world.retain(space, "order", Some(secs(86_400)), true);
     world.wait_until("it has both rules", secs(200), |world| {
         world.replica(reader).members(space).unwrap().retentions().len() == 2
     });
     assert_eq!(world.status(reader).counts.pending, 1, "the photo is still on its way");
+}
+
+/// A history this short has no index, so it is pulled by its heads, one answer to a round trip.
+#[test]
+fn digests_agree_within_the_minute_although_a_cutoff_lies_behind_a_hundred_edits_of_the_membership() {
+    let usual = instep_node::FeedConfig::default();
+    for page_bytes in [usual.page_bytes, 1] {
+        let feed = instep_node::FeedConfig { page_bytes, ..usual.clone() };
+        let (mut world, space, [owner, ..]) = cluster(Options { feed, ..Options::large(1) });
+        let [writer, reader] = [(); 2].map(|()| world.join(space, &["order"]));
+        let rule = world.retain(space, "order", Some(secs(10)), true);
+        world.wait_saved(rule);
+        world.sync(writer);
+        let order = fill(&mut world, writer, "order", 1, None)[0];
+        world.set_link(reader, link(0.02, 4800));
+        world.drop_connections(reader, None);
+        world.settle();
+        world.run_for(secs(60));
+        edit_members_behind_the_feed(&mut world, reader, 100);
+        world.expire(space);
+        world.wait_until("the order has expired", secs(5), |world| world.has_expired(order));
+        world.run_for(secs(1));
+        world.wait_until("the digests agree", secs(60), |world| {
+            world.node(owner).space(space).is_some_and(|it| it.digest == world.status(reader).digest)
+        });
+    }
+}
+
+/// One answer has all of it, and takes longer than any connection lasts.
+#[test]
+fn a_membership_is_pulled_over_a_link_that_is_cut_every_few_seconds() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let reader = world.join(space, &["order"]);
+    world.set_link(reader, link(0.02, 600));
+    world.drop_connections(reader, None);
+    world.settle();
+    edit_members_behind_the_feed(&mut world, reader, 120);
+    world.retain(space, "order", Some(secs(86_400)), true);
+    let cuts = (0..30).position(|_| {
+        world.drop_connections(reader, None);
+        world.run_for(secs(4));
+        world.replica(reader).members(space).unwrap().retentions().len() == 2
+    });
+    assert!(cuts.is_some_and(|cuts| cuts > 1), "{cuts:?}");
 }
 
 /// The way to a relay takes so long that the relay may have stopped by then, and be back by the time that the device is.

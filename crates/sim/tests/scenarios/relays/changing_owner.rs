@@ -267,3 +267,26 @@ fn a_dead_owners_relays_are_shared_by_the_two_others_and_stay_with_them() {
         assert_eq!([1, 2].map(|owner| supplied(&hot, owner)), shares, "after {second} s");
     }
 }
+
+/// The copy's cuts say where that owner's log stood before it went away, so all that has come since would be sent again.
+#[test]
+fn a_relay_goes_back_to_its_own_owner_only_with_a_cut_that_is_good_there() {
+    let mut hot = HotSpace::quiet(9, 36, FeedConfig { serve_bytes_per_s: 100, ..FeedConfig::default() });
+    hot.write_for(10);
+    let ([away, other, _], relayed) = (hot.world.owners(hot.space), hot.relayed());
+    hot.world.isolate(away);
+    hot.flood_for(5);
+    hot.world.run_for(secs(2));
+    let bytes_down = |hot: &HotSpace| Vec::from_iter(relayed.iter().map(|it| hot.world.traffic(it.0).bytes_down));
+    let before = bytes_down(&hot);
+    hot.world.reconnect(away);
+    hot.world.separate(away, &[other]);
+    for _ in 0..40 {
+        hot.world.edit(hot.writer, hot.objects[0]);
+        hot.world.run_for(secs(1));
+    }
+    assert!(!relayed.is_empty() && relayed.iter().all(|(reader, relay)| hot.node_of(*reader) == Some(*relay)));
+    let most = bytes_down(&hot).into_iter().zip(before).map(|(after, before)| after - before).max();
+    assert!(most < Some(50_000), "{most:?} bytes for 40 small changes");
+    hot.world.settle();
+}
