@@ -190,3 +190,17 @@ fn a_node_wiped_after_the_seal_is_not_whole_until_the_new_owners_have_the_spaces
     world.heal();
     world.settle();
 }
+
+#[test]
+fn a_tablet_that_only_receives_is_sent_each_map() {
+    let (mut world, space, owners) = cluster(Options::small(1));
+    let tablet = world.join(space, &["order"]);
+    world.sync(tablet);
+    // It stays with a node that goes on owning its space, so it is never sent elsewhere.
+    world.reach_only(tablet, owners[0]);
+    world.sync(tablet);
+    world.change_map(true, Some(owners[1]));
+    world.wait_until("the map is in force", secs(60), World::is_map_in_force);
+    world.run_for(secs(2));
+    assert_eq!(world.replica(tablet).map().version, world.map().version);
+}
