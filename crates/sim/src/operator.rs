@@ -118,6 +118,11 @@ impl World {
         OPERATOR
     }
 
+    /// Whether the operator awaits a verdict, as on what it repeats after a restore.
+    pub(crate) fn is_operator_offering(&self) -> bool {
+        matches!(&self.machines[OPERATOR.0].process, Some(Process::Operator(it)) if !it.unsaved.is_empty())
+    }
+
     fn instruct_operator(&mut self, instruct: impl FnOnce(&mut Operator)) {
         let nodes = self.map().nodes.iter().map(|node| node.index).collect();
         let Some(Process::Operator(operator)) = &mut self.machines[OPERATOR.0].process else {
@@ -259,9 +264,7 @@ impl World {
         let is_settled =
             statuses.map(|node| node.map(|node| node.status())).all(|it| it.is_some_and(|it| !it.has_loss));
         // Until the lost cutoffs are saved again, a tablet that brings one back can close its space a second time.
-        let is_repeating =
-            matches!(&self.machines[OPERATOR.0].process, Some(Process::Operator(it)) if !it.unsaved.is_empty());
-        if !is_settled || self.open_closures() || is_repeating && !self.record.cutoffs.is_empty() {
+        if !is_settled || self.open_closures() || self.is_operator_offering() && !self.record.cutoffs.is_empty() {
             self.schedule(self.now + ms(100), Event::Call(Self::open_cluster));
         }
     }

@@ -43,8 +43,12 @@ impl World {
             };
             !world.record.changes.iter().any(is_going_up)
         });
-        let agree =
-            |world: &mut Self| world.is_map_in_force() && world.undecided_write().is_none() && world.digests_agree();
+        let agree = |world: &mut Self| {
+            world.is_map_in_force()
+                && !world.is_operator_offering()
+                && world.undecided_write().is_none()
+                && world.digests_agree()
+        };
         loop {
             let left = |world: &Self| limit.saturating_sub(world.now - began);
             let for_heads = left(self).min(CONVERGENCE + self.time_for_missed_heads());
