@@ -9,7 +9,7 @@ So a log that ends within those lengths has nothing from after the deletion, wha
 | who lacks the deletion | is older if | otherwise |
 |---|---|---|
 | a node's folder | its log ends within the entry's | the times of its changes decide, as before. They now also count against another source's cutoff |
-| a closed space | each owner's log did when that node found its loss, or was empty | it counts as having gone on. The cutoff leaves the journal, and the deletion of the space is refused until the operator repeats it |
+| a closed space | each owner's log did when that node found its loss, or was empty. What a restore has added must have been judged against that entry | it counts as having gone on. The cutoff leaves the journal, and the deletion of the space is refused until the operator repeats it |
 | a backup | its last run is | |
 
 | option | why not |
@@ -19,6 +19,8 @@ So a log that ends within those lengths has nothing from after the deletion, wha
 | the latest time that the signer had seen in the period | a fast tablet would hide real writes for as long as it is ahead |
 | the order of the log, by which a change before an admin's edit is older than that | it clears only the writes from before the rule |
 | have `open` show the deletion, and repeat it at the second try | scripts try twice |
+
+**What a tester found.** Empty logs cleared a space that a restore had filled since. If the journal was copied in after that restore, `open` deleted a rescued space. `restores.json` now has the entries that each space's sources were found to be older than.
 
 **Cost.** A deletion asks its three owners once more, and its entry grows by about 30 bytes for each boot.
 An entry of 0.9.0 has no lengths, and neither has one that was made beside nodes of 0.9.0 or an absent owner. After folders are put back, the operator then runs `space delete` or `cluster expire`. So it is if the space has moved since.

@@ -15,6 +15,10 @@ A co-owner can tell the two apart only by something that A said to it after the 
 
 **Disks that are rolled back together.** All three restart on the bytes of an earlier time. That is also a power cut at that time, after which they must serve. Only a witness that has seen more can tell, and until one calls they have none.
 
+To refute one of these, show a message, a byte on a disk or a clock reading that the named machines get in one run and not in the other. Or show a rule by which they wait in both, and that still saves beside one dead owner and serves after a power cut.
+
+The operator's folder is such a witness for disks, and `cluster repair` [uses it](bugs/rolled-back-disks-undo-the-journal.md). That bounds the time, and cannot make it nothing: nodes that waited for it would not start after a power cut.
+
 ## What would change the premises
 
 | option | why not |

@@ -13,3 +13,7 @@
 Devices of 0.9.0 could never save those edits, so they still make a second object. So does a repeat whose original is saved after it, such as one that a device brings back to a restored cluster.
 
 **Tests.** `retention::a_restored_folders_repeat…` in `crates/cli`, and the two cases `…makes_a_second_object…`.
+
+**Why a restored cluster cannot avoid it.** The original is saved and lost, and its holder is away. The repeat then comes to nodes that have no trace of the original, just as if it were the first write. They must save it, since that holder may not exist.
+When the original returns, both are saved work, each may have edits, and an id cannot change. Refusing the original would lose its edits. Having keyed writes wait after an opening, as names do, would only move the limit, and stop every sensor meanwhile.
+The cause is the period in the id, which the repeat cannot know. A key that ends in `@time` fixes it. `retention::a_repeat_that_is_saved_before_its_original…` in `crates/cli` is expected to fail.

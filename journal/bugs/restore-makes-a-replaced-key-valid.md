@@ -9,6 +9,20 @@
 **Fix.** The operator's folder does: `node-N.removed` now says whether the node was replaced or only removed. `cluster open` refuses while the map has a replaced node. The files of 0.7.0 do not say, and count as replaced.
 Counting only the process at the node's address would not do, since a follower is sent the log before it counts.
 
-**Left.** Until the node is replaced again, its key can read what the backups hold. If the operator's folder is as old as the backups, nothing knows of the replacement.
+**Second fix.** Until the node was replaced again, its key could still read what the backups hold. Now a node that starts on a backup compares its map with its cluster file, and takes no call from a key that the file has replaced.
+The file may be a draft, so that ends once a peer that has kept its data is heard. The node still reads the replaced one's log, so no saved change is given up.
 
-**Test.** `a_cluster_is_not_opened_with_a_key_that_was_replaced…` in `crates/cli/tests/restoring`.
+| option | why not |
+|---|---|
+| a list of replaced keys in the signed map | a draft would have it too, while the old node still has to hand over |
+| refuse the key in both directions | that node may have the only copy of a change |
+| refuse to start | one node on an old backup has to recover by itself |
+
+**What we tried.** We first kept the advice to replace the node once more. That change never ended while the old node ran, since it could not catch up. And its successor, which starts empty, took the key's calls during the change.
+Barring every leaver while spaces are closed would stop a removal in which the leaver is the only sound owner. So `cluster open` now advises a rebuild, which gives all nodes new keys.
+
+**Cost.** Whoever replaces the node once more has to stop it first, and may need `--accept-loss`. Two nodes that are restored beside a draft which replaces the third wait until they are started with another file.
+
+**Left.** Nodes that start with a cluster file of the backups' time take the key, and so does one on an empty disk. No fix can help the first. Their disks, files and messages are those of a restore in which the node was never replaced, and there they must serve it.
+
+**Test.** `a_cluster_is_not_opened_with_a_key_that_was_replaced…` in `crates/cli`. `former_nodes::folders_that_are_put_back_send_nothing…` in `crates/node`; the test after it is expected to fail.

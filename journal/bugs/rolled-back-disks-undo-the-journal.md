@@ -10,6 +10,9 @@
 
 Our first version counted a lost limit only if the device exceeded it, since 0.9.0 had left the others unrepeated at each restore. Testers broke that in both directions. A lost demotion that nothing exceeded yet was overwritten by a copy, and the tablet then brought back its admin's grant. And a stale entry of 0.9.0 demoted a writer that had been enrolled anew. Now every lost limit is capped at once, but for grants by 0.9.0, which the first `repair` replaces with copies.
 
-**Cost.** `status` makes a connection or more for each space that has entries. A revoked device still gets in until the next `repair`, and a rollback that loses no entry goes unnoticed.
+**Cost.** `status` makes a connection or more for each space that has entries. A revoked device still gets in until the next `repair`.
 
-**Test.** `journal::an_open_space_that_has_lost_entries…` in `crates/cli`. The cases `rolled_back_disks_…` use real snapshots.
+**A rollback that loses no entry** still went unnoticed. So `repair` keeps in `logs.json` how far each node's log has got, in each of its last boots. If all owners of an open space have gone back from that, it fails until `cluster open`.
+It closes nothing, since three nodes that were each put back in turn between two runs look the same. A rollback to a time after its last run is still not seen.
+
+**Test.** `journal::an_open_space_that_has_lost_entries…` and `timelines::a_repair_notices…` in `crates/cli`. The cases `rolled_back_disks_…` use real snapshots.

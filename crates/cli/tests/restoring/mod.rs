@@ -581,14 +581,25 @@ fn a_cluster_is_not_opened_with_a_key_that_was_replaced_after_the_backups() {
     drop((nodes, new));
 
     in_shell(&shell, "rm -r d0 d1 d2 d3; cp -a backup/. .");
-    let _nodes = [0, 1, 2].map(|node| restore(&shell, node));
-    once_recovered(&shell, "c");
+    let mut nodes = [0, 1, 2].map(|node| restore(&shell, node));
+    let admin = instep_net::read_key(&shell.path("c/admin.key")).unwrap();
+    let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    let client = instep_net::Client::new(admin, map.clone());
+    for node in [0, 2] {
+        let status = || ask(&client, map.node(node).unwrap(), &AdminRequest::Status);
+        wait_for("the others to read each other", || {
+            status().filter(|it| it.awaited.is_empty() && !it.closure.is_empty())
+        });
+    }
     shell.fails(1, "cluster open c", "node 1 had been replaced");
+    nodes[1].end_with("TERM");
+    let replace = format!("{replace} --accept-loss");
     // The first successor's key is on its machine alone, which may be in other hands.
     in_shell(&shell, "rm c/node-3.key");
     shell.run(&format!("{replace} --no-wait"));
     assert_eq!(read_cluster(&shell.path("c/cluster.toml")).unwrap().nodes[2].index, 4, "a number is used again");
     let _new = start(4);
     shell.run(&replace);
+    once_recovered(&shell, "c");
     assert_eq!(shell.run("cluster open c"), "the cluster is open to devices; spaces that were closed: 1\n");
 }

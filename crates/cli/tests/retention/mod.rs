@@ -226,3 +226,31 @@ fn a_restored_folders_repeat_in_another_period_makes_no_second_object_and_a_retr
     let note = shell.json(&format!("get {first} --device copy"));
     assert_eq!(json!([note["value"], note["conflicts"]]), json!([{"litres": 41, "seen": true}, []]));
 }
+
+#[test]
+#[should_panic(expected = "one key has made two objects")]
+fn a_repeat_that_is_saved_before_its_original_is_brought_back_makes_no_second_object() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    shell.run(&format!("space retain north --type note --keep 30d --yes {ACCESS}"));
+    enrol(&shell, "ada", "north");
+    in_shell(&shell, "cp -a ada copy");
+    shell.run(&format!("space retain north --type note --keep 31536007s --yes {ACCESS}"));
+    shell.run("cluster backup c b");
+    shell.run("pace paused --device copy");
+    write(&shell, "--type note --key form-17 --device copy", r#"{"litres": 40}"#);
+    sync(&shell, "ada");
+    write(&shell, "--type note --key form-17 --wait --device ada", r#"{"litres": 40}"#);
+    drop(nodes);
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.run("cluster restore c b --yes");
+    shell.run("cluster open c");
+    shell.run("pace live --device copy");
+    for device in ["copy", "ada", "ada"] {
+        sync(&shell, device);
+    }
+    assert_eq!(objects(&shell), 1, "one key has made two objects");
+}

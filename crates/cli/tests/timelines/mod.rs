@@ -126,9 +126,19 @@ fn a_folder_with_a_lost_cutoff_is_not_restored_beside_one_that_has_a_later_edit(
 
 #[test]
 fn a_restore_to_a_time_undoes_only_the_later_erasures_of_a_spaces_own_admin() {
+    restore_between_erasures(false);
+}
+
+#[test]
+#[should_panic(expected = "an earlier erasure is undone")]
+fn it_does_so_although_all_owners_restart_before_the_repair() {
+    restore_between_erasures(true);
+}
+
+fn restore_between_erasures(do_owners_restart: bool) {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);
-    let nodes = [0, 1, 2].map(&start);
+    let mut nodes = Vec::from([0, 1, 2].map(&start));
     shell.run(&format!("space create north {ACCESS}"));
     let ada = enrol(&shell, "ada", "north");
     shell.run(&format!("space grant north {ada} --role admin {ACCESS}"));
@@ -143,6 +153,9 @@ fn a_restore_to_a_time_undoes_only_the_later_erasures_of_a_spaces_own_admin() {
     let between = humantime::format_rfc3339_micros(SystemTime::now());
     std::thread::sleep(std::time::Duration::from_secs(1));
     erase(&mistaken);
+    if do_owners_restart {
+        while_stopped(&shell, &mut nodes, &start, "true");
+    }
     shell.run("cluster repair c");
     drop(nodes);
 
@@ -150,6 +163,44 @@ fn a_restore_to_a_time_undoes_only_the_later_erasures_of_a_spaces_own_admin() {
     shell.run(&format!("cluster restore c b --until {between} --yes"));
     shell.run("cluster open c");
     enrol(&shell, "ben", "north");
+    let is_back = shell.command(&format!("get {wanted} --device ben")).output().unwrap().status.success();
+    assert!(!is_back, "an earlier erasure is undone");
     shell.fails(3, &format!("get {wanted} --device ben"), "has been erased");
     assert_eq!(shell.run(&format!("get {mistaken} --device ben")), "a slip");
+}
+
+#[test]
+fn a_repair_notices_that_all_disks_have_been_rolled_back_and_not_that_they_have_restarted() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let mut nodes = site(&shell, &start, 0);
+    shell.run("cluster repair c");
+    while_stopped(&shell, &mut nodes, &start, COPY);
+    write_note(&shell, 1);
+    while_stopped(&shell, &mut nodes, &start, "true");
+    shell.run("cluster repair c");
+
+    while_stopped(&shell, &mut nodes, &start, ROLL_BACK);
+    for _ in 0..2 {
+        shell.fails(1, "cluster repair c", "have been rolled back");
+    }
+    shell.run("cluster open c");
+    shell.run("cluster repair c");
+}
+
+#[test]
+fn opening_deletes_no_restored_space_for_an_entry_that_the_restore_has_not_seen() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let mut nodes = site(&shell, &start, 0);
+    while_stopped(&shell, &mut nodes, &start, COPY);
+    shell.run(&deletions()[1]);
+    restart(&shell, &mut nodes, &start, &format!("{ROLL_BACK}; mv c/journal ."));
+    write_note(&shell, clock_ms());
+    nodes.clear();
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.run("cluster restore c d0 d1 --yes");
+    in_shell(&shell, "mv journal c");
+    shell.fails(1, "cluster open c", "the journal has the deletion of the space");
 }

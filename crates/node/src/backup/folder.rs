@@ -16,7 +16,10 @@ use crate::{
     driver::Error,
     durability::Birthmark,
     ledger::LedgerFile,
-    log::{record_of, replay::is_index_of_this_log},
+    log::{
+        record_of,
+        replay::{indexed, is_index_of_this_log},
+    },
 };
 
 /// The data folder of a stopped node, of any release.
@@ -53,7 +56,9 @@ impl NodeFolder {
             || !is_index_of_this_log(&store);
         let log_end = ledger.as_ref().map(|ledger| ledger.position(store.log_end()));
         // A log that is set apart is read as it lies: with 0.5.0's repairs, and with no regard for its index or its length.
-        let saved = ledger.as_ref().map_or(store.log_end(), |ledger| ledger.saved.min(store.log_end()));
+        // The index has only saved changes, and is up to a second ahead of the ledger.
+        let indexed = if is_index_of_this_log(&store) { indexed(&store).unwrap_or(0) } else { 0 };
+        let saved = ledger.as_ref().map_or(store.log_end(), |ledger| ledger.saved.max(indexed).min(store.log_end()));
         store.set_apart(&Limits { saved, ..Limits::default() })?;
         drop(store);
         let store = open()?;

@@ -24,7 +24,9 @@ use crate::{
 pub(super) const KEPT: Duration = LONGEST_WAIT.saturating_add(Duration::from_secs(5));
 
 /// How long new first puts wait once their space has been opened, so that devices can first bring back the saved ones that it has lost.
-const HEAD_START: Duration = Duration::from_secs(120);
+/// It counts from the last that they have brought back, and leaves a waiting put the time to be saved within a minute of that.
+const HEAD_START: Duration = Duration::from_secs(50);
+const LONGEST_HEAD_START: Duration = Duration::from_secs(120);
 
 /// The node's open claims.
 #[derive(Default)]
@@ -33,8 +35,17 @@ pub(super) struct Naming {
     open: BTreeMap<Name, (ClaimId, Now)>,
     /// Those of any kind that the co-owners have yet to be told are closed.
     pub closed: Vec<ClaimId>,
-    /// What has been opened lately, and when its [`HEAD_START`] ends.
-    opened: Option<(Closure, Now)>,
+    opened: Option<Opened>,
+}
+
+/// What has been opened lately, until its [`HEAD_START`] ends.
+#[derive(Default)]
+struct Opened {
+    closure: Closure,
+    at: Now,
+    until: Now,
+    /// Whether saved work has been brought back since the last beat.
+    is_returning: bool,
 }
 
 /// A writer with every right claims too, or a tablet's put could turn up later and be merged into its saved one.
@@ -75,7 +86,7 @@ impl Naming {
 
     /// Whether the `new` changes of a batch may be logged, as far as their names go.
     pub fn contest(
-        &self,
+        &mut self,
         log: &mut Log,
         ledger: &Ledger,
         (conn, cleared): (ConnId, Clearance<'_>),
@@ -83,6 +94,9 @@ impl Naming {
         new: &News<'_>,
         brings_back: bool,
     ) -> Contest {
+        if let Some(opened) = &mut self.opened {
+            opened.is_returning |= brings_back && !new.is_empty();
+        }
         let unknown = new.iter().filter(|(record, basis)| record.change.has_name() && basis.tip().heads.is_empty());
         let mut unknown = unknown.peekable();
         if unknown.peek().is_none() {
@@ -92,7 +106,7 @@ impl Naming {
         if !unknown.any(|(record, _)| takes_claim(&members.logged, record)) {
             return Contest::Won;
         }
-        if !brings_back && self.opened.as_ref().is_some_and(|(opened, _)| opened.closes(&cleared.space())) {
+        if !brings_back && self.opened.as_ref().is_some_and(|opened| opened.closure.closes(&cleared.space())) {
             return Contest::Yields;
         }
         // A grant may have come since the claim was made, or another batch may end with the same change.
@@ -118,9 +132,10 @@ impl Naming {
 impl Intake {
     /// Notes that a `closure` has ended.
     pub fn note_opening(&mut self, closure: &Closure, now: Now) {
-        let (opened, until) = self.naming.opened.get_or_insert_default();
-        opened.merge(closure);
-        *until = now + HEAD_START;
+        let opened = self.naming.opened.get_or_insert_default();
+        opened.closure.merge(closure);
+        opened.at = now;
+        opened.until = now + HEAD_START;
     }
 
     /// Closes the claims whose batches are decided, and on a `beat` those whose devices have not come back.
@@ -138,11 +153,16 @@ impl Intake {
         let is_growing = |space: &SpaceId| self.waiting.get(space).into_iter().flatten().any(|it| it.grows);
         closed.extend(self.growth.lapse(is_growing, now));
         if beat {
-            opened.take_if(|(_, until)| now >= *until);
             let keeps_claim = |batch: &Parked| {
                 replication.has_two_sound_co_owners(ledger, &ledger.place(batch.space), now)
                     || batch.unheld().all(|key| files.has(key))
             };
+            opened.take_if(|opened| {
+                if std::mem::take(&mut opened.is_returning) {
+                    opened.until = (now + HEAD_START).min(opened.at + LONGEST_HEAD_START);
+                }
+                now >= opened.until
+            });
             let lapsed = open.extract_if(.., |name, (_, until)| {
                 !self.loads.contains_key(&name.0)
                     || now >= *until && !self.uploads.parked(name).is_some_and(keeps_claim)

@@ -10,7 +10,7 @@ use super::{Ledger, LossId};
 /// So many of the last boots are told.
 const BOOTS_TOLD: usize = 32;
 
-/// A node's log, as of now.
+/// The durable part of a node's log, as of now.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogHistory {
     /// How far it had got in each of the last boots.

@@ -5,6 +5,7 @@
 //! closed before both nodes of that round know that it is.
 
 pub(crate) mod keeping;
+pub(crate) mod retired;
 pub(crate) mod returning;
 
 use std::collections::BTreeMap;

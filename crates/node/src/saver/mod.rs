@@ -45,6 +45,7 @@ use crate::{
     intake::Intake,
     ledger::{Closure, Ledger},
     log::Log,
+    losses::retired::RetiredKeys,
     payloads::Payloads,
     ready::Ready,
     relay_links::RelayLinks,
@@ -87,6 +88,7 @@ pub struct Saver {
     scrub: Scrub,
     audit: Audit,
     backups: Backups,
+    retired_keys: RetiredKeys,
     deletion_times: deletion_times::DeletionTimes,
     map_change: MapChange,
     superseded: Superseded,
@@ -132,6 +134,7 @@ impl Saver {
             scrub: Scrub::new(&config, &log, now),
             audit: Audit::default(),
             backups: Backups::default(),
+            retired_keys: RetiredKeys::at_start(&ledger, &config.map),
             deletion_times: Default::default(),
             map_change: MapChange::default(),
             superseded: Superseded::default(),
@@ -167,7 +170,8 @@ impl Saver {
         let layout = &self.ledger.layout;
         let (is_admin, is_peer) = (peer == layout.map.admin, layout.index_of(&peer).is_some());
         let is_unfit = self.disk_watch.health() == Health::Hung || self.is_held_for_long() && !is_peer;
-        if is_unfit && !is_admin || self.is_rebuilding() {
+        let is_retired = dial.is_none() && self.retired_keys.has(&peer);
+        if is_unfit && !is_admin || is_retired || self.is_rebuilding() {
             match dial {
                 Some(dial) => self.dial_failed(dial, now),
                 None => self.tell(Notice::Closed(conn)),

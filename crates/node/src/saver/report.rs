@@ -326,7 +326,7 @@ impl Saver {
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
             Ok(AdminRequest::Safeguards) => Ok(AdminReply::Safeguards(self.intake.stranded.safeguards.clone())),
             Ok(AdminRequest::PastLosses) => Ok(AdminReply::PastLosses(self.ledger.losses.past())),
-            Ok(AdminRequest::LogHistory) => Ok(AdminReply::LogHistory(self.ledger.log_history(self.log.end()))),
+            Ok(AdminRequest::LogHistory) => Ok(AdminReply::LogHistory(self.ledger.log_history(self.log.synced()))),
             Ok(AdminRequest::DeletionAges(space)) => {
                 Ok(AdminReply::DeletionAges(self.deletion_times.ages(space, self.now)))
             }

@@ -209,6 +209,7 @@ impl Saver {
                 self.map_change.hear(ledger, replication.groups().witness(ledger, lane.0), *gossip)
             }
             Message::Losses(losses) => {
+                self.retired_keys.hear(ledger.layout.nodes().find(|node| node.index == lane.0), &losses);
                 let has_log = self.salvage.has_any_log(log);
                 let me = ledger.me();
                 replication.change_losses(

@@ -307,3 +307,14 @@ fn a_kept_edit_comes_back_beside_the_edits_of_others_and_after_its_lost_parent()
         assert!(world.has_two_copies(caption));
     }
 }
+
+#[test]
+#[should_panic(expected = "a saved photo is lost")]
+fn a_photo_that_no_backup_has_comes_back_although_its_author_was_short_of_disk_space() {
+    let (mut world, tablet, backups, photo) = photographer(14);
+    world.set_free_bytes(tablet, Some(30 << 20));
+    world.run_for(secs(30));
+    world.restore_cluster(&backups);
+    world.run_for(secs(60));
+    assert!(world.has_two_copies(photo.change), "a saved photo is lost");
+}

@@ -2,7 +2,7 @@
 
 use instep_model::Heads;
 use instep_replica::{Error, SaveState, Target, Written};
-use instep_sim::{Crash, Link, Options, Tablet, World, ms, secs};
+use instep_sim::{Crash, Link, Options, Tablet, World, ms, restore, secs};
 
 use crate::cluster;
 
@@ -269,4 +269,91 @@ fn a_saved_signoff_comes_back_after_a_restore_although_its_name_has_been_taken_s
     world.wait_until("the head start is over", secs(200), |world| world.is_saved(rival.change));
     world.settle();
     assert!(world.has_two_copies(saved.change) && world.has_two_copies(rival.change));
+}
+
+/// Loses the cluster and the author of a saved sign-off, has its name taken, and then restores from a copy of its owner's folder.
+/// That is from when the put was logged, or from just after its verdict. Says whether the put is back.
+fn comes_back_from_a_folder(is_after_verdict: bool) -> bool {
+    let (mut world, [ada, ben]) = crew();
+    let [home, ..] = world.owners(ada.space);
+    let backups = world.back_up_cluster();
+    world.isolate(ben);
+    world.reach_only(ada, home);
+    world.sync(ada);
+    world.set_link(home, Link { delay: ms(20), ..Link::LAN });
+    let put = sign(&mut world, ada, "WO-1");
+    assert!(world.run_until_logged(home));
+    world.run_for(ms(15));
+    let mut folder = world.disk(home).snapshot();
+    world.wait_saved(put.change);
+    if is_after_verdict {
+        world.run_for(ms(20));
+        folder = world.disk(home).snapshot();
+    }
+    world.crash(ada, Crash::Kill);
+    let rival = sign(&mut world, ben, "WO-1");
+    world.restore_cluster(&backups);
+    world.reconnect(ben);
+    world.wait_until("the rival is saved", secs(200), |world| world.is_saved(rival.change));
+    let restored = restore(&mut world, &[&folder]).unwrap();
+    assert_eq!(restored.outrun.is_empty(), world.has_two_copies(put.change));
+    restored.outrun.is_empty()
+}
+
+#[test]
+fn a_restore_has_a_signoff_that_a_folder_has_just_indexed_although_its_name_is_taken() {
+    assert!(comes_back_from_a_folder(true));
+}
+
+#[test]
+#[should_panic(expected = "a saved sign-off is left out")]
+fn a_restore_has_a_signoff_that_a_folder_had_only_logged_although_its_name_is_taken() {
+    assert!(comes_back_from_a_folder(false), "a saved sign-off is left out");
+}
+
+#[test]
+#[should_panic(expected = "saved work is refused")]
+fn saved_work_that_only_a_reader_holds_comes_back_although_its_authors_grant_has_shrunk() {
+    let (mut world, [ada, reader]) = crew();
+    let grant = world.grant_types(reader, &["price"], &[]);
+    world.wait_saved(grant);
+    let backups = world.back_up_cluster();
+    let order = world.create(ada, "order");
+    world.settle();
+    for tablet in [ada, reader] {
+        world.crash(tablet, Crash::Kill);
+    }
+    world.restore_cluster(&backups);
+    let grant = world.grant_types(ada, &["price"], &[]);
+    world.wait_saved(grant);
+    world.start(reader);
+    world.run_for(secs(60));
+    assert_eq!(world.status(reader).refused, 0, "saved work is refused");
+    assert!(world.has_two_copies(order.change));
+}
+
+#[test]
+fn the_head_start_ends_within_a_minute_of_the_last_work_that_comes_back() {
+    for is_work_lost in [false, true] {
+        let (mut world, [ada, ben]) = crew();
+        let backups = world.back_up_cluster();
+        world.isolate(ben);
+        if is_work_lost {
+            world.create(ada, "order");
+            world.sync(ada);
+            world.run_for(secs(5));
+        }
+        world.crash(ada, Crash::Kill);
+        world.restore_cluster(&backups);
+        world.reconnect(ben);
+        for owner in world.owners(ben.space).into_iter().skip(1) {
+            world.separate(owner, &[ada.host, ben.host]);
+        }
+        let put = sign(&mut world, ben, "WO-1");
+        world.run_for(secs(30));
+        world.start(ada);
+        world.run_for(secs(30));
+        assert_eq!(world.is_saved(put.change), !is_work_lost);
+        world.wait_until("the head start is over", secs(30), |world| world.is_saved(put.change));
+    }
 }

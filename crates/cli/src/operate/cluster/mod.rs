@@ -19,6 +19,7 @@ mod reshape;
 mod restore;
 mod retirement;
 mod revoke;
+mod rollbacks;
 mod safeguards;
 pub mod space_move;
 mod status;

@@ -16,7 +16,7 @@ use super::rebuild::era_clock;
 use super::retirement::{Retirement, numbers_in};
 use super::timelines::Timelines;
 use super::watching::watch;
-use super::{admin_client, unfinished};
+use super::{admin_client, rollbacks, unfinished};
 use crate::operate::journal::{self, audit::Audit};
 use crate::operate::retain::date;
 use crate::operate::survey::{Depth, Survey, ask_each};
@@ -27,7 +27,12 @@ const SETTLING: Duration = Duration::from_secs(10);
 
 pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     let client = admin_client(folder)?;
-    Survey::take(&client, Depth::Nodes).await.require_newest()?;
+    let first_look = Survey::take(&client, Depth::Nodes).await;
+    let map = first_look.require_newest()?;
+    // Its peers send such a node nothing, so it may never recover.
+    if !first_look.closure().is_empty() && !first_look.is_changing() {
+        ensure_no_replaced_key(folder, map)?;
+    }
     let listed = Listing::shown(folder);
     let mut journal = journal::read(folder)?;
     let survey = settled(&client).await?;
@@ -73,6 +78,7 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
         }
     }
     unfinished::forget(folder)?;
+    rollbacks::forget(folder)?;
     Ok(writeln!(io::stdout(), "the cluster is open to devices; spaces that were closed: {}", closed.len())?)
 }
 
@@ -179,8 +185,9 @@ fn ensure_no_replaced_key(folder: &ClusterFolder, map: &ClusterMap) -> Result<()
             Some(Retirement::Removed) | None => continue,
         };
         bail!(
-            "nothing was opened: node {index} had been {how}, and the restore has made its key valid again; run \
-             `instep cluster replace-node` for it once more or, if that key cannot have leaked, delete {}",
+            "nothing was opened: node {index} had been {how}, and the restore has put its key in the map again. Stop \
+             all nodes, run `instep cluster rebuild`, and restore from their folders. If that key cannot have leaked, you can \
+             instead stop that node and replace it with --accept-loss, or delete {} and start the nodes with the old cluster file",
             Retirement::mark(folder, *index).display()
         );
     }

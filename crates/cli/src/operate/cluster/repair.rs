@@ -16,7 +16,7 @@ use super::open::survey_until;
 use super::proposing::steady_map;
 use super::request::Reshape;
 use super::safeguards::{ensure_fit, ensure_no_loss, ensure_spare, once_sized};
-use super::{Folder, Waiting, admin_client, leavers, notes, reshape};
+use super::{Folder, Waiting, admin_client, leavers, notes, reshape, rollbacks};
 use crate::operate::journal::{
     audit::{self, Audit},
     deletions,
@@ -53,7 +53,10 @@ async fn keep_journal(folder: &ClusterFolder, client: &Client) -> Result<()> {
     let left_out = audit::left_out(&survey);
     let findings = Audit::new(folder, client, &survey)?.mend().await?;
     let doubts = deletions::settle(folder, client).await?;
-    let left = String::from_iter(findings.lines().chain(&left_out).chain(&doubts).map(|line| format!("\n  {line}")));
+    let rollback = rollbacks::find(folder, client, &survey).await?;
+    let left = String::from_iter(
+        rollback.iter().chain(findings.lines()).chain(&left_out).chain(&doubts).map(|line| format!("\n  {line}")),
+    );
     ensure!(left.is_empty(), "the cluster and its journal may differ:{left}");
     Ok(())
 }

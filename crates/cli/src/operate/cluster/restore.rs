@@ -122,6 +122,7 @@ pub async fn run(restore: Restore) -> Result<()> {
         chosen: plan.spaces.iter().map(|(id, edits)| (*id, label(*id, &members_from(*id, edits, &client)))).collect(),
         left_out: left_out(&others, &client, &journal),
         alive_ms: timelines.alive_ms(),
+        judged: timelines.judged(&journal),
     };
     timelines.close_and_look_again(&client, &survey).await?;
     undertaking.begin(&folder, &client, &survey).await?;

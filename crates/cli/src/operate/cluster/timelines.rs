@@ -2,7 +2,7 @@
 //!
 //! The deletion can be in a source, in the journal or in the cluster, and the newer objects in the cluster or in a source.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use instep_backup::{Entry, Journal, Version};
@@ -22,8 +22,8 @@ pub struct Timelines(BTreeMap<SpaceId, Versions>);
 
 struct Versions {
     cluster: Version,
-    /// Where the owners' logs ended when the space closed, but for the empty ones. `None` if an owner has not told.
-    ends_before_losses: Option<Vec<Position>>,
+    /// The journal's entries that all of the cluster's changes are known to be older than, by their times.
+    later_entries: BTreeSet<u64>,
     sources: Vec<Version>,
 }
 
@@ -34,11 +34,18 @@ impl Versions {
 
     /// Those that may have taken writes after an entry's deletion, if they lack it.
     fn outliving(&self, entry: &Entry) -> impl Iterator<Item = &Version> {
-        // Nothing tells when the cluster's changes were made, so only its logs can clear it.
-        let is_older = self.ends_before_losses.as_ref().is_some_and(|ends| ends.iter().all(|end| entry.follows(end)));
+        let is_older = self.later_entries.contains(&entry.time_ms);
         let cluster = (!is_older || self.cluster.has_outlived(entry)).then_some(&self.cluster);
         cluster.into_iter().chain(self.sources.iter().filter(|source| source.has_outlived(entry)))
     }
+}
+
+/// Nothing tells when a closed space's changes were made. They have come from the owners' logs, which had these `ends` when it
+/// closed, and from restores, which have `judged` their sources against the entries of that time.
+fn is_later(entry: &Entry, ends: &[Option<Position>], judged: Option<&BTreeSet<u64>>) -> bool {
+    let has_own_changes = ends.iter().any(Option::is_some);
+    ends.iter().flatten().all(|end| entry.follows(end))
+        && judged.map_or(has_own_changes, |judged| judged.contains(&entry.time_ms))
 }
 
 fn describe(deletion: &Deletion) -> String {
@@ -59,7 +66,7 @@ impl Timelines {
         present: &BTreeMap<SpaceId, Membership>,
     ) -> Result<Self> {
         let (alive_ms, map) = (unfinished::alive_ms(folder, survey)?, survey.require_newest()?);
-        let mut ends = BTreeMap::new();
+        let (judged, mut ends) = (unfinished::judged(folder)?, BTreeMap::new());
         for (node, reply) in ask_each(client, survey.answering(), &AdminRequest::LogHistory).await {
             if let Ok(AdminReply::LogHistory(history)) = reply {
                 ends.insert(node.index, history.end_before_loss);
@@ -68,19 +75,20 @@ impl Timelines {
         let mut all = BTreeMap::new();
         for (&space, Membership { members, .. }) in present {
             let mut cluster = Version { members: members.clone(), ..Version::new("the cluster", space, map.admin) };
-            let mut ends_before_losses = Some(Vec::new());
+            let mut later = Vec::from_iter(journal.entries_of(space));
             if members.name().is_some() {
                 cluster.alive_ms = alive_ms(space);
                 let told: Option<Vec<_>> = map.owners(&space).iter().map(|owner| ends.get(owner).copied()).collect();
-                ends_before_losses = told.map(|ends| ends.into_iter().flatten().collect());
+                later.retain(|entry| told.as_ref().is_some_and(|ends| is_later(entry, ends, judged.get(&space))));
             }
+            let later_entries = later.iter().map(|entry| entry.time_ms).collect();
             let mut sources = sources.get(&space).cloned().unwrap_or_default();
             for entry in journal.entries_of(space) {
                 for source in &mut sources {
                     source.heed(entry);
                 }
             }
-            all.insert(space, Versions { cluster, ends_before_losses, sources });
+            all.insert(space, Versions { cluster, later_entries, sources });
         }
         Ok(Self(all))
     }
@@ -88,6 +96,16 @@ impl Timelines {
     /// Each space's [`Version::alive_ms`] after the restore.
     pub fn alive_ms(&self) -> BTreeMap<SpaceId, u64> {
         self.0.iter().map(|(space, it)| (*space, it.all().map(|it| it.alive_ms).max().unwrap_or(0))).collect()
+    }
+
+    /// For each space, the times of the journal's entries that neither the cluster nor a source may have outlived.
+    pub fn judged(&self, journal: &Journal) -> BTreeMap<SpaceId, BTreeSet<u64>> {
+        let judged = |(&space, versions): (&SpaceId, &Versions)| {
+            let deletions = journal.entries_of(space).filter(|entry| !entry.intent.is_limit());
+            let later = deletions.filter(|entry| versions.outliving(entry).next().is_none());
+            (space, later.map(|entry| entry.time_ms).collect())
+        };
+        self.0.iter().map(judged).collect()
     }
 
     /// Tells the nodes how old the spaces are that have come from backups alone, for the cutoffs that devices bring back.

@@ -35,6 +35,8 @@ pub struct Undertaking {
     pub left_out: BTreeMap<SpaceId, String>,
     /// What [`alive_ms`] is to say of the chosen ones.
     pub alive_ms: BTreeMap<SpaceId, u64>,
+    /// And what [`judged`] is.
+    pub judged: BTreeMap<SpaceId, BTreeSet<u64>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -57,6 +59,9 @@ struct SpaceProgress {
     /// The cluster's era, and what [`alive_ms`] says during that.
     #[serde(default)]
     alive_ms: Option<(u64, u64)>,
+    /// See [`judged`].
+    #[serde(default)]
+    judged: Option<BTreeSet<u64>>,
 }
 
 impl Undertaking {
@@ -78,6 +83,7 @@ impl Undertaking {
                     let begun = self.sources_of(id).filter_map(|it| Some((*it.stages.last()?, it.holder.clone())));
                     space.begun_from.extend(begun);
                     space.alive_ms = self.alive_ms.get(id).map(|alive_ms| (era, *alive_ms));
+                    space.judged = self.judged.get(id).cloned();
                 }
             }
         };
@@ -172,6 +178,12 @@ pub fn alive_ms(folder: &ClusterFolder, survey: &Survey) -> Result<impl Fn(Space
     })
 }
 
+/// For each space that has been restored, the times of the journal's entries that all of it is known to be older than.
+pub fn judged(folder: &ClusterFolder) -> Result<BTreeMap<SpaceId, BTreeSet<u64>>> {
+    let spaces = notes::read::<Progress>(&folder.0.join(PROGRESS))?.spaces.into_iter();
+    Ok(spaces.filter_map(|(id, space)| Some((id, space.judged?))).collect())
+}
+
 /// What is left to restore, in words.
 pub fn left_to_do(folder: &ClusterFolder, survey: &Survey) -> Result<Option<String>> {
     let mut left = notes::read::<Progress>(&folder.0.join(PROGRESS))?.left(survey);
@@ -208,7 +220,7 @@ async fn update(folder: &ClusterFolder, change: impl FnOnce(&mut Progress)) -> R
     Ok(progress)
 }
 
-fn remove(path: &Path) -> Result<()> {
+pub fn remove(path: &Path) -> Result<()> {
     if path.try_exists()? {
         fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
     }

@@ -258,3 +258,37 @@ fn a_removed_nodes_backup_is_taken_in_by_nodes_that_have_all_started_empty_on_th
     cluster.until_ready();
     cluster.assert_restores(&backups[3..], &spaces);
 }
+
+/// Node 1 is replaced, and the others are restored from before that. Says whether a process with its key is then sent a space.
+fn a_replaced_key_reads(has_new_file: bool) -> bool {
+    let mut cluster = Cluster::new(3);
+    let space = cluster.create_space("depot");
+    let backups = cluster.back_up();
+    cluster.add_machine();
+    cluster.propose(0, &[0, 2, 3]);
+    cluster.machines[3].config.map = cluster.map.clone();
+    cluster.start(3);
+    cluster.until_changed();
+    for node in [1, 3] {
+        cluster.stop(node);
+    }
+    for node in [0, 2].into_iter().filter(|_| has_new_file) {
+        cluster.machines[node].config.map = cluster.map.clone();
+    }
+    cluster.restore(&[0, 2], &backups);
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.run(seconds(30));
+    cluster.node(1).space(space).is_some()
+}
+
+#[test]
+fn folders_that_are_put_back_send_nothing_to_a_key_that_the_cluster_file_has_replaced() {
+    assert!(!a_replaced_key_reads(true));
+}
+
+#[test]
+#[should_panic(expected = "a replaced key has read a space")]
+fn nor_do_they_with_a_cluster_file_of_their_own_time() {
+    assert!(!a_replaced_key_reads(false), "a replaced key has read a space");
+}

@@ -1,0 +1,49 @@
+//! Keeping out the keys of replaced nodes, which the map of a folder that is put back still has.
+//!
+//! Only the cluster file knows of the replacement, and that may also be a draft. So it counts only while no peer that has kept its
+//! data can say which map is in force.
+
+use std::collections::BTreeSet;
+
+use instep_model::{ClusterMap, DeviceId, NodeInfo};
+
+use crate::ledger::{Ledger, Losses};
+
+/// The keys whose calls the node does not take. It still reads their logs.
+#[derive(Default)]
+pub(crate) struct RetiredKeys(BTreeSet<DeviceId>);
+
+impl RetiredKeys {
+    /// Those of a node that starts with this cluster `file`.
+    pub fn at_start(ledger: &Ledger, file: &ClusterMap) -> Self {
+        let (losses, map) = (&ledger.losses, ledger.layout.target());
+        if !losses.is_from_a_backup() && losses.closure().nodes().is_empty() || !file.updates(map) {
+            return Self::default();
+        }
+        // A successor has a higher number, and is new to this folder.
+        let is_replaced = |old: &&NodeInfo| {
+            let may_succeed = |new: &NodeInfo| new.index > old.index && map.node(new.index).is_none();
+            old.id != ledger.id && file.node_with_id(&old.id).is_none() && file.nodes.iter().any(may_succeed)
+        };
+        let replaced = Vec::from_iter(map.nodes.iter().filter(is_replaced));
+        for node in &replaced {
+            tracing::warn!(
+                peer = node.index,
+                "the cluster file has replaced a node of this folder's map, so it is sent nothing"
+            );
+        }
+        Self(replaced.iter().map(|node| node.id).collect())
+    }
+
+    pub fn has(&self, key: &DeviceId) -> bool {
+        self.0.contains(key)
+    }
+
+    /// Takes in what a `peer` says of losses.
+    pub fn hear(&mut self, peer: Option<&NodeInfo>, theirs: &Losses) {
+        let has_lost = |peer: &NodeInfo| theirs.own.is_some() || theirs.closure().nodes().contains(&peer.index);
+        if !self.0.is_empty() && peer.is_some_and(|peer| !self.has(&peer.id) && !has_lost(peer)) {
+            self.0.clear();
+        }
+    }
+}
