@@ -74,6 +74,8 @@ Each mend of the second design had added a condition, and each condition had a h
 
 The first build answered `Contested` during the freeze. A device that was enrolled behind the cutoff took that for a verdict on its appeal, and stayed shut out. A case showed it only by taking 30 s longer.
 
+The simulator and a model testing the fix found two more mistakes in it. A freeze's name had the same hash as the claim of an ordinary cutoff, so a crashed owner's cutoff held up all writes of its type. And a freeze was renewed beside a dead owner, where it could never be answered. Now none is made then.
+
 ## Costs
 
 - Nothing expires while an owner is away, but under `--even-if-edited`.

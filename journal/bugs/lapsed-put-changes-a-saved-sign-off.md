@@ -16,10 +16,12 @@
 
 ## An owner that lacks the saved put
 
-It took the rival, since it saw none. Now a shipper says whether it has a sign of an earlier disk, and a follower then objects to any create-only put that it lacks. The salvage takes that put back only if it may be a last copy.
+It took the rival, since it saw none. Now a shipper says whether the follower has met a boot that its disk lacks, and the follower then objects to any create-only put that it lacks. The salvage takes that put back only if it may be a last copy.
 
 Asking both co-owners before shipping was thought through and not built. One of them can log a rival just after its answer, and a dead one would hold up the shipper's other groups.
 
-**Cost.** A node on a copied folder refills if a co-owner lacks a create-only put of that folder's last second, and is not just reading it from the third.
+At first any sign of loss counted. The simulator then had a node quarantine a sound log, since it was still recovering another group when it crashed with a new put.
+
+**Cost.** A node on an earlier disk refills if a co-owner lacks a create-only put of that folder's last second, and is not just reading it from the third.
 
 **Test.** `claims::an_owner_that_lacks_the_saved_put…` in the node.

@@ -10,6 +10,8 @@
 
 **Not chosen.** A claim for every new type would have each new period contested. Waiting for an absent owner, or for the claim of a crashed one, would stop a space's new periods for a limit that only guards against a mistake. So the quota stays while one is away, and [after a restore](../limit-on-types.md).
 
-**Cost.** Past 1,365 types, a batch with a new one waits for the slower co-owner, and for up to 15 s behind another owner's.
+**Wrong guess,** found by a model testing the fix. An owner that had once waited kept its claim for 15 s more, so three photos of new types took 40 s. It now ends when the batch is logged (`crowded_types`).
+
+**Cost.** Past 1,365 types, a batch with a new one waits for the slower co-owner, and takes turns with other owners'.
 
 **Test.** `saving::writers_at_different_owners…` in the node, and the case `writers_pass_the_limit_on_types_together`.

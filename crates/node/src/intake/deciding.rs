@@ -130,7 +130,17 @@ impl Intake {
                 Outcome::Log(new) if !is_restore => {
                     let for_names = self.naming.contest(log, ledger, (conn, cleared), batch, new, brings_back);
                     match for_names.max(announced.contest(log, ledger, cleared, new)) {
-                        Contest::Won if !brings_back => self.growth.contest(log, ledger, cleared, new, now),
+                        Contest::Won if !brings_back => {
+                            let is_upload = || batch.iter().any(|record| record.large_payload(space).is_some());
+                            self.growth.contest(
+                                log,
+                                ledger,
+                                cleared,
+                                new,
+                                || second_copies.is_empty() && is_upload(),
+                                now,
+                            )
+                        }
                         contest => contest,
                     }
                 }
@@ -237,7 +247,7 @@ impl Intake {
         let Some((ty, cutoff)) = retention::new_cutoff(members, record) else { return Ok(None) };
         let due_ms = members.retention(&ty).due_ms(clock_ms).unwrap_or(0);
         let patience = if has_no_standing { APPEAL_PAUSE } else { KEPT };
-        if self.freezes.ensure(ledger, cleared, &ty, (cutoff.end_ms, due_ms), now + patience) {
+        if self.freezes.ensure(ledger, cleared, &ty, (cutoff.end_ms, due_ms), patience, now) {
             return Ok(None);
         }
         // An owner is away for long, and revocations must not wait for it.

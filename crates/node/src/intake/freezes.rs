@@ -3,7 +3,7 @@
 //! A freeze is a claim. Once both co-owners have answered a later quorum check, the own log has every write that any owner
 //! will log in those periods until the claim is closed.
 
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use instep_model::{Prefix, SpaceId, TypeName};
 use instep_wire::{Now, ShortName};
@@ -18,7 +18,8 @@ const TIME_BITS: u32 = 44;
 const LATEST_MS: u64 = (1 << TIME_BITS) - 1;
 
 fn name(ty: &TypeName, end_ms: u64) -> ShortName {
-    let hash = xxhash_rust::xxh3::xxh3_128(ty.plain_str().as_bytes());
+    // Lower seeds give the names of the type's cutoffs and rules.
+    let hash = xxhash_rust::xxh3::xxh3_128_with_seed(ty.plain_str().as_bytes(), 2);
     let time = |ms: u64| u128::from(ms) << u64::BITS;
     ShortName::from((hash & !time(LATEST_MS) | time(end_ms.min(LATEST_MS))).to_be_bytes())
 }
@@ -49,7 +50,7 @@ impl Freezes {
         self.wanted.contains_key(&(space, ty.clone()))
     }
 
-    /// Whether the periods that end by `needed_ms` are frozen at all three owners. If not, they are `until` then, and with them
+    /// Whether the periods that end by `needed_ms` are frozen at all three owners. If not, they soon are, for the time of `patience`, and with them
     /// those that end by `due_ms`, since further lost cutoffs may follow.
     pub(super) fn ensure(
         &mut self,
@@ -57,8 +58,15 @@ impl Freezes {
         cleared: Clearance<'_>,
         ty: &TypeName,
         (needed_ms, due_ms): (u64, u64),
-        until: Now,
+        patience: Duration,
+        now: Now,
     ) -> bool {
+        // It could not be answered, and would hold up writes for as long as that owner is away.
+        if !cleared.has_two_sound_co_owners(ledger, now) {
+            self.replaced.extend(self.wanted.remove(&(cleared.space(), ty.clone())).and_then(|freeze| freeze.claim));
+            return false;
+        }
+        let until = now + patience;
         let new = || Freeze { end_ms: needed_ms.max(due_ms), claim: None, until };
         let freeze = self.wanted.entry((cleared.space(), ty.clone())).or_insert_with(new);
         if freeze.end_ms < needed_ms {

@@ -4,7 +4,7 @@
 //! under which no other adds any. Once both co-owners have answered, its log has all of the space's types. While an owner
 //! is away nobody waits, and each goes by the types that it knows.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{ChangeId, DeviceId, Members, OWNERS, Role, SpaceId, TreeId, TypeName, limits::TYPES_PER_SPACE};
 use instep_rules::Contest;
@@ -18,6 +18,8 @@ use crate::{
 };
 
 const UNCLAIMED_TYPES: usize = TYPES_PER_SPACE / OWNERS;
+/// The claim is kept for so long while payloads come. A batch that takes longer has to be offered again.
+const SHORT_UPLOAD: Duration = Duration::from_secs(1);
 
 /// The names of different owners are rivals.
 fn name(ledger: &Ledger) -> ShortName {
@@ -79,7 +81,15 @@ impl Growth {
     }
 
     /// Whether the `new` changes of a batch may be logged, as far as their types go.
-    pub fn contest(&mut self, log: &Log, ledger: &Ledger, cleared: Clearance<'_>, new: &News<'_>, now: Now) -> Contest {
+    pub fn contest(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        cleared: Clearance<'_>,
+        new: &News<'_>,
+        will_upload: impl Fn() -> bool,
+        now: Now,
+    ) -> Contest {
         let space = cleared.space();
         let more = log.count_new_types(space, types_of(new.iter().map(|(record, _)| *record)));
         if more == 0 || !cleared.has_two_sound_co_owners(ledger, now) {
@@ -98,9 +108,9 @@ impl Growth {
             None => Contest::Waits,
         };
         match contest {
-            Contest::Won => {}
+            Contest::Won if will_upload() => lease.until = lease.until.max(now + SHORT_UPLOAD),
             Contest::Waits => lease.until = now + KEPT,
-            Contest::Yields => lease.until = Now::ZERO,
+            Contest::Won | Contest::Yields => lease.until = Now::ZERO,
         }
         contest
     }

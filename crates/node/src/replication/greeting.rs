@@ -101,7 +101,7 @@ impl Replication {
         }
         self.links.begin_shipping(log, ledger, ready, PeerConn { conn, peer: lane.0 }, follow, now);
         self.pass_on_link_changes();
-        self.tell_doubts(log, ledger, ready, conn);
+        self.tell_doubts(log, ledger, ready, conn, follow);
         if let Some(runs) = ledger.backups {
             ready.send(conn, &Message::Backups(runs));
         }

@@ -13,7 +13,7 @@ use crate::{
     driver::PeerConn,
     ledger::Ledger,
     log::Log,
-    protocol::{Doubt, Message, Stake},
+    protocol::{Doubt, Follow, Message, Stake},
     ready::Ready,
 };
 
@@ -62,11 +62,14 @@ impl Doubt {
 
 impl Replication {
     /// Names those records on a stream that has just begun.
-    pub(super) fn tell_doubts(&self, log: &Log, ledger: &Ledger, ready: &mut Ready, conn: ConnId) {
+    pub(super) fn tell_doubts(&self, log: &Log, ledger: &Ledger, ready: &mut Ready, conn: ConnId, follow: &Follow) {
         // A follower that lacks a record may only be behind, so that takes a sign that its claim can have gone.
-        let has_sign = ledger.lossy || self.suspects_loss || self.doubted.has_slept;
+        let may_be_forgotten = ledger.lossy || self.suspects_loss || self.doubted.has_slept;
+        // No claim to a name goes until each owner has met a later boot of its maker.
+        let has_sign =
+            self.suspects_loss && follow.witnessed.is_some_and(|it| ledger.resolve(&it, log.end()).is_none());
         let doubts = log.unsaved_to(self.doubted.end).filter_map(|(logged, change)| Doubt::of(logged, change));
-        for some in Vec::from_iter(doubts.filter(|doubt| has_sign || doubt.stake == Stake::TakesName))
+        for some in Vec::from_iter(doubts.filter(|doubt| may_be_forgotten || doubt.stake == Stake::TakesName))
             .chunks(DOUBTS_PER_MESSAGE)
         {
             ready.send(conn, &Message::Doubts { records: some.to_vec(), has_sign });

@@ -273,6 +273,7 @@ fn neither_a_cutoff_nor_what_would_spare_its_objects_is_saved_while_an_absent_ow
                 operator.node = node;
                 assert_eq!(operator.offer(later), Verdict::Contested);
             }
+            assert_eq!(operator.offer_as(&writer(), &operator.object(photo().in_period(9000))), Verdict::Saved);
             let of_another_type = Extension::Retain { ty: "log".parse().unwrap(), rule: None, replaces: Vec::new() };
             assert_eq!(operator.offer(&of_another_type), Verdict::Saved);
 
