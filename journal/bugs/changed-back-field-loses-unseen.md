@@ -6,8 +6,8 @@
 
 **Cause.** A put writes only what differs from the puts that its device holds.
 
-**Fix.** Each put but an object's first leaves a local note of its time and heads. If the device later stores an older put of that object, it writes a *late side*: a twin of that put, with the note's time and parents, and the values that its row has lost.
-A later twin has no effect in any release, and [is a side](late-put-loses-unseen.md) wherever it has lost to an older put. A `sync` waits for that change.
+**Fix.** Each put but an object's first leaves a local note of its time and heads. If the device later stores an older put of that object, it writes a *late side*: an empty change on the note's heads, and on top of that its twin, with the note's time and the values that its row has lost.
+A later twin has no effect in any release, and this one, like a put's, [is a side](late-put-loses-unseen.md) wherever it has lost to an older put. A `sync` waits for that change.
 
 | not chosen | why |
 |---|---|
@@ -16,7 +16,10 @@ A later twin has no effect in any release, and [is a side](late-put-loses-unseen
 | waiting longer for the dial | a device can be wrong about its network at any time-out |
 | dropping the note once the device has caught up | that was built first. It misses an older put that is saved later, as of a second offline laptop |
 
+**What the first fix got wrong,** as a model testing it found. The side was a twin of the missed put. A thrifty tablet that lacked that put behind a photo gave the side an effect, and its next edit counted as having seen the put.
+Naming the put as a parent would have made the history straight, and so free of conflicts. And a clock that was ahead took a put for older although it followed the device's own. The cases are in `early_sides` and `fast_importers`.
+
 **Cost.** An importer that repeats a stale file after another has put the new one, and before it has heard of that, now causes conflicts. So do two devices that put different fields of a row without seeing each other; both fields still stay.
-An unchanged row writes about 100 bytes on the device, which stay for each object, so it can fail on a full disk. Each put that arrives costs a look-up. Only upgraded devices write or show such sides, and a clock that is behind by more than the time between the two puts hides them.
+An unchanged row writes about 100 bytes on the device, which stay for each object, so it can fail on a full disk. Each put that arrives costs a look-up. Only upgraded devices write or show such sides, and a clock that is behind by more than the time between the two puts hides them. One that is ahead by so much causes one for a row that it has put unchanged.
 
 **Tests.** `an_offline_put_of_a_field_that_has_changed_back…`, `a_row_that_is_put_again_after_an_unseen_put…` and the two after it in `names::promises`, whose random histories check late sides too; `dialling_puts/a_put_of_a_pending_order_is_lost_unseen_while_its_first_dial_hangs`.

@@ -18,6 +18,16 @@ use crate::{
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct OperationId(pub NonZeroU64);
 
+impl OperationId {
+    /// The ids of late sides have this bit as their highest.
+    const OF_A_LATE_SIDE: NonZeroU64 = NonZeroU64::new(1 << 61).unwrap();
+
+    /// The id of a [late side](Mark::is_of_late_side) with this hash.
+    pub fn of_late_side(hash: u64) -> Self {
+        Self(Self::OF_A_LATE_SIDE | hash >> 3)
+    }
+}
+
 impl fmt::Display for OperationId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:x}", self.0)
@@ -54,6 +64,11 @@ impl Mark {
     const OPERATION: u8 = 1;
     const NAME: u8 = 2;
     const PUT: u8 = 3;
+
+    /// Whether it is that of a repeat which only shows what a put has left unwritten, or of its empty original.
+    pub fn is_of_late_side(&self) -> bool {
+        matches!(self, Self::Operation(id) if id.0.ilog2() == OperationId::OF_A_LATE_SIDE.ilog2())
+    }
 
     /// Which kind of mark it is, from 1 to 63.
     pub(crate) fn form(&self) -> u8 {

@@ -66,7 +66,7 @@ pub enum Event {
         /// The objects. One may be named twice.
         objects: Vec<TreeId>,
     },
-    /// The device has written a change by itself, which shows as a conflict what one of its puts has lost to an older put.
+    /// The device has written a change by itself, to show as a conflict what one of its puts has lost to an older put.
     /// It can be read at once, so it is told ahead of all other output.
     LateSide {
         /// Its space.

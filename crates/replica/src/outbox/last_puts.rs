@@ -95,11 +95,12 @@ impl Local {
         Ok(())
     }
 
-    /// Writes a [late side](crate::Stager::late_side). As any put, it becomes its object's last.
-    pub fn write_late_side(&mut self, core: &mut Core, side: Edit, time_ms: u64) -> Result<()> {
-        let (commit, mut written) = self.write(core, vec![side], time_ms)?;
-        let Written { object, change, parents } = written.remove(0);
-        core.outputs.push_front(Output::Event(Event::LateSide { space: self.id, commit, object, change, parents }));
+    /// Writes a [late side](crate::Stager::late_side).
+    pub fn write_late_side(&mut self, core: &mut Core, side: [Edit; 2], time_ms: u64) -> Result<()> {
+        let (commit, written) = self.write(core, side.into(), time_ms)?;
+        for Written { object, change, parents } in written.into_iter().rev() {
+            core.outputs.push_front(Output::Event(Event::LateSide { space: self.id, commit, object, change, parents }));
+        }
         Ok(())
     }
 }

@@ -1,6 +1,4 @@
 //! Going through the unchecked puts, once the device has caught up, and writing a [late side](crate::Stager::late_side) for each that needs one.
-//!
-//! Its object stays unchecked, since more may have arrived meanwhile. The next review finds that nothing is missing.
 
 use std::{ops::Bound, time::Duration};
 
@@ -22,7 +20,7 @@ const SLICE_OBJECTS: usize = 64;
 const JOB_PAUSE: Duration = Duration::from_millis(5);
 
 /// An object, the note that its side was made for, and that side.
-type StagedSide = (TreeId, PutNote, Result<Edit>);
+type StagedSide = (TreeId, PutNote, Result<[Edit; 2]>);
 
 /// A review that is under way.
 #[derive(Debug)]
@@ -103,7 +101,7 @@ impl Space {
         if !missing.is_empty() {
             let (stager, space) = (core.stager.clone(), self.id());
             let stage = move |Miss { object, period, note, missed }| {
-                let side = stager.late_side((space, &period, object), note.heads.clone(), missed);
+                let side = stager.late_side((space, &period, object), (note.heads.clone(), note.time_ms), missed);
                 (object, note, side)
             };
             review.staging = Some(core.spawn("stage late sides", move || missing.into_iter().map(stage).collect()));
@@ -119,7 +117,13 @@ impl Space {
                 continue;
             }
             match side.and_then(|side| self.local.write_late_side(core, side, note.time_ms)) {
-                Ok(()) => self.syncs.reviews.written_below = self.local.outbox().next_seq(Lane::Local),
+                Ok(()) => {
+                    self.syncs.reviews.written_below = self.local.outbox().next_seq(Lane::Local);
+                    // A further put may have arrived while the side was prepared.
+                    if matches!(look_at(self.reader(core, &LongHistories::default()), object), Ok(Outcome::Done)) {
+                        self.local.note_checked(core, &[object]).ok();
+                    }
+                }
                 Err(error) if may_pass(&error) => {}
                 Err(_) => _ = self.local.note_checked(core, &[object]),
             }
@@ -150,6 +154,12 @@ fn look_at(reader: Reader<'_>, object: TreeId) -> Result<Outcome> {
         return Ok(Outcome::Done);
     }
     let read = |change: &ChangeInfo| -> Result<_> { reader.payload(object, change.id)?.into_bytes() };
-    let missed = Missed::find(object, changes_since(&Heads::default())?.items, &unseen, note.time_ms, read)?;
+    let missed = Missed::find(
+        object,
+        changes_since(&Heads::default())?.items,
+        &unseen,
+        (reader.core.config.key.id(), note.time_ms),
+        read,
+    )?;
     Ok(missed.map_or(Outcome::Done, |missed| Outcome::Missed(Miss { object, period: entry.period, note, missed })))
 }

@@ -49,6 +49,8 @@ pub struct Content {
     pub(crate) value_hash: Option<PayloadHash>,
     /// What [`Stager::key_writes`] has given it.
     pub(crate) derived: Option<Derived>,
+    /// Its change's time, if not that of the write.
+    pub(crate) time_ms: Option<u64>,
 }
 
 impl Content {
@@ -77,6 +79,7 @@ impl Content {
             guess: None,
             value_hash: None,
             derived: None,
+            time_ms: None,
         }
     }
 }

@@ -22,7 +22,7 @@ use crate::{ChangeInfo, Error, Result, Stager, Target, Written};
 pub struct Puts {
     pub(super) row: Json,
     /// Of those that are not first changes.
-    pub(super) operations: HashSet<OperationId>,
+    operations: HashSet<OperationId>,
     /// The put to wait for: of those that have an effect, the last that is unsaved, or else the last.
     last: Option<Written>,
     /// Who has made the puts that give `row`: the first puts, or else the last later one and its twins.

@@ -228,9 +228,10 @@ impl<'a> History<'a> {
     /// Reads a change. A patch that `is_void` comes as an empty one.
     pub fn step(&self, item: &Item, is_void: bool) -> Result<Step> {
         let change = &*self.change(item)?;
-        let call = match change.mark {
+        let call = match &change.mark {
             Some(Mark::Name(_)) => Call::FirstPut,
             Some(Mark::Put(_)) => Call::LaterPut,
+            Some(mark) if mark.is_of_late_side() => Call::LaterPut,
             _ => Call::Edit,
         };
         let patch = |bytes| Step::Patch { bytes, author: change.author, time_ms: change.time_ms, call };

@@ -247,7 +247,7 @@ impl Yard {
         let past = BTreeSet::from_iter(past.copied());
         let seen = View { held: past.iter().map(|id| &self.changes[id]).collect(), ..View::default() };
         let feed = seen.one_feed().unwrap_or_else(|| vec![json!(self.changes.len())]);
-        let (id, patch) = (side.id, serde_json::from_slice(&side.inline.unwrap()).unwrap());
+        let (id, patch) = (side.id, serde_json::from_slice(&side.inline.unwrap()).unwrap_or(json!({})));
         let (operation, time_ms, conflicts_before) = (side.operation, side.time_ms, Vec::new());
         self.changes
             .insert(id, Change { id, past, patch, operation, time_ms, feed, conflicts_before, is_late_side: true });
@@ -461,7 +461,7 @@ fn a_row_that_is_put_again_after_an_unseen_put_is_a_side_until_it_is_put_once_mo
     }
     yard.call_each(laptop, &Call::Put(monday));
     for view in yard.finish() {
-        assert_eq!((view.value["due"].as_str(), view.held.len(), sides(&view).as_str()), (Some("Monday"), 5, ""));
+        assert_eq!((view.value["due"].as_str(), view.held.len(), sides(&view).as_str()), (Some("Monday"), 6, ""));
     }
 }
 
@@ -477,6 +477,24 @@ fn so_it_is_for_each_older_put_that_is_saved_only_later() {
     for view in names().map(|name| yard.view(office, &name)) {
         assert_eq!(sides(&view), r#"/due "Monday" "Tuesday"/state "open" "closed""#);
     }
+}
+
+#[test]
+fn a_put_that_follows_the_devices_own_is_newer_whatever_its_clock_says() {
+    let mut yard = yard_with(json!({"due": "Monday", "state": "open"}));
+    let [office, laptop, _] = yard.tablets;
+    yard.world.set_wall_clock(laptop, yard.world.true_time_ms() + 30_000);
+    yard.call_each(laptop, &Call::Put(json!({"due": "Tuesday", "state": "open"})));
+    yard.sync(&[laptop, office]);
+    for name in names() {
+        yard.world.put_named(office, "order", &name, r#"{"due": "Tuesday", "state": "closed"}"#).unwrap();
+    }
+    for tablet in [office, laptop] {
+        yard.world.reconnect(tablet);
+        yard.world.sync(tablet);
+    }
+    let read = |name: String| yard.world.replica(laptop).object(laptop.space, yard.object(&name)).unwrap();
+    assert!(names().map(read).all(|object| object.value["state"] == "closed" && object.conflicts.is_empty()));
 }
 
 #[test]
