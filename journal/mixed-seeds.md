@@ -1,0 +1,51 @@
+# Seeds that mix all features, and narrower excuses
+
+## The problem
+
+Every bug of 0.9.0 had passed the simulator. An audit gave two reasons. Retention, erasure, names and restores were played one after another, from rest to rest. And one fault could switch checks off for the rest of a seed: after a restore of the cluster, fifteen of them.
+
+## What was built
+
+Mixing those features into the main family would have changed every seed, and the stories at its end each need a world at rest. So `--mixed` is a family of its own, with one loop and one further fault: a record that only a crashed owner has logged.
+
+| excuse | before | now |
+|---|---|---|
+| a restore | nothing is checked afterwards | only changes from before it are excused, and unsaved ones that go with those |
+| old nodes beside a rebuilt cluster | the same | changes are excused until those nodes have left |
+| a flipped byte on a node | it counts as a copy for ever | two owners must really have each change at rest, and the excuse ends once `verify` passes |
+| a flipped byte on a device | any write may vanish | none may, for one flip outside a large payload on a sound disk |
+| a restored device | it owes nothing | it owes the unsaved writes of its copy |
+| a grant by type, or a revocation | any later refusal is deserved | no node may refuse what the last grant allows |
+| a former owner with erased data | its own count excuses it | only after a restore |
+| a cache file | any of them counts as a copy, and a swapped one may have anything | none counts, and only the swapped bytes are excused |
+
+Not narrowed: a power cut still forgets all that a device had shown but for its syncs, where the promise is one second. One thin link still lengthens the 60 s for all replicas. A damaged device is still excused from going backwards, and nothing checks that it reports a lost write.
+The mixed seeds change roles only by type, give names no retention, and erase nothing that has a cutoff already.
+
+## What it found
+
+The first 800 mixed seeds failed 20 times.
+
+| seeds | cause |
+|---|---|
+| 9 | **The product:** a refused write stayed on a tablet whose object was erased, and expired before the tablet had asked |
+| 2 | **The product:** a nearly full node took an erasure ahead of a revocation, and passed it to the revoked tablet |
+| 3 | **The product:** new create-only names waited 120 s after a restore, against the promise of 60 |
+| 6 | Old nodes answered beside a rebuilt cluster, which is a known issue. Our first excuse was narrower than the guarantee |
+
+One of each cause was traced, and the others were matched by their symptoms.
+
+Wrong guesses on the way:
+
+- 28 of the first 100 said that a backup lacked a change. The check knew only an object's first deletion, and these objects were both erased and expired.
+- An operator offered a purge for ever, since its object had expired meanwhile and the answer was `Gone`.
+- A former owner kept erased data in one plain seed. Asking the owners is the driver's job, and the simulator had never done it. The old excuse had hidden that.
+- A deleted space seemed to keep an object. The seed had come to rest before the operator had repeated the deletion after a restore.
+
+Within the hour the plain seeds also caught a regression of a fix for lost cutoffs, in 4 of 400: ordinary writes waited beside a faulty owner.
+
+## Planted bugs
+
+Ten bugs named `causes:` were added, and each is caught by its test. Existing ones already stood for a backup that prunes on an inference, and for a reserve that the freeing step cannot use.
+The simulator cannot reach three kinds: the journal's replay, a command's clock, and SQL that reads at several moments. Their tests are in `crates/cli` and `crates/sql`.
+Two versions of one bug were missed. They each took out one of two costs by which a table's runs are chosen, and the other cost still chose rightly. The greedy choice of 0.9.0 is caught.
