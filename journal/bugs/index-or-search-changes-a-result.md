@@ -10,7 +10,7 @@
 
 `unicode61` removes only the accents of Latin letters, so "ΑΘΗΝΑ" missed "Αθήνα". Folding the stored text would not do: the query's words have to be folded too, and `highlight` has to give the text as it was written.
 So a tokenizer of our own wraps it, which takes `unsafe`. It does not strip every combining mark, since the vowel signs of Hindi and the voicing marks of Japanese tell words apart.
-The first version only spared those marks from being stripped, and its test had no Hindi. `unicode61` still ended a word at each, so that "दिन" and "दान" were the same two words. A model testing SQL noticed. They are now part of a word. Thai is left as it is: it has no spaces, so whole words would be whole sentences.
+The first version only spared those marks from being stripped, and its test had no Hindi. `unicode61` still ended a word at each, so that "दिन" and "दान" were the same two words. A model testing SQL noticed. They are now part of a word. Thai and Lao have no spaces, so whole words would be whole sentences. Each of their marks is a word of its own instead, which tells "กิน" from "กัน".
 
 A model testing the clients then found that `12.50` and a SIM's 20 digits were not found as written, since SQLite makes floats of them. Its `->` keeps a number's text, but using that for each element of a list would take quadratic time. So a function of our own collects the texts and numbers. Words now go through upper case, so that "STRASSE" finds "Straße".
 

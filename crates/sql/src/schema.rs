@@ -11,7 +11,7 @@ use crate::{
 /// The most indexes of a table, and the most fields of an index or a search.
 const MOST: usize = 16;
 /// It changes with these statements, so that the tables of another release are made afresh.
-pub(crate) const VERSION: u32 = 4;
+pub(crate) const VERSION: u32 = 5;
 
 pub(crate) fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))

@@ -560,7 +560,7 @@ fn a_search_ignores_the_accents_of_every_script_and_keeps_other_marks() {
         ("Zu\u{308}rich", "zürich"),
         ("ト\u{3099}ア", "ドア"),
     ];
-    let other = [("がき", "かき"), ("мост", "моста"), ("दिन", "दान"), ("கால்", "கல்")];
+    let other = [("がき", "かき"), ("мост", "моста"), ("दिन", "दान"), ("கால்", "கல்"), ("กิน", "กัน")];
     for (title, _) in same.iter().chain(&other) {
         tablet.space.create("order", order(title)).unwrap();
     }

@@ -12,9 +12,19 @@ const MARKS: [RangeInclusive<char>; 4] =
 /// The scripts of India and Sri Lanka, and the voicing marks of Japanese.
 const SPELLING: [RangeInclusive<char>; 2] = ['\u{900}'..='\u{dff}', '\u{3099}'..='\u{309a}'];
 
-/// The marks that do not end a word, whether a search ignores them or not.
+/// Thai and Lao. They have no spaces, so each of their marks is a word of its own, and a search is for a run of such words.
+const UNSPACED: RangeInclusive<char> = '\u{e00}'..='\u{eff}';
+
+/// The parts of what `unicode61` takes for one word, each with its offset.
+pub(super) fn words_in(word: &str) -> impl Iterator<Item = (usize, &str)> {
+    let marks = word.match_indices(|it| UNSPACED.contains(&it) && is_combining_mark(it));
+    let ends = marks.flat_map(|(at, mark)| [at, at + mark.len()]).chain([word.len()]);
+    ends.scan(0, |start, end| Some((*start, &word[std::mem::replace(start, end)..end])))
+}
+
+/// The marks at which `unicode61` must not end a word, whether a search ignores them or not.
 pub(super) fn inside_words() -> impl Iterator<Item = char> {
-    MARKS.into_iter().chain(SPELLING).flatten().filter(|mark| is_combining_mark(*mark))
+    MARKS.into_iter().chain(SPELLING).chain([UNSPACED]).flatten().filter(|mark| is_combining_mark(*mark))
 }
 
 fn is_accent(character: char) -> bool {

@@ -92,10 +92,20 @@ unsafe extern "C" fn pass_on(
     // SAFETY: the receiver is that of `tokenize`, and the word has `len` bytes. FTS5 copies the word that it is given.
     unsafe {
         let Receiver { context, take } = *receiver.cast();
-        let word = accents::removed_from(&String::from_utf8_lossy(slice::from_raw_parts(word.cast(), len as usize)));
-        if word.is_empty() {
-            return ffi::SQLITE_OK;
+        let whole = String::from_utf8_lossy(slice::from_raw_parts(word.cast(), len as usize));
+        // Lower case can have another length, and the parts' places are then not known.
+        let has_places = whole.len() as c_int == end - start;
+        for (at, part) in accents::words_in(&whole) {
+            let word = accents::removed_from(part);
+            let [from, to] =
+                if has_places { [at, at + part.len()].map(|it| start + it as c_int) } else { [start, end] };
+            if !word.is_empty() {
+                let code = take(context, flags, word.as_ptr().cast(), word.len() as c_int, from, to);
+                if code != ffi::SQLITE_OK {
+                    return code;
+                }
+            }
         }
-        take(context, flags, word.as_ptr().cast(), word.len() as c_int, start, end)
+        ffi::SQLITE_OK
     }
 }
