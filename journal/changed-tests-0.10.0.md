@@ -34,3 +34,8 @@ A fault test is replaced only by one as strict. Models that had written none of 
 | `old_content::Night` | counts walks from the end of its set-up | as strict |
 | `_rebuild_and_restore`, `a_type_that_fails…`, `deleted_data_leaves_the_backup…`, `a_sync_whose_client_has_left…` | follow the fixes in their set-up or probe | not reviewed |
 | `a_restore_beside_one_node_of_0_9_0…` | expires once with all owners, before the expiry without one | not reviewed |
+| `stranded_edits`, `former_admins`, `work_under_grants…`, `a_revocation_behind…`, `a_tablet_shows_the_objects_of_a_lost_cutoff…` | get their cutoff refused by an edit, since a restart no longer does that | as strict, by reading. The cases do not demand that the cutoff was refused |
+| `_add_types_together` | passes the limit beside an absent owner, the only way left | sound, with a little less load |
+| `a_restore_that_has_stopped…`, `a_tablet_whose_flush_hangs…`, `a_retry_renews…`, `such_a_photo…` | a real interruption; a power cut; keys; the nodes' time | as strict or stricter, by reading |
+| `names::promises` | knows the changes that a device writes by itself | accepted: they excuse no loss |
+| `a_finished_import_leaves_named_objects…` | did not demand that its interruption came in time | **weaker,** and undone |

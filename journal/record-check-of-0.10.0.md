@@ -30,3 +30,15 @@ The random load found only one of those. Reading a change and aiming at it found
 
 The second group of fixes went the same way. Six testers found over twenty bugs in them, several of which lost data. Four came from one fix, which refused every lost cutoff, and that was undone.
 Four more runs of the load at 832400b3, with 131,520 requests and 397 faults, lost no confirmed write. One showed a head beside its own ancestor, which no tester had seen. By the record, a kept on-demand write had been offered again. That is mended, with no test.
+
+## Later runs
+
+| commit | runs | requests | faults | result |
+|---|---|---|---|---|
+| b6f90f97 | 6 | 200,003 | 526, and 16 restores | no rule broken |
+| 82812179, one at b05c10ca | 9 | 348,660 | 753, and 8 disasters | one flag, which was the checker's: a cursor expired for damage that the device had found only later |
+
+The second row was run by a model that had written none of the code. With a load and checker of its own, it also checked about 200,000 saved changes: absences of 2 to 20 minutes under faults, all relays failing, and logs of 1.2 GB. All held.
+Saves took at most 0.39 s while a zone died, and 0.32 s beside a wiped owner. So the 4.2 s of the large run did not show on one machine.
+
+Not checked by those: B6 to B8, B10; S10, S11, S13, S17, S19; D5, D18, D21 to D30, D34, D36, D37, D42, D43; W6, W14, W15, W18; Q4, Q6, Q9, Q10; R1, R3, R5, R6, R10, R12 to R14; all of I and U; M, but as faults; most of F, E, K and O. Limits on memory were tried only at a node's start, and mostly did not bite.

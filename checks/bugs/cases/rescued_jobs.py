@@ -6,7 +6,7 @@ import subprocess
 from cases.exports import _export, _import, _live
 from catalogue import Seen, case
 from rig import Rig
-from waits import until
+from waits import need, until
 
 
 @case(10)
@@ -24,6 +24,7 @@ def a_finished_import_leaves_named_objects_with_dead_ids(rig: Rig) -> Seen:
             until(lambda: office.held("job") > 20, "some jobs are in", pause=0.002)
             first.send_signal(signal.SIGINT)
     early = len(_live(office, "job"))
+    need(early < 1000, "the first run was interrupted")
     _import(rig, office, "all")
     held = {it["id"] for it in _live(office, "photo")}
     dead = sum(it["json"]["photo"] not in held for it in _live(office, "job"))

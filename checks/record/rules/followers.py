@@ -68,6 +68,9 @@ class _App:
         log, since = self._facts.log, self._last_page["t0"]
         crashes = [it for it in log.of("fault") if entry["d"] in it["who"] and it["what"] in CRASHES]
         has_cause = any(overlaps(it, since, entry["t1"]) for it in crashes)
+        # Damage is found at any later time.
+        harms = [it for it in log.of("fault") if entry["d"] in it["who"] and it["what"] == "device rot"]
+        has_cause = has_cause or any(overlaps(it, log.zero, entry["t1"]) for it in harms)
         has_cause = has_cause or not self._facts.in_one_era(self._last_page, entry)
         self._rule("D39 a cursor expires only for a cause", has_cause, entry, since - log.zero)
 
