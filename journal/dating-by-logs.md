@@ -21,6 +21,7 @@ So a log that ends within those lengths has nothing from after the deletion, wha
 | have `open` show the deletion, and repeat it at the second try | scripts try twice |
 
 **What a tester found.** Empty logs cleared a space that a restore had filled since. If the journal was copied in after that restore, `open` deleted a rescued space. `restores.json` now has the entries that each space's sources were found to be older than.
+A space that `space revoke` had made again ahead of its restore counted as open since the rebuild, and so lost its cutoffs. Empty logs now clear that too.
 
 **Cost.** A deletion asks its three owners once more, and its entry grows by about 30 bytes for each boot.
 An entry of 0.9.0 has no lengths, and neither has one that was made beside nodes of 0.9.0 or an absent owner. After folders are put back, the operator then runs `space delete` or `cluster expire`. So it is if the space has moved since.

@@ -22,5 +22,6 @@ Fetching the deletions themselves would also work beside a dead owner, but takes
 Dropping on any two would give up a third copy for nothing. So that is now the cost of an erasure or an expiry alone: until the absent owner is back, the space has two current copies and no old one.
 
 **Left.** The copy stays while two owners are away or lack a payload, or the space has lost one for good. Quarantined logs and removed nodes keep theirs on purpose, since they may have the only copy of other changes.
+A removed node is sent nothing more, and may be switched off, so no erasure can reach it. Taking records out of a quarantined log would mean rewriting a file that is known to be damaged, whose parity may yet mend it. That was not tried.
 
 **Test.** `a_former_owner_that_was_away_keeps_and_counts_its_copy…`, two in `recovery::moved_spaces`, and the cases `suspected/a_former_owner_keeps_…` and `last_copies/…`.

@@ -10,5 +10,4 @@
 
 **Test.** `a_node_that_loses_its_ledger_beside_a_returning_one_closes_nothing` in `crates/node`.
 
-**What is left.** A folder of 0.7.0 that is moved at the upgrade is a copy, and its ledger has no record of openings. A co-owner that lacks one of its spaces cannot tell that it is only behind until it has read the third owner. By then it has answered the moved node, whose loss ends with that answer.
-Leaving the judgement to owners that are current fails at an upgrade, when none is. `a_folder_that_is_moved_at_the_upgrade_closes_nothing` is expected to fail.
+**What is left.** A folder of 0.7.0 that is [moved at the upgrade](late-backup-of-0-7-0-comes-back-open.md) has no record of openings in its index either. The one fix that was built for it let a revoked device in.

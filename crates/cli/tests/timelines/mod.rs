@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use instep_model::{Change, Heads, Kind, Payload, Root, SpaceId};
-use instep_net::{Client, clock_ms, read_cluster, read_key};
+use instep_net::{Client, clock_ms, generate_key, read_cluster, read_key};
 use instep_server::testing::block_on;
 use instep_wire::Record;
 use serde_json::{Value, json};
@@ -76,6 +76,9 @@ fn a_fast_clock_does_not_keep_a_deletion_from_an_older_folder() {
         nodes.clear();
 
         let _nodes = rebuild(&shell, &addresses(&shell), &start);
+        // That makes the space again, ahead of the restore.
+        once_recovered(&shell, "c");
+        shell.run(&format!("space revoke north {} {ACCESS}", generate_key().id()));
         shell.run("cluster restore c early/d0 --yes");
         assert_eq!(objects(&shell), 0, "{deletion}");
     }

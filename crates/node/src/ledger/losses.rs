@@ -83,6 +83,11 @@ impl Closure {
         self.marks().any(|other| other == mark)
     }
 
+    /// The restores that have begun.
+    pub fn restores(&self) -> impl Iterator<Item = u64> {
+        self.marks().map(|mark| mark.restore)
+    }
+
     /// The restores that have begun, and have not ended.
     pub fn unfinished_restores(&self) -> BTreeSet<u64> {
         let unfinished = self.marks().filter(|mark| !self.has_mark(RestoreMark { is_end: true, ..*mark }));

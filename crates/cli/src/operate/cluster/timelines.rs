@@ -9,7 +9,6 @@ use instep_backup::{Entry, Journal, Version};
 use instep_model::{Deletion, SpaceId};
 use instep_net::{Client, ClusterFolder};
 use instep_node::{AdminReply, AdminRequest};
-use instep_wire::Position;
 
 use super::restore::label;
 use super::unfinished;
@@ -40,14 +39,6 @@ impl Versions {
     }
 }
 
-/// Nothing tells when a closed space's changes were made. They have come from the owners' logs, which had these `ends` when it
-/// closed, and from restores, which have `judged` their sources against the entries of that time.
-fn is_later(entry: &Entry, ends: &[Option<Position>], judged: Option<&BTreeSet<u64>>) -> bool {
-    let has_own_changes = ends.iter().any(Option::is_some);
-    ends.iter().flatten().all(|end| entry.follows(end))
-        && judged.map_or(has_own_changes, |judged| judged.contains(&entry.time_ms))
-}
-
 fn describe(deletion: &Deletion) -> String {
     match deletion {
         Deletion::Cutoff { ty, .. } => format!("an expiry of type {ty:?}"),
@@ -66,7 +57,7 @@ impl Timelines {
         present: &BTreeMap<SpaceId, Membership>,
     ) -> Result<Self> {
         let (alive_ms, map) = (unfinished::alive_ms(folder, survey)?, survey.require_newest()?);
-        let (judged, mut ends) = (unfinished::judged(folder)?, BTreeMap::new());
+        let (follows_restores, mut ends) = (unfinished::follows_restores(folder, survey)?, BTreeMap::new());
         for (node, reply) in ask_each(client, survey.answering(), &AdminRequest::LogHistory).await {
             if let Ok(AdminReply::LogHistory(history)) = reply {
                 ends.insert(node.index, history.end_before_loss);
@@ -77,9 +68,12 @@ impl Timelines {
             let mut cluster = Version { members: members.clone(), ..Version::new("the cluster", space, map.admin) };
             let mut later = Vec::from_iter(journal.entries_of(space));
             if members.name().is_some() {
-                cluster.alive_ms = alive_ms(space);
                 let told: Option<Vec<_>> = map.owners(&space).iter().map(|owner| ends.get(owner).copied()).collect();
-                later.retain(|entry| told.as_ref().is_some_and(|ends| is_later(entry, ends, judged.get(&space))));
+                cluster.alive_ms = alive_ms(space, told.as_ref().is_some_and(|it| it.iter().all(Option::is_none)));
+                // Nothing tells when its changes were made. They have come from the owners' logs, and from restores.
+                let follows_logs =
+                    |entry: &Entry| told.as_ref().is_some_and(|it| it.iter().flatten().all(|end| entry.follows(end)));
+                later.retain(|entry| follows_logs(entry) && follows_restores(entry));
             }
             let later_entries = later.iter().map(|entry| entry.time_ms).collect();
             let mut sources = sources.get(&space).cloned().unwrap_or_default();

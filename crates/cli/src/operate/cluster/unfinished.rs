@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
-use instep_backup::Version;
+use instep_backup::{Entry, Version};
 use instep_disk::durable;
 use instep_model::{NodeInfo, OWNERS, SpaceId};
 use instep_net::{Client, ClusterFolder, fresh_random};
@@ -35,7 +35,7 @@ pub struct Undertaking {
     pub left_out: BTreeMap<SpaceId, String>,
     /// What [`alive_ms`] is to say of the chosen ones.
     pub alive_ms: BTreeMap<SpaceId, u64>,
-    /// And what [`judged`] is.
+    /// For each of those, the times of the entries that all of it is known to be older than.
     pub judged: BTreeMap<SpaceId, BTreeSet<u64>>,
 }
 
@@ -59,7 +59,7 @@ struct SpaceProgress {
     /// The cluster's era, and what [`alive_ms`] says during that.
     #[serde(default)]
     alive_ms: Option<(u64, u64)>,
-    /// See [`judged`].
+    /// See [`Undertaking::judged`].
     #[serde(default)]
     judged: Option<BTreeSet<u64>>,
 }
@@ -119,6 +119,10 @@ impl Undertaking {
 }
 
 impl Progress {
+    fn knows_all_restores(&self, survey: &Survey) -> bool {
+        survey.closure().restores().all(|restore| self.marked.contains(&restore))
+    }
+
     /// A space that was left out counts only if it has lost data. One that has been deleted needs no restore.
     fn left(&self, survey: &Survey) -> Vec<String> {
         let closure = survey.closure();
@@ -165,23 +169,30 @@ pub fn await_a_restore(folder: &ClusterFolder) -> Result<()> {
     written.with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Gives the [`alive_ms`](instep_backup::Version::alive_ms) of a space that the cluster has.
-pub fn alive_ms(folder: &ClusterFolder, survey: &Survey) -> Result<impl Fn(SpaceId) -> u64> {
+/// Gives the [`alive_ms`](instep_backup::Version::alive_ms) of a space that the cluster has, given whether all its owners began empty.
+pub fn alive_ms(folder: &ClusterFolder, survey: &Survey) -> Result<impl Fn(SpaceId, bool) -> u64> {
     let progress = notes::read::<Progress>(&folder.0.join(PROGRESS))?;
     let (closure, era) = (survey.closure(), survey.require_newest()?.era());
     // Folders that were put back may be of any time since the last opening. If no node has lost data, the space has all of it.
     let unnoted_ms = if closure.nodes().is_empty() { u64::MAX } else { era * 1000 };
-    Ok(move |space| match progress.spaces.get(&space).and_then(|space| space.alive_ms) {
+    let knows_all = progress.knows_all_restores(survey);
+    Ok(move |space, began_empty| match progress.spaces.get(&space).and_then(|space| space.alive_ms) {
         _ if !closure.closes(&space) => u64::MAX,
         Some((noted_in, alive_ms)) if noted_in == era => alive_ms,
+        // The operator has made it again, to revoke a device.
+        None if began_empty && knows_all => 0,
         _ => unnoted_ms,
     })
 }
 
-/// For each space that has been restored, the times of the journal's entries that all of it is known to be older than.
-pub fn judged(folder: &ClusterFolder) -> Result<BTreeMap<SpaceId, BTreeSet<u64>>> {
-    let spaces = notes::read::<Progress>(&folder.0.join(PROGRESS))?.spaces.into_iter();
-    Ok(spaces.filter_map(|(id, space)| Some((id, space.judged?))).collect())
+/// Gives whether an entry is known to be later than all that has been restored into its space.
+pub fn follows_restores(folder: &ClusterFolder, survey: &Survey) -> Result<impl Fn(&Entry) -> bool> {
+    let progress = notes::read::<Progress>(&folder.0.join(PROGRESS))?;
+    let knows_all = progress.knows_all_restores(survey);
+    Ok(move |entry: &Entry| {
+        let judged = progress.spaces.get(&entry.space).and_then(|space| space.judged.as_ref());
+        knows_all && judged.is_none_or(|judged| judged.contains(&entry.time_ms))
+    })
 }
 
 /// What is left to restore, in words.
