@@ -17,7 +17,8 @@ A later twin has no effect in any release, and this one, like a put's, [is a sid
 | dropping the note once the device has caught up | that was built first. It misses an older put that is saved later, as of a second offline laptop |
 
 **What the first fix got wrong,** as a model testing it found. The side was a twin of the missed put. A thrifty tablet that lacked that put behind a photo gave the side an effect, and its next edit counted as having seen the put.
-Naming the put as a parent would have made the history straight, and so free of conflicts. And a clock that was ahead took a put for older although it followed the device's own. The cases are in `early_sides` and `fast_importers`.
+Naming the put as a parent would have made the history straight, and so free of conflicts. And a clock that was ahead took a put for older although it followed the device's own. A batch that failed kept the notes of its unchanged rows, which now go in its own commit. And the row was worked out in the order of the whole history, in which an unseen original moves its twin.
+The cases are in `early_sides`, `fast_importers`, `failed_puts` and `reordered_puts`.
 
 **Cost.** An importer that repeats a stale file after another has put the new one, and before it has heard of that, now causes conflicts. So do two devices that put different fields of a row without seeing each other; both fields still stay.
 An unchanged row writes about 100 bytes on the device, which stay for each object, so it can fail on a full disk. Each put that arrives costs a look-up. Only upgraded devices write or show such sides, and a clock that is behind by more than the time between the two puts hides them. One that is ahead by so much causes one for a row that it has put unchanged.

@@ -1,6 +1,6 @@
 # One damaged inode kept a device from opening
 
-**Partly open.** Found by a model testing durability, which flipped a bit in the ext4 inode of the outbox's second copy.
+Found by a model testing durability, which flipped a bit in the ext4 inode of the outbox's second copy.
 
 **Symptom.** The device did not open, so its unsaved write was never offered, although that had three sound copies.
 
@@ -12,9 +12,11 @@ Writing the file anew was the first idea, but ext4 refuses to remove or replace 
 **Undone.** The commit log's spare was passed over too. A model testing this fix failed one call to open it: wiping then skipped a sound file, and an erased object stayed there.
 The outbox has no such trouble, since its files are deleted whole.
 
-**Left.** A damaged inode of most other files still keeps the device from opening, with an error that names the file, until `fsck` has run. Nothing is lost.
-Giving each such file a second name would cover all. But a repair can bring the first back, out of date, and every reader of a folder would have to choose rightly between the two.
+**Second fix.** Any other file of the index or the content gets a second name, `NAME.again`, which is made durable first. The store finds the file missing, and mends that as usual. The second name counts for as long as it exists, and an opening that can remove the original gives the name back. So a repair brings back nothing out of date, and nothing that wiping has missed.
+A file of the commit log or the metadata is given up only if its twin opens, and is whole or reaches as far as all confirmed writes.
 
-**Cost.** Opening opens each file of the outbox once.
+**Left.** The device does not open if both twins are damaged, or the only copy of a confirmed write, or a folder. `fsck` may still bring those back, and giving them up would lose writes.
 
-**Test.** `a_device_goes_on_without_a_copy_whose_inode_is_damaged` in `crates/store`, and the case `one_damaged_inode_of_a_spare…`. `a_device_opens_without_a_commit_log_whose_inode_is_damaged` is expected to fail.
+**Cost.** Opening opens each file of the store once.
+
+**Tests.** `a_device_goes_on_without_…` (two) and the one after them in `crates/store`, and the four cases `durability/…damaged_inode…`.

@@ -1,6 +1,6 @@
 # A device does not open while its fsyncs hang
 
-**Open.** Found by a model testing the fixes to replication and saving.
+Found by a model testing the fixes to replication and saving.
 
 **How it shows.** A running device whose fsyncs hang goes on reading, and offers its outbox, as the guarantees say. If it is restarted meanwhile, the opening hangs.
 So it offers nothing, and its status does not answer, until the disk does. Nothing is lost.
@@ -15,10 +15,13 @@ So it offers nothing, and its status does not answer, until the disk does. Nothi
 | the end of the commit log, after a crash | those writes could not be offered yet |
 | the whole folder, in `Device::open`, and the payloads' folders | [files that were put back](power-cut-empties-a-restored-folder.md) could be emptied under a confirmed write |
 
-**What stands in the way.** The two for the commit log could become the first job after opening, but the others would still hang. Those guard what opening deletes and mends, in the tables, the log and the content.
-All of that would have to wait for a job, and every write with it. A mistake there loses unsaved writes in a power cut, while this bug only delays them. So it was read through, and not built.
+**Fix.** Each of those only has to come before the device removes a file of its store, or calls anything durable. So `Device::open` waits 5 s for an fsync, and then goes on. `ImpatientDisk` owes the fsyncs of folders from then on, and makes them before any later fsync, removal or rename.
+A file's fsync counts as failed, which the store can bear anyway. The device then reads, answers and offers what was durable before, as one does whose disk hangs while it runs.
 
-A device whose fsyncs hang cannot stop cleanly, so passing the test would not be enough. After a kill the end of its log is not durable, and opening takes pins and leavings for durable.
-It also frees stranded payloads and narrowed content only if that end is. Each of those would need a second step after the first fsync.
+**Wrong guess.** That every step of opening which deletes or mends would have to become a job. Keeping the order at the disk needs none of them changed.
 
-**Test.** `outcomes::a_device_that_was_stopped_cleanly_opens_without_an_fsync` in `crates/replica` is expected to fail.
+**Left.** An opening that cannot do without the disk is made again, and waits. That is the first, an upgrade, one that has to clear away files after a crash, and one that mends the key or drops tables.
+
+**Cost.** Each fsync of an opening takes a thread.
+
+**Tests.** `device_disk/a_device_that_is_restarted_while_its_fsyncs_hang_offers_nothing`, and `nothing_is_removed_or_called_durable_before…` in `crates/disk`. They replace a test that asked the replica to open with no fsync at all.

@@ -3,7 +3,9 @@
 import contextlib
 import os
 import random
+import re
 import shutil
+import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -410,3 +412,36 @@ def _room_after_saving(rig: Rig, name: str) -> Seen:
 @case(90, needs_room=True)
 def saved_outbox_keeps_its_room(rig: Rig) -> Seen:
     return _first_to_show(rig, _room_after_saving)
+
+
+@case(40)
+def a_device_that_is_restarted_while_its_fsyncs_hang_offers_nothing(rig: Rig) -> Seen:
+    """It has an order and 20 photos to save, and is killed. In the control each fsync takes 1 ms."""
+    rig.start()
+    office, tablet = rig.device("office"), rig.device("tablet")
+    rig.offline(tablet)
+    written = [
+        tablet.create("order", {"title": "axle"}),
+        *(tablet.create("photo", os.urandom(50_000)) for _ in range(20)),
+    ]
+    tablet.kill()
+    rig.online(tablet)
+    calls, delay = "fsync,fdatasync,syncfs", "1ms" if rig.is_control else "120s"
+    tablet.prefix = [*tablet.prefix, "strace", "-Dfqq", "-o/dev/null", f"-etrace={calls}"]
+    tablet.prefix += [f"-einject={calls}:delay_enter={delay}"]
+    tablet.spawn("device", "run", tablet.data, "--http", f"127.0.0.1:{tablet.http_port}")
+    try:
+        took = waited(lambda: all(office.has(it["id"]) for it in written), 30)
+        if took == NEVER:
+            return True, "its writes were not saved in 30 s"
+        write = aside(tablet.create, "order", {})
+        value = tablet.get(written[0]["id"])["value"]
+        is_early = not rig.is_control and waited(lambda: has_answered(write), 2) != NEVER
+    finally:
+        tracer = re.findall(r"TracerPid:\s*(\d+)", Path(f"/proc/{tablet.pid}/status").read_text())[0]
+        need(tracer != "0", "strace has attached")
+        os.kill(int(tracer), signal.SIGKILL)
+    is_confirmed = waited(lambda: has_answered(write), 20) != NEVER
+    seen = f"its writes were saved {after(took)}, and it reads {value}"
+    seen += f"; a new one is confirmed while the disk hangs: {is_early}, and afterwards: {is_confirmed}"
+    return value != {"title": "axle"} or is_early or not is_confirmed, seen

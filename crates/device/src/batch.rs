@@ -58,6 +58,8 @@ pub(crate) struct Closed {
     moments: Arc<Moments>,
     rest: Edits,
     written: Vec<Option<Written>>,
+    /// If it is of puts, those that write nothing.
+    pub(crate) same_puts: Option<Vec<(TreeId, Heads)>>,
 }
 
 /// Signed as far as that is possible without the replica.
@@ -125,7 +127,17 @@ impl<'a> Batch<'a> {
         driver.wait_for_disk()?;
         let held = held_heads(driver, space, &rest.edits)?;
         sign_edits(&driver.stager, &mut rest.edits, held, time_ms);
-        Ok(Closed { space, time_ms, key, long, long_changes, moments: driver.moments.clone(), rest, written })
+        Ok(Closed {
+            space,
+            time_ms,
+            key,
+            long,
+            long_changes,
+            moments: driver.moments.clone(),
+            rest,
+            written,
+            same_puts: None,
+        })
     }
 
     /// Moves the waiting writes that start objects to the long write.
@@ -167,15 +179,18 @@ impl Closed {
         now: Now,
         if_repeated: fn(Written) -> Vec<Written>,
     ) -> Result<(Commit, Vec<Written>)> {
-        let (commit, changes) = match (&self.key, self.long) {
-            (Some(key), long) => {
+        let (commit, changes) = match (&self.key, self.long, self.same_puts) {
+            (Some(key), long, _) => {
                 match replica.write_keyed(self.space, key, (long, self.rest.edits), self.time_ms, now)? {
                     (commit, Keyed::New(changes)) => (commit, changes),
                     (commit, Keyed::Repeated(original)) => return Ok((commit, if_repeated((&original).into()))),
                 }
             }
-            (None, Some(long)) => replica.finish_write(long, self.rest.edits, self.time_ms, now)?,
-            (None, None) => replica.write(self.space, self.rest.edits, self.time_ms, now)?,
+            (None, long, Some(same)) => {
+                replica.write_puts(self.space, same, (long, self.rest.edits), self.time_ms, now)?
+            }
+            (None, Some(long), None) => replica.finish_write(long, self.rest.edits, self.time_ms, now)?,
+            (None, None, None) => replica.write(self.space, self.rest.edits, self.time_ms, now)?,
         };
         self.moments.note_written(
             self.long_changes.into_iter().chain(changes.iter().map(|written| (written.object, written.change))),

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use instep_disk::Disk;
+use instep_disk::{Disk, ImpatientDisk};
 use instep_model::{ClusterMap, DeviceId, SecretKey, Selection, SpaceId};
 use instep_net::{Dialer, Endpoint, TcpDialer};
 use instep_replica::{Config, Now, Pace, Replica};
@@ -19,6 +19,8 @@ use crate::{
     folder,
 };
 
+/// An opening goes on without an fsync that takes this long.
+const OPENING_PATIENCE: Duration = Duration::from_secs(5);
 /// At 1% loss and 60 ms, each carries about 2.5 Mbit/s.
 const UPLOAD_LANES: usize = 6;
 
@@ -92,15 +94,19 @@ impl Device {
             // What a reader writes stays in its memory.
             config.reserve_bytes = if options.read_only { 0 } else { config.reserve_bytes };
             config.waiting = Some(Arc::clone(&waiting));
-            let replica = Replica::open(disk.clone(), config, instep_net::fresh_random(), Now::ZERO)?;
+            let disk = ImpatientDisk::new(disk, OPENING_PATIENCE, "store");
+            let open = || Replica::open(Arc::new(disk.clone()), config.clone(), instep_net::fresh_random(), Now::ZERO);
+            // Some openings cannot do without the disk, such as the first.
+            let replica = open().or_else(|error| if disk.end_start() { open() } else { Err(error) })?;
             Ok((endpoint, cluster_file, replica, disk))
         })?;
         let (endpoint, cluster_file, replica, disk) = opened;
         (!options.read_only).then(|| key.mend());
-        let unsynced = Arc::new(Mutex::new(Some(disk)));
+        let unsynced = Arc::new(Mutex::new(Some(Arc::new(disk.clone()) as Arc<dyn Disk>)));
         if !options.puts_off_sync {
             folder::sync_once(&unsynced)?;
         }
+        disk.end_start();
         let (id, admin) = (replica.id(), replica.map().admin);
         let derivations = Arc::new(Derivations::new(dir.as_ref())?);
         if !options.read_only {

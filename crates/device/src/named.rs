@@ -10,17 +10,12 @@ use std::{
 use instep_model::{Name, Right, Root, TreeId, TypeName};
 use instep_replica::{Pace, Put, Puts, Staged};
 
-use crate::{
-    ChangeInfo, Entry, Error, Result, Space, State, Written,
-    batch::{Batch, wall_clock_ms},
-};
+use crate::{ChangeInfo, Entry, Error, Result, Space, State, Written, batch::Batch};
 
 /// How often a batch is prepared again because one of its objects has just come from elsewhere, or been erased.
 const TRIES: usize = 8;
 /// How long a batch waits in all for pending objects that are on their way.
 const ARRIVAL_PATIENCE: Duration = Duration::from_secs(5);
-/// How many unchanged rows are noted under one hold of the lock.
-const NOTES_AT_ONCE: usize = 256;
 
 /// What has become of one row of [`Space::put_all_named`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -135,7 +130,7 @@ impl Space {
     ) -> Result<Option<HashMap<&'a Name, PutRow>>> {
         let (driver, space) = (&*self.driver, self.id());
         let device = driver.read(|replica| Ok(replica.id()))?;
-        let (mut batch, mut written, time_ms) = (Batch::new(driver, space), HashMap::new(), wall_clock_ms());
+        let (mut batch, mut written) = (Batch::new(driver, space), HashMap::new());
         let (mut changed, mut new, mut same, mut bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
         let mut arrivals = Arrivals { patience: ARRIVAL_PATIENCE, is_offline: None };
         for Row { name, object, json } in rows {
@@ -181,14 +176,9 @@ impl Space {
                 }
             }
         }
-        for some in same.chunks(NOTES_AT_ONCE) {
-            driver.update(|core, now| Ok(core.replica.note_same_puts(space, some, time_ms, now)?))?;
-        }
-        if changed.is_empty() {
-            // The last put may still be waiting for its fsync.
-            return driver.make_durable().map(|()| Some(written));
-        }
-        let batch = batch.close()?;
+        // Even if it writes nothing, the last put may still be waiting for its fsync.
+        let mut batch = batch.close()?;
+        batch.same_puts = Some(same);
         let made = driver.write(self.id(), |replica, now| {
             if replica.entries(space, ty, &new)?.iter().any(is_held) {
                 return Ok((replica.make_durable(now), None));

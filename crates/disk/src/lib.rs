@@ -14,6 +14,7 @@
 
 pub mod durable;
 mod forgiving;
+mod impatient;
 mod job;
 mod lock;
 mod real;
@@ -25,6 +26,7 @@ mod sys;
 use std::{fmt::Debug, io, sync::Arc};
 
 pub use forgiving::{ForgivingDisk, PAGE_BYTES, is_bad_sector};
+pub use impatient::ImpatientDisk;
 pub use job::{Job, Ticket};
 pub use lock::{FILE as LOCK_FILE, close_inherited_locks};
 pub use real::{

@@ -30,7 +30,7 @@ impl World {
             Put::Write(Staged { target, mut contents }) => Edit { target, content: contents.remove(0) },
             Put::Same(_) => {
                 self.call(tablet, |replica, now| {
-                    replica.note_same_puts(tablet.space, &[(object, heads)], time_ms, now)
+                    replica.write_puts(tablet.space, vec![(object, heads)], (None, Vec::new()), time_ms, now)
                 })?;
                 return Ok(None);
             }

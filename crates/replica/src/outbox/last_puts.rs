@@ -10,7 +10,7 @@ use instep_model::{Heads, SpaceId, TreeId};
 use instep_store::device::Store;
 use serde::{Deserialize, Serialize};
 
-use super::Local;
+use super::{Local, LongWrite, batches::Binder};
 use crate::{
     Commit, Edit, Event, Output, Result, Written,
     core::Core,
@@ -45,21 +45,36 @@ impl Local {
         Ok(())
     }
 
-    /// Notes puts that have written nothing. Each object comes with the heads whose row was put.
-    pub fn note_same_puts(&mut self, core: &mut Core, objects: &[(TreeId, Heads)], time_ms: u64) -> Result<Commit> {
-        core.check_disk()?;
-        let mut unchecked = Vec::new();
-        let (commit, ()) = core.transact(|core| {
-            for (object, heads) in objects.iter().cloned() {
-                let (ty, stub) = self.locate(core, object)?;
-                let held = self.entry(ty, object, stub).held_heads;
-                let is_unchecked = PutNote { heads, time_ms }.store(&mut core.store, self.id, object, &held)?;
-                unchecked.extend(is_unchecked.then_some(object));
+    /// See [`Replica::write_puts`](crate::Replica::write_puts).
+    pub fn write_puts(
+        &mut self,
+        core: &mut Core,
+        same: Vec<(TreeId, Heads)>,
+        (long, edits): (Option<LongWrite>, Vec<Edit>),
+        time_ms: u64,
+    ) -> Result<(Commit, Vec<Written>)> {
+        let (space, mut notes, mut unchecked) = (self.id, Vec::new(), Vec::new());
+        for (object, heads) in same {
+            let (ty, stub) = self.locate(core, object)?;
+            notes.push((object, PutNote { heads, time_ms }, self.entry(ty, object, stub).held_heads));
+        }
+        let mut store_notes = |store: &mut Store| {
+            for (object, note, held) in &notes {
+                unchecked.extend(note.store(store, space, *object, held)?.then_some(*object));
             }
             Ok(())
-        })?;
+        };
+        let made = match long {
+            Some(long) => self.finish_write_with(core, long, edits, time_ms, store_notes)?,
+            None if !edits.is_empty() => self.write_with(core, edits, time_ms, Binder::default(), store_notes)?,
+            None if notes.is_empty() => (core.hurry(), Vec::new()),
+            None => {
+                core.check_disk()?;
+                core.transact(|core| store_notes(&mut core.store).map(|()| Vec::new()))?
+            }
+        };
         self.unchecked_puts.extend(unchecked);
-        Ok(commit)
+        Ok(made)
     }
 
     /// Takes in that the open commit stores a later put with this time.

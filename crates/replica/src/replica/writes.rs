@@ -23,17 +23,20 @@ impl Replica {
         space.local_mut().write(core, edits, time_ms)
     }
 
-    /// Notes that the rows of these objects were put again, each as it is at the given heads. If the device later gets an
-    /// older put that has changed such a row, it shows that as a conflict. A put that writes a change needs no such call.
-    pub fn note_same_puts(
+    /// [`Replica::write`], or [`Replica::finish_write`] of `long`, for a batch of puts, of which there may be none to write.
+    ///
+    /// It also notes that the rows of the `same` objects were put again, each as it is at the given heads. If the device later
+    /// gets an older put that has changed such a row, it shows that as a conflict.
+    pub fn write_puts(
         &mut self,
         space: SpaceId,
-        objects: &[(TreeId, Heads)],
+        same: Vec<(TreeId, Heads)>,
+        (long, edits): (Option<LongWrite>, Vec<Edit>),
         time_ms: u64,
         now: Now,
-    ) -> Result<Commit> {
+    ) -> Result<(Commit, Vec<Written>)> {
         let (space, core) = self.enter(space, now)?;
-        space.local_mut().note_same_puts(core, objects, time_ms)
+        space.local_mut().write_puts(core, same, (long, edits), time_ms)
     }
 
     /// Begins a write that is too long for one call of [`Replica::write`]. Add to it, call [`Replica::store_slice`]

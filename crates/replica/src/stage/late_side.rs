@@ -8,7 +8,8 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use instep_model::{
-    DeviceId, Heads, Json, Mark, OperationId, SpaceId, TreeId, TypeName, merge_patch, parse_patch, patch_between,
+    DeviceId, Heads, Json, Mark, Operation, OperationId, Operations, Replayable, SpaceId, TreeId, TypeName,
+    merge_patch, parse_patch, patch_between, replay_order,
 };
 
 use super::write_key::Derived;
@@ -20,6 +21,17 @@ pub(crate) struct Missed(Json);
 
 fn is_later_put(change: &ChangeInfo) -> bool {
     matches!(change.mark, Some(Mark::Put(_)))
+}
+
+/// A part of a history in its own order. In the whole, a twin may wait for an original that the part lacks.
+fn in_replay_order(part: &[ChangeInfo]) -> Vec<ChangeInfo> {
+    let changes = part.iter().map(|change| Replayable {
+        id: change.id,
+        parents: &change.parents,
+        operation: change.operation.map(|id| Operation { id, time_ms: change.time_ms }),
+        has_name: matches!(change.mark, Some(Mark::Name(_))),
+    });
+    replay_order(changes, &Operations::default()).into_iter().map(|at| part[at].clone()).collect()
 }
 
 impl Missed {
@@ -60,7 +72,7 @@ impl Missed {
             merge_patch(&mut shown, parse_patch(&read(own)?)?);
         }
         history.retain(|change| !unseen.contains(&change.id));
-        Ok(patch_between(&shown, &Puts::of(object, &history, &read)?.row).map(Self))
+        Ok(patch_between(&shown, &Puts::of(object, &in_replay_order(&history), &read)?.row).map(Self))
     }
 }
 

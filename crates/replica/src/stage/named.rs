@@ -37,7 +37,7 @@ pub enum Put {
     /// This write.
     Write(Staged),
     /// Nothing, since the puts so far give the same row. Once this one is saved, all are. See
-    /// [`Replica::note_same_puts`](crate::Replica::note_same_puts).
+    /// [`Replica::write_puts`](crate::Replica::write_puts).
     Same(Written),
     /// It cannot be done, since the row differs and the object is deleted. This is the last put.
     Deleted(Written),

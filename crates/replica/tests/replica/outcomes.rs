@@ -204,19 +204,6 @@ fn beside_a_log_of_changed_objects_a_read_is_to_wait_for_its_own_objects_fsync_a
     assert_eq!(awaited(&alone), [None, None]);
 }
 
-/// On a disk whose fsyncs hang, the opening hangs with them.
-#[test]
-#[should_panic(expected = "opening waits for an fsync")]
-fn a_device_that_was_stopped_cleanly_opens_without_an_fsync() {
-    let mut alone = Alone::new(0);
-    alone.write_patch(note(), json!({})).unwrap();
-    alone.replica.flush().unwrap();
-    drop(alone.replica);
-    let syncs = alone.disk.syncs();
-    let _replica = Replica::open(alone.disk.shared(), config(), 0, alone.now).unwrap();
-    assert_eq!(alone.disk.syncs(), syncs, "opening waits for an fsync");
-}
-
 #[test]
 fn a_disk_that_hangs_is_noticed_among_large_writes_alone() {
     let mut alone = Alone::new(0);

@@ -7,6 +7,7 @@ mod authors;
 mod bearings;
 mod catalog;
 mod crowded;
+mod detours;
 mod hashing;
 mod heads_run;
 mod ingest;

@@ -10,6 +10,7 @@ use instep_disk::Disk;
 use super::{
     Index, Section, TableId, TypeState,
     crowded::amended,
+    detours::take_detours,
     hashing::LazyHash,
     jobs::{Jobs, copy_content},
     last_number,
@@ -101,6 +102,8 @@ impl Index {
         for &old in editions.iter().filter(|&&old| old < edition) {
             drop(disk.remove_dir(&index_dir(old)));
         }
+        let folder = &if folder.is_node() { folder.clone() } else { take_detours(folder, &dir)? };
+        let disk = &folder.disk;
         let alarm = Arc::<AtomicBool>::default();
         let table = |name, filtered_bytes, most_runs| {
             let is_changes = name == "changes";

@@ -102,7 +102,7 @@ impl Spare {
             durable = sound_end;
         }
         locked(&spare.written).end = agreed;
-        let (noted, needed) = spare.noted()?;
+        let (noted, needed) = Self::noted(&*spare.disk, &spare.length_path, spare.salt)?;
         if is_readable && needed.is_some_and(|needed| needed <= end) {
             give_up_bad_sectors(log, end)?;
         }
@@ -110,6 +110,13 @@ impl Spare {
         spare.wanted.store(log.stored_end()?, Ordering::Release);
         let noted = noted.min(log.stored_end()?.max(durable) + MOST_LOST_BYTES);
         Ok((spare, durable.max(noted)))
+    }
+
+    /// Whether the spare of the log in the folder `dir` is known to reach as far as all that only the device has.
+    pub fn has_all_that_is_needed(folder: &Folder, dir: &str) -> bool {
+        let end = Segments::short(folder.disk.clone(), spare_path(dir)).stored_end();
+        let noted = Self::noted(&*folder.disk, &format!("{dir}-length"), folder.salt);
+        matches!((noted, end), (Ok((_, Some(needed))), Ok(end)) if needed <= end)
     }
 
     pub fn files(&self) -> &Arc<Segments> {
@@ -140,9 +147,9 @@ impl Spare {
     }
 
     /// How far the log has been durable, and how far this copy has to reach for all that only the device has, if known.
-    fn noted(&self) -> io::Result<(Offset, Option<Offset>)> {
-        let bytes = self.disk.read(&self.length_path)?.unwrap_or_default();
-        let numbers = unseal(&bytes, self.salt).unwrap_or_default().as_chunks().0;
+    fn noted(disk: &dyn Disk, length_path: &str, salt: u64) -> io::Result<(Offset, Option<Offset>)> {
+        let bytes = disk.read(length_path)?.unwrap_or_default();
+        let numbers = unseal(&bytes, salt).unwrap_or_default().as_chunks().0;
         let number = |at: usize| numbers.get(at).copied().map(u64::from_le_bytes);
         Ok((number(0).unwrap_or(0), number(1)))
     }

@@ -34,7 +34,7 @@ use key::Key;
 pub use key::shared_len;
 use overlay::Overlay;
 use run::{Probe, RunFile};
-pub use run::{Run, TRAILER_BYTES};
+pub use run::{Run, TRAILER_BYTES, read_trailer};
 use shards::Shards;
 pub use shards::{SHARDS, shard_of};
 pub use snapshot::{Excerpt, Snapshot};

@@ -94,6 +94,15 @@ impl Twin {
     }
 }
 
+/// Where the trailers of a run's file start and what they say, if it is whole.
+pub fn read_trailer(file: &dyn File, salt: u64) -> io::Result<Option<(u64, [u64; 3])>> {
+    let Some(start) = file.len()?.checked_sub(2 * TRAILER_BYTES as u64) else { return Ok(None) };
+    let mut trailers = [0; 2 * TRAILER_BYTES];
+    file.read_at(start, &mut trailers)?;
+    let trailer = trailers.chunks(TRAILER_BYTES).find_map(|copy| unseal(copy, salt));
+    Ok(trailer.map(|trailer| (start, std::array::from_fn(|at| u64::from_le_bytes(trailer.as_chunks().0[at])))))
+}
+
 impl RunFile {
     pub fn open(disk: &dyn Disk, path: &str, shape: &Shape) -> io::Result<Self> {
         let main = Self::open_copy(disk, path, shape);
@@ -181,11 +190,7 @@ impl RunFile {
             other => other?,
         };
         let (salt, bytes) = (shape.salt, file.len()?);
-        let Some(trailers_start) = bytes.checked_sub(2 * TRAILER_BYTES as u64) else { return Ok(lost) };
-        let mut trailers = [0; 2 * TRAILER_BYTES];
-        file.read_at(trailers_start, &mut trailers)?;
-        let Some(trailer) = trailers.chunks(TRAILER_BYTES).find_map(|copy| unseal(copy, salt)) else { return Ok(lost) };
-        let [top_len, entries, removals] = std::array::from_fn(|at| u64::from_le_bytes(trailer.as_chunks().0[at]));
+        let Some((trailers_start, [top_len, entries, removals])) = read_trailer(&*file, salt)? else { return Ok(lost) };
         for copy in [1, 2] {
             let Some(offset) = trailers_start.checked_sub(top_len.saturating_mul(copy)) else { break };
             let mut top = vec![0; top_len as usize];

@@ -179,12 +179,62 @@ fn a_device_goes_on_without_a_copy_whose_inode_is_damaged() {
     }
 }
 
-/// See journal/bugs/damaged-inode-keeps-a-device-from-opening.md.
-#[test]
-#[should_panic = "the spare stands in"]
-fn a_device_opens_without_a_commit_log_whose_inode_is_damaged() {
+/// A store with runs, content, and a commit that is in no run.
+fn with_files_of_all_kinds() -> SimDisk {
     let disk = SimDisk::new(0);
-    add_run(&mut device(&disk, OVERLAY_BYTES), 0, 10);
+    let mut store = device(&disk, OVERLAY_BYTES);
+    hold(&mut store, &root(&ty("order"), 0), "held").unwrap();
+    add_run(&mut store, 0, 10);
+    write_confirmed(&mut store, 0);
+    disk
+}
+
+fn write_confirmed(store: &mut Store, number: u8) {
+    store.put_meta(&[b'w', number], b"confirmed").unwrap();
+    store.make_durable_twice();
+    store.commit_durably().unwrap();
+}
+
+/// A repair then brings the file back as it was.
+#[test]
+fn a_device_goes_on_without_any_file_of_its_index_or_content_whose_inode_is_damaged() {
+    let paths = with_files_of_all_kinds().files().into_iter().map(|(path, _)| path);
+    let paths = Vec::from_iter(paths.filter(|path| !path.contains("format") && !path.contains("checkpoint")));
+    assert!(["/commits/", "/content/", "/stubs-"].iter().all(|kind| paths.iter().any(|path| path.contains(kind))));
+    for path in paths {
+        let disk = with_files_of_all_kinds();
+        disk.ruin_inode(&path);
+        for number in 1..6 {
+            if number == 4 {
+                disk.ruin_inode("");
+            }
+            let config = instep_store::Config { overlay_bytes: OVERLAY_BYTES, ..instep_store::Config::device(1) };
+            let mut store = Store::open(disk.shared(), config).unwrap_or_else(|error| panic!("{path}: {error}"));
+            assert_eq!(store.scan_meta(b"w", b"w").map(Result::unwrap).count(), usize::from(number), "{path}");
+            scrub_all(&mut store);
+            store.take_damage();
+            if number % 2 == 0 {
+                add_run(&mut store, number, 10);
+            }
+            write_confirmed(&mut store, number);
+            store.run_jobs();
+            assert_eq!(store.take_job_error().map(|error| error.to_string()), None, "{path}");
+            drop(store);
+            disk.power_loss();
+        }
+        assert!(disk.files().iter().all(|(path, _)| !path.ends_with(".again")), "{path}");
+    }
+}
+
+#[test]
+fn a_commit_log_whose_inode_is_damaged_is_not_given_up_while_its_spare_lacks_a_write() {
+    let disk = with_files_of_all_kinds();
+    disk.shared()
+        .open("store/index-1/spare-commits/0000000000")
+        .and_then(|spare| spare.truncate(spare.len()? - 1))
+        .unwrap();
     disk.ruin_inode("store/index-1/commits/0000000000");
-    Store::open(disk.shared(), instep_store::Config::device(1)).expect("the spare stands in");
+    assert!(Store::open(disk.shared(), instep_store::Config::device(1)).is_err());
+    disk.ruin_inode("");
+    assert!(device(&disk, OVERLAY_BYTES).meta(b"w\0").unwrap().is_some());
 }

@@ -299,7 +299,10 @@ impl DiskRoom {
     pub fn spend<T>(&mut self, purpose: Purpose, commit: impl FnOnce() -> instep_store::Result<T>) -> crate::Result<T> {
         let before = self.reserve.bytes();
         self.reserve.set_floor(self.floor(purpose));
+        // What is kept for an earlier commit's fsync is not for this one.
+        let log_floor = self.reserve.raise_log_floor();
         let outcome = commit();
+        self.reserve.lower_log_floor(log_floor);
         self.reserve.set_floor(self.floor(Purpose::Clearing));
         let drawn = before.saturating_sub(self.reserve.bytes());
         if outcome.is_err() && drawn > 0 {

@@ -107,8 +107,9 @@ impl Reserve {
         state.log_floor_bytes = bytes.min(state.log_floor_bytes);
     }
 
-    pub fn raise_log_floor(&self) {
-        self.state().log_floor_bytes = u64::MAX;
+    /// Gives the floor that it had.
+    pub fn raise_log_floor(&self) -> u64 {
+        std::mem::replace(&mut self.state().log_floor_bytes, u64::MAX)
     }
 
     /// Keeps as much as the disk takes, even if it fails.
