@@ -11,4 +11,4 @@ One of the 30 still takes 3.04 s. There the simulated node hears nothing for hal
 **`aging::a_long_history_is_joined…` was wrong,** and failed in 6 of 12 seeds.
 
 - The owner that the writer follows has all changes in its history, and does not look for them in the log. The test took for granted that this was neither of the two that it measures. It now keeps the writer at the third.
-- In 2 of 18 seeds the second device then asked for a size of frame that the first had skipped while measuring its link. Each size has runs of its own, so four blocks were read again, however long the history is. The test now allows for up to four such runs, and only if they were made.
+- In 2 of 18 seeds the second device then asked for a size of frame that the first had skipped while measuring its link. Each size has runs of its own, so four blocks were read again, however long the history is. The test now allows for up to four such runs, and only if they were made. The second or a third device must keep the old bound.

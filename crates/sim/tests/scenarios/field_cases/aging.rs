@@ -89,15 +89,18 @@ fn a_long_history_is_joined_at_the_links_pace_and_then_costs_only_what_is_new() 
     let first = reads(&mut world, &owners, |world| took = world.sync(tablet));
     let runs = |world: &World| world.node(owners[0]).feed_stats().totals.stored.made;
     let runs_before = runs(&world);
-    let second = reads(&mut world, &owners, |world| {
+    let join_late = |world: &mut World| {
         let late = world.join(space, &["board"]);
         world.reach_only(late, owners[0]);
         world.set_link(late, link(10.0, 100));
         world.sync(late);
-    });
+    };
+    let second = reads(&mut world, &owners, join_late);
     // While it measures its link, it may ask for a size of frame that the first has skipped. That costs one block and the next three.
     let new_runs = runs(&world) - runs_before;
     assert!(new_runs <= 4 && second < CHANGES / 2 + 2048 * new_runs, "{second} reads for {new_runs} runs");
+    let third = reads(&mut world, &owners, join_late);
+    assert!(second.min(third) < CHANGES / 2, "{second} and then {third} reads");
     assert!(first + second < 2 * 2 * 5 * CHANGES, "{first} and {second} reads");
     let needed_s = world.traffic(tablet).bytes_down as f64 * 8.0 / 10e6;
     assert!(took.as_secs_f64() < 1.3 * needed_s + 1.2, "{took:?}, of which the link needs {needed_s} s");
