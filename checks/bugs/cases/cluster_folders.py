@@ -122,6 +122,10 @@ def abort_lets_open_pass_with_a_key_that_had_been_replaced(rig: Rig) -> Seen:
     A second replacement, at a wrong address, has been aborted meanwhile. In the control, none was begun."""
     old = rig.start()
     rig.back_up()
+    # With the newest cluster file, the others would keep that key out by themselves.
+    old_file = Path(shutil.copy(rig.map, rig.folder / "old.toml"))
+    for node in old:
+        node.map = old_file
     successor = rig.new_node()
     rig.instep("cluster", "replace-node", rig.cluster, f"2={successor.address}", "--no-wait")
     successor.start()
