@@ -32,3 +32,16 @@ An owner lists no object of an expired period, so no tablet can get one. The onl
 
 Now an object that the tablet has never shown may be absent once its cutoff is saved. One that it has shown may still go only once the tablet has the cutoff, and no object may be absent before the cutoff is saved.
 `expiry_in_the_feed::a_joining_tablet_rightly_lacks…` fails by the seed's message under the old check.
+
+## A sweep at f59aadb4
+
+About 700 seeds from 9500000 on ran in a debug build, and four failed: 9500065, 9500327, 9500498 and 9500596. A write stayed `Contested` at an owner that was cut off from the one that had saved its type's cutoff.
+The cutoff's claim had the same hash as a freeze, and was taken for one. All four pass there with only that hash changed, as 8090765a does. The scenario is `expiry_in_the_feed::a_type_takes_writes_at_an_owner…`.
+
+### Seeds whose digests agree minutes after the last fault
+
+That figure includes uploads, and a write that is being uploaded has not stopped. In seed 82 at b05c10ca a tablet sends over 1.1 MB of large payloads on a thin link, which takes 500 of its 536 s.
+Of the sweep's seeds, 13 took over 100 s. In each, digests agreed within 28 s of the last upload's end.
+
+The check is wider than the guarantee. Each link under 2 Mbit/s gets four round trips and 64 bytes for each missed head on top of the 60 s, which came to at most 24.6 s. The guarantee adds nothing unless the heads take over 30 s.
+None of the 103 seeds with such an allowance needed it, but one had only 0.3 s to spare. That led to [a bug](bugs/content-leaves-too-little-of-the-minute-for-heads.md) which the allowance had hidden.

@@ -208,7 +208,7 @@ impl Session {
     fn is_content_overdue(&mut self, turn: &Turn<'_, '_>, round: &Round) -> bool {
         let since = self.content_owed_since.unwrap_or(round.began);
         let is_quiet = turn.now >= stopped_at(turn.space, turn.config);
-        let is_overdue = turn.now >= since + turn.config.content_patience && (is_quiet || !round.is_awaited);
+        let is_overdue = turn.now >= since + self.content_patience(turn.config) && (is_quiet || !round.is_awaited);
         if is_overdue {
             self.content_owed_since = Some(since);
         }

@@ -343,9 +343,15 @@ impl Session {
         // Until its writes count as stopped, such a round would spend its precedence on content.
         let keeps_to_content = self.round.as_ref().is_some_and(|it| it.is_awaited && it.walk.aim == Aim::Content);
         let quiet_at = |space| if keeps_to_content { stopped_at(space, config) } else { space.changed_at + QUIET };
-        since.is_some_and(|since| now >= since + config.content_patience)
+        since.is_some_and(|since| now >= since + self.content_patience(config))
             && self.has_round_due(now)
             && spaces.peek(self.space).is_some_and(|space| now >= quiet_at(space))
+    }
+
+    /// How long content goes ahead of the heads. On a thin link, dialling and subscribing take more of the minute in which
+    /// digests are promised to agree.
+    pub(super) fn content_patience(&self, config: &Config) -> Duration {
+        if self.is_thin { config.content_patience / 2 } else { config.content_patience }
     }
 
     pub fn has_round_due(&self, now: Now) -> bool {

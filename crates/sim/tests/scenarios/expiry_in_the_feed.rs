@@ -151,3 +151,19 @@ fn a_joining_tablet_rightly_lacks_an_expired_object_before_it_has_the_cutoff() {
     assert!(world.has_expired(photo) && world.heads(tablet, photo).is_empty());
     world.settle();
 }
+
+/// That owner hears of the cutoff's claim through the third, and never of its end.
+#[test]
+fn a_type_takes_writes_at_an_owner_that_is_cut_off_from_the_one_that_saved_its_cutoff() {
+    let (mut world, space, [claimer, other, third]) = cluster(Options::large(1));
+    let writer = world.join(space, &["order"]);
+    retain(&mut world, space, "order", true);
+    fill(&mut world, writer, "order", 1, None);
+    world.reach_only(writer, other);
+    world.separate(claimer, &[other]);
+    world.separate(world.operator(), &[other, third]);
+    expire_all(&mut world, space);
+    let order = world.create(writer, "order");
+    world.wait_until("the order is saved", secs(20), |world| world.is_saved(order.change));
+    world.settle();
+}

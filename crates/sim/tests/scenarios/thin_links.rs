@@ -192,6 +192,25 @@ fn a_membership_is_pulled_over_a_link_that_is_cut_every_few_seconds() {
     assert!(cuts.is_some_and(|cuts| cuts > 1), "{cuts:?}");
 }
 
+/// The heads take just under 30 s. Before them come the dial, the subscription, and the 20 s for which content goes first.
+#[test]
+fn digests_agree_within_the_minute_beside_content_on_a_link_with_round_trips_of_seconds() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let (writer, reader) = (world.join(space, &["order", "log"]), world.join(space, &["order"]));
+    world.set_link(reader, link(0.02, 4800));
+    world.drop_connections(reader, None);
+    world.settle();
+    world.isolate(reader);
+    world.drop_connections(reader, None);
+    fill(&mut world, writer, "order", 30, Some(8000));
+    fill(&mut world, writer, "log", 1480, None);
+    world.run_for(secs(60));
+    world.heal();
+    let agree = |world: &mut World| world.status(reader).digest == world.status(writer).digest;
+    let took = world.wait_until("the digests agree", secs(120), agree);
+    assert!(took <= secs(60), "the digests agree late: {took:?}");
+}
+
 /// The way to a relay takes so long that the relay may have stopped by then, and be back by the time that the device is.
 #[test]
 fn a_device_is_not_sent_to_and_fro_between_its_owner_and_a_relay() {
