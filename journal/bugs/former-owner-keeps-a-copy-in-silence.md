@@ -18,10 +18,11 @@ A model testing the fix then showed the same for a node that was paused, and hea
 The same model showed it for a loss that the node had heard of under 0.9.0. So at its upgrade, a node keeps all its old copies if the cluster has ever been opened after a loss.
 Fetching the deletions themselves would also work beside a dead owner, but takes a log that follows a space without owning it.
 
-**Beside an absent owner** the copy still stayed. Owners now say how many deletions they have, and two current ones are enough if they have more than the copy. They have all that is saved, which is the promise.
-Dropping on any two would give up a third copy for nothing. So that is now the cost of an erasure or an expiry alone: until the absent owner is back, the space has two current copies and no old one.
+**Beside an absent owner** the copy still stayed. Owners now say whether the space has deletions, and if so two current ones are enough. They have all that is saved, which is the promise.
+Dropping on any two would give up a third copy for nothing. So only a space that has had an erasure or an expiry pays that: until the absent owner is back, it has two current copies and no old one.
+The first version compared counts of deletions. A model testing it showed that those differ between nodes, after an expiry or a move back (`counted_deletions/…`).
 
-**Left.** The copy stays while two owners are away or lack a payload, or the space has lost one for good. Quarantined logs and removed nodes keep theirs on purpose, since they may have the only copy of other changes.
+**Left.** A former owner that starts while one of its peers is down asks nobody, since it cannot yet tell whether its own folder is from a backup (`…that_returns_while_an_owner_is_down`, expected to fail). The copy also stays while two owners are away or lack a payload, or the space has lost one for good. Quarantined logs and removed nodes keep theirs on purpose, since they may have the only copy of other changes.
 A removed node is sent nothing more, and may be switched off, so no erasure can reach it. Taking records out of a quarantined log would mean rewriting a file that is known to be damaged, whose parity may yet mend it. That was not tried.
 
 **Test.** `a_former_owner_that_was_away_keeps_and_counts_its_copy…`, two in `recovery::moved_spaces`, and the cases `suspected/a_former_owner_keeps_…` and `last_copies/…`.

@@ -15,4 +15,6 @@ That case was then played with all three disks full: on btrfs with changes of 1 
 So the other owners play no part, and it is a race. Whether btrfs gives freed room back too late, or other writes take it first, is not known. Nothing was fixed: the case is unchanged, and now listed as expected to fail.
 
 **Traced in part.** In runs that were only slow, a pack had failed while btrfs refused all writes for a few seconds, and the node then rested for 30 s. It now tries again after 1, 2, 4 s and so on,
-and has [a reserve that its own other writes cannot take](full-disks-free-nothing.md). The run that never recovered has not been repeated, before the change or since, so it is not known to be fixed.
+and has [a reserve that its own other writes cannot take](full-disks-free-nothing.md). That was not enough: 3 of 25 runs still never recovered.
+In the two that were watched, the node's own writes took all freed room within 2 s, the second reserve included, and it refused about ten writes a second throughout. The store grew and shrank by 6 to 9 MiB, as a flush of the index would that fails and is tried again.
+Data filled the disk, not btrfs's metadata. Holding the index's jobs back while a pack waits for room is the next thing to try.

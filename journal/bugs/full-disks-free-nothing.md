@@ -17,6 +17,8 @@ Peers' changes may take a quarter of the reserve. Indexing the deletion without 
 Now a second file, as long as the longest pack, goes only when a write fails while the log has something to free. The census finds the longest batch.
 Writing the pack into that file would beat even a program that takes all room at once, but only for the first pack, since the room that it frees goes the same way.
 
-**Cost.** 6 MiB more, or up to 1% of the disk and 86 MiB, on a disk with under 8 GiB free.
+At first that file came on top of the 12 MiB, and two cases on tight disks no longer fitted. Each now has half. And a model testing the fix showed that it was not given up for logging the deletion itself (`taken_reserves/…`).
+
+**Cost.** Up to 1% of the disk and 80 MiB more, on a disk of over 600 MB with under 8 GiB free.
 
 **Left.** A program that takes all room the moment that it is freed. And an owner with more unsaved than its peers' quarter still waits.

@@ -251,9 +251,9 @@ pub struct SpaceStatus {
     /// The types whose old objects take no writes, since a `cluster expire` has sealed them over 10 s ago and not gone on.
     #[serde(with = "instep_wire::added")]
     pub sealed_types: Vec<TypeName>,
-    /// How many saved purges, cutoffs and deletions of it the node has.
+    /// Whether anything in it has been erased, has expired or is deleted.
     #[serde(with = "instep_wire::added")]
-    pub deletions: u64,
+    pub has_deletions: bool,
 }
 
 instep_wire::extensible!(SpaceStatus);

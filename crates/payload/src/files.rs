@@ -187,7 +187,7 @@ impl Files {
 
     /// Frees those bytes, since such a write has failed. No further payload is kept until they can be set aside again.
     pub fn release_reserve(&self) {
-        self.reserves.first.release(&*self.disk);
+        self.reserves.release(&*self.disk);
     }
 
     /// The same for a disk that is known to be full. Returns how much that frees.
@@ -198,7 +198,7 @@ impl Files {
     /// Makes the reserve, if that is missing and leaves enough room. It is slow.
     pub fn keep_reserve(&self) {
         // Nothing depends on it.
-        _ = self.reserves.first.ensure(&*self.disk);
+        _ = self.reserves.ensure(&*self.disk);
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
@@ -275,7 +275,7 @@ impl Files {
 
     /// Gives fsynced files their payloads' names, durably, with one sync for each folder.
     pub(crate) fn publish(&self, files: &[(String, &PayloadKey)]) -> io::Result<()> {
-        self.reserves.first.ensure(&*self.disk)?;
+        self.reserves.ensure(&*self.disk)?;
         let leases = Vec::from_iter(files.iter().map(|(_, key)| Lease::take(self, (*key).clone())));
         let paths: Vec<_> = files.iter().map(|(_, key)| path(key)).collect();
         self.state().unsynced_names.extend_from_slice(&paths);

@@ -28,7 +28,9 @@ const BLOCK_BYTES: usize = 1 << 20;
 #[derive(Debug, Default)]
 pub(crate) struct Reserve {
     path: &'static str,
-    pub bytes: u64,
+    bytes: u64,
+    /// What the disk must have to spare for it to be made.
+    least_spare_bytes: u64,
     is_there: AtomicBool,
     /// Held by the job that is writing it. It has the last length that has not fitted, which is not tried again.
     making: Mutex<u64>,
@@ -36,21 +38,36 @@ pub(crate) struct Reserve {
 
 #[derive(Debug)]
 pub(crate) struct Reserves {
+    /// The usual length of both together.
+    pub bytes: u64,
     pub first: Reserve,
     packing: Reserve,
 }
 
 impl Reserves {
     pub fn of(bytes: u64) -> Self {
-        let reserve = |path, bytes| Reserve { path, bytes, ..Reserve::default() };
-        Self { first: reserve(PATH, bytes), packing: reserve(PACKING_PATH, bytes / 2) }
+        let half =
+            |path, least_spare_bytes| Reserve { path, bytes: bytes / 2, least_spare_bytes, ..Reserve::default() };
+        let least = LEAST_SPARE_FACTOR * bytes;
+        Self { bytes, first: half(PATH, least), packing: half(PACKING_PATH, least - bytes / 2) }
+    }
+
+    /// See [`Reserve::ensure`].
+    pub fn ensure(&self, disk: &dyn Disk) -> io::Result<()> {
+        self.first.ensure(disk).and_then(|()| self.packing.ensure(disk))
+    }
+
+    /// See [`Reserve::release`].
+    pub fn release(&self, disk: &dyn Disk) {
+        self.first.release(disk);
+        self.packing.release(disk);
     }
 }
 
 impl Reserve {
     /// Whether the disk has so much room by its own word that only a quota can make a write fail.
     pub fn is_of_use(&self, disk: &dyn Disk) -> bool {
-        self.bytes > 0 && disk.room().spare_bytes() >= LEAST_SPARE_FACTOR * self.bytes
+        self.bytes > 0 && disk.room().spare_bytes() >= self.least_spare_bytes
     }
 
     /// Makes the file unless it is there, which is slow. A failure leaves none of it.
@@ -120,12 +137,12 @@ impl crate::Files {
         _ = self.reserves.first.extend(&*self.disk, extra_bytes);
     }
 
-    /// Makes the second reserve, with at least `bytes` if that leaves enough room. It is slow.
-    pub fn keep_packing_reserve(&self, bytes: u64) {
+    /// Makes the second reserve at least `bytes` long, if it is there and that leaves enough room. It is slow.
+    pub fn extend_packing_reserve(&self, bytes: u64) {
         let (reserve, disk) = (&self.reserves.packing, &*self.disk);
         let extra_bytes = bytes.saturating_sub(reserve.bytes).next_multiple_of(BLOCK_BYTES as u64);
         // Nothing depends on it.
-        _ = reserve.ensure(disk).and_then(|()| reserve.extend(disk, extra_bytes));
+        _ = reserve.extend(disk, extra_bytes);
     }
 
     /// Returns how much that frees.

@@ -96,9 +96,9 @@ impl Deletions {
         self.last_purge_commit
     }
 
-    /// How many are signed.
-    pub fn signed_count(&self) -> usize {
-        self.space.len() + self.purges.len() + self.cutoffs.values().map(BTreeMap::len).sum::<usize>()
+    /// Whether any is signed.
+    pub fn has_signed(&self) -> bool {
+        !(self.space.is_empty() && self.purges.is_empty() && self.cutoffs.is_empty())
     }
 
     /// Whether one is the purge of this tree.

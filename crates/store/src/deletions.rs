@@ -313,9 +313,9 @@ impl Store {
         self.side.deletions.purged.get(&space).map_or(&[], Vec::as_slice)
     }
 
-    /// How many signed ones the index has of a space.
-    pub fn deletion_count(&self, space: SpaceId) -> u64 {
-        self.omissions().ask(space, Deletions::signed_count).unwrap_or(0) as u64
+    /// Whether the index has any signed one of a space.
+    pub fn has_deletions(&self, space: SpaceId) -> bool {
+        self.omissions().ask(space, Deletions::has_signed).unwrap_or(false)
     }
 
     /// Whether one has deleted the space.

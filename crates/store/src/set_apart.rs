@@ -73,7 +73,9 @@ impl SetApart {
         let disk = &self.folder.disk;
         disk.remove(&format!("{}/{LIMITS}", self.dir))?;
         disk.sync_dir(&self.dir)?;
-        Ok(disk.remove_dir(&self.dir)?)
+        disk.remove_dir(&self.dir)?;
+        // It may have erased records, which a power cut must not bring back.
+        Ok(disk.sync_dir(instep_disk::folder_of(&self.dir))?)
     }
 }
 

@@ -157,7 +157,7 @@ mod tests {
                 deleted: false,
                 bytes_by_type: Default::default(),
                 sealed_types: Vec::new(),
-                deletions: 0,
+                has_deletions: false,
                 space,
                 name: None,
                 devices: 0,

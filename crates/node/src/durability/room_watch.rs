@@ -16,7 +16,9 @@ const IDLE_PAUSE: Duration = Duration::from_secs(2);
 const AMPLE_BYTES: u64 = 8 << 30;
 /// One part in so many of the reserve is for what a peer had logged when the disk filled. Until that is acknowledged, the
 /// peer can carry out no deletion.
-const OVERDRAFT_SHARE: u64 = 4;
+const OVERDRAFT_SHARE: u64 = 2;
+/// The rest of a longer one is for packing.
+const MOST_OVERDRAFT_BYTES: u64 = 3 << 20;
 
 #[derive(Clone, Copy)]
 struct Look {
@@ -55,11 +57,15 @@ impl RoomWatch {
         let Look { room, synced, at, .. } = self.last;
         let free_bytes = room.free_bytes.saturating_sub(log.end() - synced);
         log.fullness = Fullness::of(Room { free_bytes: free_bytes.saturating_sub(self.released_bytes), ..room });
-        log.overdraft_bytes =
-            (self.released_bytes / OVERDRAFT_SHARE).saturating_sub(self.released_bytes.saturating_sub(free_bytes));
+        log.overdraft_bytes = (self.released_bytes / OVERDRAFT_SHARE)
+            .min(MOST_OVERDRAFT_BYTES)
+            .saturating_sub(self.released_bytes.saturating_sub(free_bytes));
         let is_roomy = log.fullness == Fullness::Roomy;
         if is_roomy {
             self.released_bytes = 0;
+        }
+        if !is_disk_failing && log.end() == log.synced() && log.all_visible_to() == log.end() {
+            log.freeing.is_asked_for = false;
         }
         self.has_met_quota = is_roomy && (self.has_met_quota || is_disk_failing);
         let pause = if is_roomy && log.end() == synced { IDLE_PAUSE } else { BUSY_PAUSE };
@@ -84,7 +90,7 @@ impl RoomWatch {
                 files.keep_reserve();
                 // A log is packed in whole batches, and that takes twice their length.
                 files.extend_reserve(2 * batch_bytes);
-                files.keep_packing_reserve(pack_bytes);
+                files.extend_packing_reserve(pack_bytes);
             }
             Look { room: disk.room(), synced, at: now, released_bytes }
         });

@@ -194,6 +194,11 @@ impl Intake {
                 );
             }
         }
+        // A disk that fails logs nothing, so only the offer can tell that its last reserve is wanted.
+        if self.paused && signed.records.iter().any(is_essential) {
+            let is_admin = log.members(space).is_ok_and(|members| members.logged.role(&from.id) == Some(Role::Admin));
+            log.freeing.is_asked_for |= is_admin || from.id == ledger.layout.map.admin;
+        }
         let cost = weight(bytes, signed.records.len() + 1);
         let arrival = Arrival { from, space, standing, offered: Arc::new(signed), cost };
         self.enqueue(log, ledger, replication, arrival, now);

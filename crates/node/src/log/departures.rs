@@ -22,6 +22,8 @@ pub(crate) struct Freeing {
     pub done: Departed,
     /// Whether the last census has found files with records to remove.
     pub has_due_files: bool,
+    /// Whether an admin's deletion or edit of members has come, since the disk last had all that was logged.
+    pub is_asked_for: bool,
     /// Whether a write has found no room while there was something to free, since the last look at the disk.
     pub lacks_room: bool,
 }
@@ -29,7 +31,8 @@ pub(crate) struct Freeing {
 impl Freeing {
     /// Takes in a failure of the disk. Returns whether it calls for the packing reserve.
     pub fn note_failure(&mut self, error: &instep_store::Error) -> bool {
-        let lacks_room = matches!(error, instep_store::Error::Full) && (self.has_due_files || self.awaits_packs());
+        let lacks_room = matches!(error, instep_store::Error::Full)
+            && (self.is_asked_for || self.has_due_files || self.awaits_packs());
         self.lacks_room |= lacks_room;
         lacks_room
     }

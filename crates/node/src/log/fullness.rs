@@ -40,7 +40,9 @@ impl super::Log {
         is_from_peer: bool,
     ) -> Result<()> {
         let mut batch = batch.into_iter().peekable();
-        if self.fullness == Fullness::Brimful && batch.peek().is_some_and(|first| !is_essential(first)) {
+        let is_essential = batch.peek().map(|first| is_essential(first));
+        self.freeing.is_asked_for |= is_essential == Some(true);
+        if self.fullness == Fullness::Brimful && is_essential == Some(false) {
             let left = self.overdraft_bytes.checked_sub(batch.map(|record| record.bulk() as u64).sum());
             self.overdraft_bytes = left.filter(|_| is_from_peer).ok_or(Error::Full)?;
         }

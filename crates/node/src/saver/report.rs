@@ -239,7 +239,7 @@ impl Report<'_> {
                 deleted,
                 bytes_by_type,
                 sealed_types,
-                deletions: log.store.deletion_count(space),
+                has_deletions: log.store.has_deletions(space),
             });
         }
         let types = self.saver.log.store.types(space).filter(|(ty, _)| !ty.is_members());
@@ -258,7 +258,7 @@ impl Report<'_> {
             deleted,
             bytes_by_type,
             sealed_types,
-            deletions: log.store.deletion_count(space),
+            has_deletions: log.store.has_deletions(space),
         })
     }
 

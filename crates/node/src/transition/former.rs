@@ -2,7 +2,7 @@
 //!
 //! No deletion reaches such a copy, and a former owner need not have a link to the present ones. So its driver asks them
 //! what they have. Once all three are current, the copy is as needless as at the end of a change with all present.
-//! Two are enough once they have a deletion that the copy lacks: they have all that is saved, and the erasure must not wait.
+//! Two are enough if the space has deletions, which the copy may lack: they have all that is saved, and an erasure must not wait.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,21 +42,21 @@ pub(crate) fn needless(log: &Log, ledger: &Ledger, words: &[OwnersWord]) -> BTre
         let is_steady = status.confirmed && status.transition.is_none() && status.map == ledger.layout.map;
         is_steady && !status.recovering && !status.has_loss && status.closure.is_empty()
     };
-    let mut holders = BTreeMap::<_, BTreeMap<NodeIndex, u64>>::new();
+    let mut holders = BTreeMap::<_, BTreeMap<NodeIndex, bool>>::new();
     // An owner that knows of a further loss may lack what only this copy has. The node's peers will tell it of that.
     let past = ledger.losses.past();
     for OwnersWord { status, spaces, .. } in
         words.iter().filter(|it| is_sound(&it.status) && it.past_losses.is_subset(&past))
     {
         for space in spaces.iter().filter(|space| space.serving && space.lack.is_none() && !space.closed) {
-            holders.entry(space.space).or_default().insert(status.index, space.deletions);
+            holders.entry(space.space).or_default().insert(status.index, space.has_deletions);
         }
     }
     let mut spaces = awaiting_word(log, ledger);
     spaces.retain(|space| {
         let deletions = ledger.place(*space).owners().map(|owner| holders.get(space)?.get(&owner).copied());
-        let own = Some(log.store.deletion_count(*space));
-        deletions.iter().all(Option::is_some) || deletions.iter().filter(|count| **count > own).count() >= QUORUM
+        deletions.iter().all(Option::is_some)
+            || deletions.iter().filter(|has_any| **has_any == Some(true)).count() >= QUORUM
     });
     spaces
 }

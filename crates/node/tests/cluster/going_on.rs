@@ -29,7 +29,9 @@ fn restart(cluster: &mut Cluster, nodes: &[usize]) {
 #[track_caller]
 fn fill_the_partners_disk(cluster: &mut Cluster, space: SpaceId) {
     let disk = cluster.machines[1].disk.clone();
-    instep_disk::Disk::remove(&disk, "payload-reserve").unwrap();
+    for reserve in ["payload-reserve", "packing-reserve"] {
+        instep_disk::Disk::remove(&disk, reserve).unwrap();
+    }
     disk.set_capacity(Some(disk.used_bytes()));
     let stuck = Vec::from_iter((0..200).map(|_| cluster.client.create(&crate::client::writer(), space, 15_000)));
     cluster.offer(0, space, &stuck);

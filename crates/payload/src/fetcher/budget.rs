@@ -114,7 +114,7 @@ impl Budget {
         if now < self.full_until {
             return;
         }
-        let reserve_bytes = if files.reserves.first.is_of_use(&*files.disk) { files.reserves.first.bytes } else { 0 };
+        let reserve_bytes = if files.reserves.first.is_of_use(&*files.disk) { files.reserves.bytes } else { 0 };
         self.refusal = Some(Refusal { bytes, until: now + REFUSAL_KEPT, is_hidden: true });
         let belief =
             Duration::from_secs((bytes + reserve_bytes) / WASTED_BYTES_PER_S).clamp(LOOK_EVERY, LONGEST_BELIEF);
