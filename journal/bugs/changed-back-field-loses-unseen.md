@@ -20,6 +20,9 @@ A later twin has no effect in any release, and this one, like a put's, [is a sid
 Naming the put as a parent would have made the history straight, and so free of conflicts. And a clock that was ahead took a put for older although it followed the device's own. A batch that failed kept the notes of its unchanged rows, which now go in its own commit. And the row was worked out in the order of the whole history, in which an unseen original moves its twin.
 The cases are in `early_sides`, `fast_importers`, `failed_puts` and `reordered_puts`.
 
+**Left.** A device that unpins the object or drops its type before it has caught up writes no side, until it holds the object again. It gets only heads then, which do not tell a put from an edit, and it may not write to an object that it skips.
+Keeping the object for that would undo narrowing, which has to free a full disk at once. Writing a side with the whole row beforehand would take a change for each object that the device has ever put. The cases in `dropped_puts` are expected to fail.
+
 **Cost.** An importer that repeats a stale file after another has put the new one, and before it has heard of that, now causes conflicts. So do two devices that put different fields of a row without seeing each other; both fields still stay.
 An unchanged row writes about 100 bytes on the device, which stay for each object, so it can fail on a full disk. Each put that arrives costs a look-up. Only upgraded devices write or show such sides, and a clock that is behind by more than the time between the two puts hides them. One that is ahead by so much causes one for a row that it has put unchanged.
 

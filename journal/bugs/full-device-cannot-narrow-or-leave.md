@@ -12,8 +12,9 @@ Putting them off always would be one path less, but the merge that wipes the spa
 
 The first version tried only once, and again at each opening. A model testing it found that the keys stayed although room had come, and that their removals took all that leaving had freed.
 
-**Left.** A space that is mostly keys frees little until other room comes. A merge would have to drop a left space's records without a removal for each.
+**Third fix.** A space that was mostly keys still freed little until other room came. Once the leaving is durable, a merge of all runs now leaves those records out, with no removal for each. The store is told so only in memory, and a join ends it, so it cannot reach later keys.
+That merge needs room for the other spaces' records. Without it, the keys go once there is room, as before.
 
 **Cost.** A full disk takes a sixteenth fewer unpinnings.
 
-**Test.** `narrowing_works_after_as_many_unpinnings…` and `a_space_with_more_keys…` in `crates/replica`, and the cases `unpinning_on_a_full_disk…` and `a_full_tablet_cannot_leave…`.
+**Test.** `narrowing_works_after_as_many_unpinnings…`, `the_keys_of_a_space_that_is_left…` and `a_space_with_more_keys…` in `crates/replica`, and the cases `unpinning_on_a_full_disk…` and `a_full_tablet_cannot_leave…`.

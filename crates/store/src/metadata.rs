@@ -64,6 +64,14 @@ impl<S: Side> StoreOf<S> {
         self.write_meta(key, None)
     }
 
+    /// Lets merges drop the keys that begin with `prefix`, or ends that. It takes no room, unlike removing them. But they may
+    /// stay or go at any time, and the next opening knows nothing of it.
+    pub fn set_meta_unwanted(&mut self, prefix: &[u8], is_unwanted: bool) {
+        let (prefixes, prefix) = (self.index.unwanted_meta(), stored_key(prefix).to_vec());
+        prefixes.retain(|other| *other != prefix);
+        prefixes.extend(is_unwanted.then_some(prefix));
+    }
+
     fn check_meta(&self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
         if key.len() > KEY_BYTES || value.is_some_and(|value| value.len() > VALUE_BYTES) {
             return Err(Error::Invalid("a metadata key is limited to 1 KiB, and a value to 16 MiB"));

@@ -139,6 +139,25 @@ fn the_writes_of_a_revoked_device_are_refused_listed_and_readable() {
     assert!(tablet.wait_saved(&note, WAIT).is_err(), "a discarded change is not a saved one");
 }
 
+#[test]
+fn a_long_page_of_the_unsaved_has_all_or_none_of_each_batch_while_they_are_refused() {
+    let site = Site::start();
+    let (device, tablet) = site.open_with("tablet", only(["note"]), offline());
+    for _ in 0..40 {
+        create_many(&tablet, "note", 300);
+    }
+    site.cluster.revoke(site.space, &[device.id()]);
+    device.go_online();
+    let began = std::time::Instant::now();
+    loop {
+        let listed = tablet.unsaved(None, 12_000).unwrap().items.len();
+        assert!(listed % 300 == 0 && began.elapsed() < 4 * WAIT, "{listed} are listed");
+        if listed == 0 {
+            break;
+        }
+    }
+}
+
 #[derive(Default)]
 struct Aerial {
     has_signal: AtomicBool,

@@ -19,7 +19,8 @@ use crate::{
     trees::Log,
 };
 
-/// Removing all their records can take more than a full disk's reserve. They then go once there is room.
+/// Removing all their records can take more than a full disk's reserve. They then go with the merge that follows the
+/// leaving, or else once there is room.
 const LONG_TABLES: [Table; 7] =
     [Table::Keys, Table::Pins, Table::Discarded, Table::DiscardedApart, Table::Changed, Table::Erased, Table::LastPuts];
 
@@ -71,6 +72,7 @@ impl Replica {
         self.leavings.retain_mut(|Leaving { space, commit, sweep, job }| {
             let space = *space;
             if let Some(sweep) = sweep.take_if(|_| commit.0 <= self.core.store.synced()) {
+                set_unwanted(&mut self.core.store, space, !self.spaces.contains_key(&space));
                 *job = Some(self.core.spawn("remove payloads", move || sweep.remove_space(space)));
             }
             job.as_ref().and_then(Ticket::take).map(|removal| ended.push((space, removal))).is_none()
@@ -88,6 +90,8 @@ impl Replica {
         let prefix = [Table::Left as u8];
         let records = self.core.store.scan_meta(&prefix, &prefix).map_while(|record| undamaged(record).ok()).flatten();
         for id in Vec::from_iter(records.filter_map(|(key, _)| Table::space_of(&key))) {
+            let is_durable = self.core.store.synced() == self.core.store.committed();
+            set_unwanted(&mut self.core.store, id, is_durable && !self.spaces.contains_key(&id));
             let removal = if self.spaces.contains_key(&id) { Ok(()) } else { self.core.files.remove_space(id) };
             self.end_leaving(id, removal);
         }
@@ -105,6 +109,7 @@ impl Replica {
                 return;
             }
         }
+        set_unwanted(&mut self.core.store, id, false);
         let forget = |()| {
             self.core.commit(|core| {
                 if has_records {
@@ -120,8 +125,16 @@ impl Replica {
     }
 }
 
+/// Says whether merges may drop a space's long tables. They may only while its leaving is durable.
+fn set_unwanted(store: &mut Store, space: SpaceId, is_unwanted: bool) {
+    for table in LONG_TABLES {
+        store.set_meta_unwanted(&table.key(space, &[]), is_unwanted);
+    }
+}
+
 /// Removes what leaving may have put off of a `space` that is not joined.
 pub(super) fn remove_long_tables(store: &mut Store, space: SpaceId) -> Result<()> {
+    set_unwanted(store, space, false);
     if undamaged(store.meta(&Table::Left.key(space, &[])))?.flatten().is_some() {
         LONG_TABLES.into_iter().try_for_each(|table| table.clear(store, space))?;
     }

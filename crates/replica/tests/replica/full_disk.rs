@@ -735,18 +735,47 @@ fn narrowing_works_after_as_many_unpinnings_as_a_full_disk_takes() {
     try_select(&mut world, tablet, &[]).unwrap();
 }
 
+fn put_key(alone: &mut Alone, number: u32) {
+    let key = [&b"i"[..], &alone::SPACE.0, &number.to_be_bytes(), &[7; 240]].concat();
+    alone.replica.store_mut().put_meta(&key, b"").unwrap();
+}
+
+fn leave_many_keys_on_a_full_disk(are_flushed: bool) -> Alone {
+    let mut alone = Alone::new(0);
+    (0..8000).for_each(|number| put_key(&mut alone, number));
+    if are_flushed {
+        alone.replica.store_mut().flush_next();
+    }
+    alone.replica.store_mut().commit_durably().unwrap();
+    alone.run();
+    alone.disk.set_capacity(Some(alone.disk.used_bytes()));
+    alone.replica.leave(alone::SPACE, alone.now).unwrap();
+    alone
+}
+
+#[test]
+fn the_keys_of_a_space_that_is_left_give_their_room_back_unless_it_is_joined_again() {
+    let mut alone = leave_many_keys_on_a_full_disk(true);
+    let before = alone.disk.used_bytes();
+    for _ in 0..20 {
+        alone.run();
+    }
+    assert!(alone.stored(b"i") == 0 && alone.disk.used_bytes() + 3_000_000 < before);
+
+    alone.select(&["note"]);
+    put_key(&mut alone, 0);
+    alone.replica.store_mut().wipe_former_types().unwrap();
+    alone.replica.store_mut().commit_durably().unwrap();
+    for _ in 0..20 {
+        alone.run();
+    }
+    assert_eq!(alone.stored(b"i"), 1);
+}
+
 #[test]
 fn a_space_with_more_keys_than_the_reserve_can_remove_is_left_and_none_comes_back() {
     for (joins_again, restarts) in [(false, false), (true, false), (false, true)] {
-        let mut alone = Alone::new(0);
-        for number in 0..8000u32 {
-            let key = [&b"i"[..], &alone::SPACE.0, &number.to_be_bytes(), &[7; 240]].concat();
-            alone.replica.store_mut().put_meta(&key, b"").unwrap();
-        }
-        alone.replica.store_mut().commit_durably().unwrap();
-        alone.run();
-        alone.disk.set_capacity(Some(alone.disk.used_bytes()));
-        alone.replica.leave(alone::SPACE, alone.now).unwrap();
+        let mut alone = leave_many_keys_on_a_full_disk(false);
         alone.run();
         alone.disk.set_capacity(None);
         if joins_again {

@@ -204,6 +204,22 @@ fn beside_a_log_of_changed_objects_a_read_is_to_wait_for_its_own_objects_fsync_a
     assert_eq!(awaited(&alone), [None, None]);
 }
 
+/// Tables may have rows of the strays, and no erasure heeds those once the copy has begun.
+#[test]
+fn the_tables_are_wiped_when_the_copy_of_a_type_begins() {
+    let mut alone = Alone::new(0);
+    let store = alone.replica.store_mut();
+    let root = instep_model::Root { space: SPACE, ty: crate::ty("note"), author: config().key.id(), nonce: [0; 16] };
+    let known = instep_model::Heads::one(root.id().erased_head());
+    store.insert(&root, known).unwrap();
+    store.note_strays(SPACE, &root.ty);
+    store.wipe_strays(SPACE, &root.ty);
+    store.commit_durably().unwrap();
+    assert_eq!(alone.replica.last_erasure(SPACE).unwrap(), 0);
+    alone.run();
+    assert_ne!(alone.replica.last_erasure(SPACE).unwrap(), 0);
+}
+
 #[test]
 fn a_disk_that_hangs_is_noticed_among_large_writes_alone() {
     let mut alone = Alone::new(0);

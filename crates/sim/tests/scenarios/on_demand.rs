@@ -196,6 +196,27 @@ fn a_photo_that_no_backup_has_comes_back_from_its_author_after_each_restore() {
 }
 
 #[test]
+fn a_kept_write_that_the_restored_heads_cover_is_not_shown_beside_its_descendant() {
+    let (mut world, tablet, _, photo) = photographer(15);
+    let office = world.join(tablet.space, &["photo"]);
+    world.sync(office);
+    world.isolate(tablet);
+    let heads = [(); 2].map(|()| world.edit(office, photo.object));
+    world.sync(office);
+    let backups = world.back_up_cluster();
+    world.crash(tablet, Crash::Kill);
+    restore_in_a_new_era(&mut world, &backups);
+    world.start(tablet);
+    world.reconnect(tablet);
+    for _ in 0..5000 {
+        world.run_for(ms(2));
+        assert_eq!(world.heads(tablet, photo.object).len(), 1);
+    }
+    world.settle();
+    assert_eq!(*world.heads(tablet, photo.object), heads[1..]);
+}
+
+#[test]
 fn such_a_photo_leaves_the_disk_once_it_is_backed_up_erased_narrowed_away_or_in_the_way() {
     let endings: [fn(&mut World, Tablet, TreeId, u64); 4] = [
         |world, tablet, _, run_ms| {

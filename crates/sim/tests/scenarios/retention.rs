@@ -281,15 +281,15 @@ fn a_tablet_whose_disk_is_full_or_hangs_takes_a_cutoff_and_saves_the_rest_of_a_b
 }
 
 /// A tablet has a batch with an edit of an object that expires, and its disk is `harmed`. It may lose power before that ends.
-fn save_the_rest_of_a_batch(options: &Options, harm: impl Fn(&mut World, Tablet)) {
+fn save_the_rest_of_a_batch(options: &Options, edit_bytes: Option<usize>, harm: impl Fn(&mut World, Tablet)) {
     for loses_power in [false, true] {
         let (mut world, writer, _) = depot(options.clone());
         let tablet = world.join(writer.space, &["photo", "order"]);
         let old = fill(&mut world, writer, "photo", 1, None);
         world.sync(tablet);
         world.isolate(tablet);
-        let writes = [Target::Create("order".parse().unwrap()), Target::Append { object: old[0], parents: None }];
-        let written = world.write_batch(tablet, writes.map(|target| (target, None)).into()).unwrap();
+        let edit = (Target::Append { object: old[0], parents: None }, edit_bytes);
+        let written = world.write_batch(tablet, vec![(Target::Create("order".parse().unwrap()), None), edit]).unwrap();
         world.run_for(secs(3));
         harm(&mut world, tablet);
         expire_all(&mut world, writer.space);
@@ -313,7 +313,7 @@ fn save_the_rest_of_a_batch(options: &Options, harm: impl Fn(&mut World, Tablet)
 /// A tablet whose flush hangs takes no more frames, and so has to ask for the cutoff.
 #[test]
 fn a_tablet_whose_flush_hangs_saves_the_rest_of_a_batch_with_an_expired_change() {
-    save_the_rest_of_a_batch(&Options { overlay_bytes: Some(2048), ..Options::small(21) }, |world, tablet| {
+    save_the_rest_of_a_batch(&Options { overlay_bytes: Some(2048), ..Options::small(21) }, None, |world, tablet| {
         world.set_disk_stalled(tablet, true);
         for _ in 0..100 {
             world.create(tablet, "order");
@@ -324,7 +324,15 @@ fn a_tablet_whose_flush_hangs_saves_the_rest_of_a_batch_with_an_expired_change()
 #[test]
 fn so_does_one_whose_disk_is_full_and_whose_reserve_is_spent() {
     let options = Options { reserve_bytes: Some(0), ..Options::small(21) };
-    save_the_rest_of_a_batch(&options, |world, tablet| world.set_free_bytes(tablet, Some(0)));
+    save_the_rest_of_a_batch(&options, None, |world, tablet| world.set_free_bytes(tablet, Some(0)));
+}
+
+/// An open bug: only a small commit may wait in memory for room.
+#[test]
+#[should_panic(expected = "the rest is saved")]
+fn so_does_such_a_tablet_if_the_expired_change_is_long() {
+    let options = Options { reserve_bytes: Some(0), ..Options::small(21) };
+    save_the_rest_of_a_batch(&options, Some(12_000), |world, tablet| world.set_free_bytes(tablet, Some(0)));
 }
 
 /// The members in memory have the cutoff, although its commit has failed.

@@ -187,6 +187,10 @@ pub struct Index {
 }
 
 impl Index {
+    pub fn unwanted_meta(&mut self) -> &mut Vec<Vec<u8>> {
+        &mut self.tables[TableId::Meta as usize].unwanted
+    }
+
     pub fn table(&self, table: TableId) -> &Table {
         &self.tables[table as usize]
     }

@@ -56,6 +56,7 @@ pub struct Rewrite {
     runs: Vec<((u64, u64), Arc<RunFile>)>,
     generations: (u64, u64),
     live: LiveTypes,
+    unwanted: Vec<Vec<u8>>,
     /// The damaged blocks among the inputs whose loss has been accounted for.
     known_holes: usize,
 }
@@ -109,6 +110,10 @@ impl Rewrite {
                 if offset.is_some_and(|offset| offset.is_ok_and(|offset| offset < start)) {
                     continue;
                 }
+            }
+            // An older run could have another value of it.
+            if oldest && self.unwanted.iter().any(|start| key.starts_with(start)) {
+                continue;
             }
             if let Some(borrower) = value.and_then(|value| Borrower::decode(value, &self.shape)) {
                 match borrower.value(runs.iter().rev())? {
@@ -206,7 +211,7 @@ impl Table {
         let growing = self.growing.as_ref().map(|growing| (growing.file.clone(), grown));
         self.runs.iter_mut().filter_map(Arc::get_mut).for_each(Run::evict);
         let (shape, overlay) = (self.shape.clone(), self.frozen.clone());
-        Rewrite { shape, overlay, growing, runs: Vec::new(), generations, live, known_holes: 0 }
+        Rewrite { shape, overlay, growing, runs: Vec::new(), generations, live, unwanted: Vec::new(), known_holes: 0 }
     }
 
     /// A writer of a run for [`Table::adopt`].
@@ -284,6 +289,15 @@ impl Table {
         let runs: Vec<_> = runs[..count].iter().map(|run| (run.generations, run.file.clone())).collect();
         let generations = (runs.last()?.0.0, runs.first()?.0.1);
         let shape = self.shape.clone();
-        Some(Rewrite { shape, overlay: None, growing: None, runs, generations, live, known_holes })
+        Some(Rewrite {
+            shape,
+            overlay: None,
+            growing: None,
+            runs,
+            generations,
+            live,
+            unwanted: self.unwanted.clone(),
+            known_holes,
+        })
     }
 }

@@ -98,6 +98,8 @@ impl Shape {
 pub struct Table {
     /// The runs up to this generation are to become one, whatever that gains.
     pub merge_through: u64,
+    /// The next merge of all runs leaves out the keys that begin with one of these.
+    pub unwanted: Vec<Vec<u8>>,
     shape: Arc<Shape>,
     overlay: Shards,
     /// The previous overlay, while a job writes it out.

@@ -89,6 +89,7 @@ impl Table {
             runs,
             growing: None,
             merge_through: 0,
+            unwanted: Vec::new(),
         })
     }
 }

@@ -71,6 +71,7 @@ impl Table {
             runs: self.runs.clone(),
             growing: None,
             merge_through: 0,
+            unwanted: Vec::new(),
         }
     }
 
@@ -87,6 +88,7 @@ impl Table {
             runs: Vec::new(),
             growing: None,
             merge_through: 0,
+            unwanted: Vec::new(),
         }
     }
 }
