@@ -19,7 +19,7 @@ Mixing those features into the main family would have changed every seed, and th
 | a former owner with erased data | its own count excuses it | only after a restore |
 | a cache file | any of them counts as a copy, and a swapped one may have anything | none counts, and only the swapped bytes are excused |
 
-Not narrowed: a power cut still forgets all that a device had shown but for its syncs, where the promise is one second. One thin link still lengthens the 60 s for all replicas. A damaged device is still excused from going backwards, and nothing checks that it reports a lost write.
+Not narrowed: a power cut still forgets all that a device had shown but for its syncs, where the promise is one second. A link that needs over 30 s for its heads still lengthens the 60 s for all replicas. Below that it no longer does. A damaged device is still excused from going backwards, and nothing checks that it reports a lost write.
 The mixed seeds change roles only by type, give names no retention, and erase nothing that has a cutoff already.
 
 ## What it found

@@ -25,8 +25,8 @@ const HEADS_ROUND_TRIPS: u32 = 4;
 
 impl World {
     /// Ends the faults, and checks that digests agree within 60 s, that content follows, and that every replica then
-    /// has exactly the saved changes. A thin link gets the time for its missed heads on top, and none for the content
-    /// that it lacks. Its writes have stopped only once they are up. Returns how long the digests took.
+    /// has exactly the saved changes. A link that takes over 30 s for its missed heads gets that on top, and nothing for the
+    /// content that it lacks. Its writes have stopped only once they are up. Returns how long the digests took.
     #[track_caller]
     pub fn settle(&mut self) -> Duration {
         self.trace(OPERATOR, format_args!("SETTLE"));
@@ -51,7 +51,8 @@ impl World {
         };
         loop {
             let left = |world: &Self| limit.saturating_sub(world.now - began);
-            let for_heads = left(self).min(CONVERGENCE + self.time_for_missed_heads());
+            let on_top = Some(self.time_for_missed_heads()).filter(|time| *time > CONVERGENCE / 2);
+            let for_heads = left(self).min(CONVERGENCE + on_top.unwrap_or_default());
             self.wait_until("all digests agree and all writes are decided", for_heads, |world| {
                 agree(world) || world.is_bringing_back()
             });
