@@ -436,6 +436,7 @@ fn a_former_owner_without_a_byte_to_spare_frees_records_before_payloads() {
     assert_eq!(payloads_on(&world, former, space), 2, "the payloads have gone first");
     world.set_free_bytes(former, None);
     world.wait_until("the payloads go", secs(60), |world| payloads_on(world, former, space) == 0);
+    assert_eq!(world.file_with_content(former, space), None, "the payloads have gone first");
 }
 
 #[test]
@@ -447,6 +448,7 @@ fn one_whose_first_reserve_is_taken_too_frees_both_with_its_second() {
     }
     world.hold_jobs(former, None);
     world.wait_until("the payloads go", secs(10), |world| payloads_on(world, former, space) == 0);
+    assert_eq!(world.file_with_content(former, space), None, "the payloads have gone first");
 }
 
 /// An open bug: see journal/bugs/full-disks-free-nothing.md.
