@@ -9,3 +9,5 @@
 **Fix.** The folder's removal is synced too.
 
 **Wrong guess.** That mending without a stripe's head, which was new, had damaged a log.
+
+**Test.** `no_power_cut_brings_back_the_files_of_a_log_that_is_discarded` in `crates/store`.

@@ -509,6 +509,15 @@ fn damage_past_parity_costs_its_blocks_alone_and_is_never_packed_again() {
 }
 
 #[test]
+fn no_power_cut_brings_back_the_files_of_a_log_that_is_discarded() {
+    let disk = long_log(MIB / 8);
+    open(&disk, MIB).set_apart(&Limits::default()).unwrap();
+    open(&disk, MIB).logs_set_apart().unwrap()[0].discard().unwrap();
+    disk.lose_unsynced();
+    assert_eq!(files(&disk, "set-apart"), []);
+}
+
+#[test]
 fn a_log_that_is_set_apart_gives_what_is_left_of_a_pack_without_its_end() {
     let (disk, path, sound) = one_pack();
     let before = records(&open(&disk, 6 * MIB));
