@@ -16,7 +16,7 @@
 
 ## An owner that lacks the saved put
 
-It took the rival, since it saw none. Now a shipper says whether the follower has met a boot that its disk lacks, and the follower then objects to any create-only put that it lacks. The salvage takes that put back only if it may be a last copy.
+It took the rival, since it saw none. Now a shipper says whether a peer has met a boot that its disk lacks, and the follower then objects to any create-only put that it lacks. The salvage takes that put back only if it may be a last copy.
 
 Asking both co-owners before shipping was thought through and not built. One of them can log a rival just after its answer, and a dead one would hold up the shipper's other groups.
 
@@ -25,3 +25,8 @@ At first any sign of loss counted. The simulator then had a node quarantine a so
 **Cost.** A node on an earlier disk refills if a co-owner lacks a create-only put of that folder's last second, and is not just reading it from the third.
 
 **Test.** `claims::an_owner_that_lacks_the_saved_put…` in the node.
+
+## A later claim lets a deletion in
+
+**Found by** a model running the case `forgotten_cutoff_deletes…`, which failed once in six runs. A follower spared a lapsed deletion if it knew any claim by the shipper in that type. The refilled node had just made one for the lift, most likely, and the follower had not yet forgotten it.
+Once a peer has met a later boot, the follower now objects whatever claims it knows. At first only its own request counted for that, which fails if the shipper has pinged it before. `claims::a_later_claim_of_its_owner…` in the node shows that path. The case's log does not prove that it was the one taken there.

@@ -104,7 +104,7 @@ pub(crate) enum Message {
     Entered(Box<View>),
     /// Both, with the sender's boot: claims to names. Its own come before any later `Ping`, and all before any later `Pong`.
     Claims { boot: BootId, claims: Vec<(ClaimId, Arc<Claim>)> },
-    /// Shipper, before any `Ship`: unsaved records whose claims may have been forgotten, and whether the follower has met a boot that its disk lacks.
+    /// Shipper, before any `Ship`: unsaved records whose claims may have been forgotten, and whether a peer has met a boot that its disk lacks.
     Doubts { records: Vec<Doubt>, has_sign: bool },
     /// Follower, last: it has gone on without this one, so the shipper has to give it up.
     Lapsed(Doubt),

@@ -101,7 +101,7 @@ impl Replication {
         }
         self.links.begin_shipping(log, ledger, ready, PeerConn { conn, peer: lane.0 }, follow, now);
         self.pass_on_link_changes();
-        self.tell_doubts(log, ledger, ready, conn, follow);
+        self.tell_doubts(log, ledger, ready, conn);
         if let Some(runs) = ledger.backups {
             ready.send(conn, &Message::Backups(runs));
         }
@@ -141,6 +141,7 @@ impl Replication {
         // After an earlier loss, a boot that the node does not know may be from before that, and long made up for.
         let is_certain = ledger.lost_boots.is_empty() || ledger.resolve(&lost, log.end()).is_some();
         if ledger.note_lost(lost.boot) {
+            self.doubted.is_of_an_earlier_disk |= ledger.resolve(&lost, log.end()).is_none();
             if ledger.losses.own.is_some() || is_certain && !self.groups.is_all_whole() {
                 self.confirm_loss(log, ledger, ready, now);
             }

@@ -13,7 +13,7 @@ use crate::{
     driver::PeerConn,
     ledger::Ledger,
     log::Log,
-    protocol::{Doubt, Follow, Message, Stake},
+    protocol::{Doubt, Message, Stake},
     ready::Ready,
 };
 
@@ -25,6 +25,8 @@ pub(super) struct Doubted {
     pub end: Offset,
     /// Whether that was for missing stages of the map.
     pub has_slept: bool,
+    /// Whether a peer has met a boot that this disk lacks. No claim goes until the owners have met a later boot of its maker.
+    pub is_of_an_earlier_disk: bool,
 }
 
 impl Doubt {
@@ -62,12 +64,10 @@ impl Doubt {
 
 impl Replication {
     /// Names those records on a stream that has just begun.
-    pub(super) fn tell_doubts(&self, log: &Log, ledger: &Ledger, ready: &mut Ready, conn: ConnId, follow: &Follow) {
+    pub(super) fn tell_doubts(&self, log: &Log, ledger: &Ledger, ready: &mut Ready, conn: ConnId) {
         // A follower that lacks a record may only be behind, so that takes a sign that its claim can have gone.
         let may_be_forgotten = ledger.lossy || self.suspects_loss || self.doubted.has_slept;
-        // No claim to a name goes until each owner has met a later boot of its maker.
-        let has_sign =
-            self.suspects_loss && follow.witnessed.is_some_and(|it| ledger.resolve(&it, log.end()).is_none());
+        let has_sign = self.doubted.is_of_an_earlier_disk;
         let doubts = log.unsaved_to(self.doubted.end).filter_map(|(logged, change)| Doubt::of(logged, change));
         for some in Vec::from_iter(doubts.filter(|doubt| may_be_forgotten || doubt.stake == Stake::TakesName))
             .chunks(DOUBTS_PER_MESSAGE)
@@ -119,7 +119,8 @@ impl Replication {
         };
         // A node that has lost data may lack even a saved record.
         let may_object = !ledger.lossy && !log.has_nothing_of(doubt.space);
-        let has_gone_on = || may_object && !is_claimed();
+        // After a later boot, a claim may be for another record, or be one that the others have forgotten.
+        let has_gone_on = || may_object && (has_sign || !is_claimed());
         let is_overtaken = match doubt.stake {
             // The other two may have saved a rival without this node, whatever claim that still knows of.
             Stake::TakesName => has_sign && may_object || doubt.has_rival(log)?,

@@ -83,7 +83,7 @@ impl Replication {
 
     /// Forgets all that the node has proved about its log, as a start does. No link may be open, and no session.
     pub fn await_again(&mut self, log: &Log, ledger: &Ledger, now: Now) {
-        self.doubted = Doubted { end: log.end(), has_slept: true };
+        self.doubted = Doubted { end: log.end(), has_slept: true, is_of_an_earlier_disk: false };
         self.groups.await_again(ledger);
         self.restart(log, ledger, now);
     }

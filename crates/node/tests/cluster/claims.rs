@@ -53,6 +53,29 @@ fn an_earlier_disk_brings_back_no_put_or_deletion_that_the_cluster_has_gone_on_w
 }
 
 #[test]
+fn a_later_claim_of_its_owner_lets_no_deletion_in_from_an_earlier_disk() {
+    let (mut cluster, space, last_edit) = with_permits();
+    let hidden = edit_after(&last_edit, &Extension::DeleteSpace);
+    cluster.crash_with(&admin(), 0, space, &hidden);
+    let earlier = cluster.machines[0].disk.snapshot();
+    cluster.wipe(0);
+    cluster.start(0);
+    cluster.until_ready();
+    cluster.run(seconds(2));
+    cluster.write(1, space, 1, 10);
+    let lift =
+        edit_after(&last_edit, &Extension::Retain { ty: "log".parse().unwrap(), rule: None, replaces: Vec::new() });
+    cluster.crash_with(&admin(), 0, space, &lift);
+
+    cluster.rewind(0, &earlier);
+    cluster.start(0);
+    cluster.run(seconds(5));
+    cluster.until_ready();
+    assert!((0..3).all(|node| !cluster.shows(node, space, &hidden)), "the space is deleted");
+    assert_eq!(cluster.agree(space), 1);
+}
+
+#[test]
 fn an_owner_that_lacks_the_saved_put_takes_no_rival_from_an_earlier_disk() {
     let (mut cluster, space, _) = with_permits();
     let [rival, saved] = ["{}", "{ }"].map(|row| first_put(space, "permit", "track-7", row));
