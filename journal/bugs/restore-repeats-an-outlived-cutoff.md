@@ -29,4 +29,4 @@ Another tester then rescued a space within those minutes, and lost it again. So 
 The restore leaves that cutoff out, with the edits that descend from it, and fails with a warning. That was rejected above for a second source, but here the cluster had lost those edits too, and refusing would leave no way to the newer objects. The case is `backup_with_a_lost_cutoff…`.
 
 **Test.** The cases `restoring_a_folder_…`, `a_restore_deletes_all_that_was_saved_since_a_lost_rule…`, `a_restore_deletes_objects_that_a_rollback…` and `a_restore_deletes_what_was_saved_while_it_asked`.
-A model testing that found it struck from all sources, although a tablet had brought it back and a later backup had it. It is now left out of its own source only, and not if a later one has it (`second_backups`).
+A model testing that found it struck from all sources, although a tablet had brought it back and a later backup had it. It is now left out of its own source only (`second_backups`), and another that has it is judged as any second source. Taking a later source for proof that it had come back lost the newer objects again (`copied_backups`).

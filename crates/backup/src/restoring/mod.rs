@@ -66,9 +66,9 @@ impl Plan {
     pub fn read(sources: Vec<Source>, admin: DeviceId, chosen: &BTreeSet<SpaceId>) -> Result<Self> {
         let (mut spaces, mut blocks) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let mut damage = BTreeSet::new();
-        let mut versions = BTreeMap::<_, Vec<Version>>::new();
+        let mut versions = BTreeMap::<_, Vec<_>>::new();
         let (mut partial, mut whole) = (BTreeSet::new(), BTreeSet::new());
-        let mut found = Vec::new();
+        let mut lost_edits = BTreeSet::new();
         for (at, source) in sources.iter().enumerate() {
             let (mut own, mut relapses) = (BTreeMap::new(), BTreeMap::new());
             let is_wanted = |space, tier| {
@@ -99,28 +99,19 @@ impl Plan {
                 for written_ms in version.written_ms.values_mut().filter(|_| !source.is_folder_of_a_node()) {
                     *written_ms = alive_ms.min(*written_ms);
                 }
-                if let Some(lost) = relapses.remove(&space).and_then(Relapse::lost_edits) {
-                    found.push((at, space, versions.get(&space).map_or(0, Vec::len), lost));
+                if let Some((edits, members)) = relapses.remove(&space).and_then(Relapse::lost_edits) {
+                    damage.insert(format!(
+                        "{}: the cluster had lost an expiry in space {space}, and gone on. This source's edits of the members \
+                         from that on are left out, {} in all, so check `instep space members`",
+                        source.name,
+                        edits.len()
+                    ));
+                    version.members = members;
+                    lost_edits.extend(edits.into_iter().map(|edit| (at, edit)));
                 }
                 let (is_backup, log_end) = (!source.is_folder_of_a_node(), source.log_end());
                 versions.entry(space).or_default().push(Version { is_backup, alive_ms, log_end, ..version });
             }
-        }
-        let mut lost_edits = BTreeSet::new();
-        for (at, space, place, (edits, members)) in found {
-            let versions = versions.entry(space).or_default();
-            // A device may have brought the cutoff back since.
-            if versions.iter().any(|it| it.alive_ms > versions[place].alive_ms && it.has_cutoffs_of(&versions[place])) {
-                continue;
-            }
-            damage.insert(format!(
-                "{}: the cluster had lost an expiry in space {space}, and gone on. That is left out with the edits of the \
-                 members that follow it, {} in all, so check `instep space members`",
-                sources[at].name,
-                edits.len()
-            ));
-            versions[place].members = members;
-            lost_edits.extend(edits.into_iter().map(|edit| (at, edit)));
         }
         let (edits, purges): (Vec<_>, Vec<_>) = blocks.into_iter().partition(|(_, block)| block.tier == Tier::Members);
         let purges = purges.into_iter().map(|(_, block)| block).collect();

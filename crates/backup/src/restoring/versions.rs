@@ -76,11 +76,6 @@ impl Version {
         }
     }
 
-    /// Whether it has deleted all the periods that `other` has.
-    pub(super) fn has_cutoffs_of(&self, other: &Self) -> bool {
-        other.members.retentions().iter().all(|(ty, it)| self.members.retention(ty).cutoff_ms() >= it.cutoff_ms())
-    }
-
     /// Forgets the times of the changes that are known to be from before an entry's deletion, since their authors' clocks may be fast.
     pub fn heed(&mut self, entry: &Entry) {
         if self.log_end.is_some_and(|end| entry.follows(&end)) {

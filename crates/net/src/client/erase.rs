@@ -27,7 +27,8 @@ impl Client {
         objects: &BTreeSet<TreeId>,
     ) -> Result<BTreeMap<TreeId, FoundObject>, ClientError> {
         let members = Members::new(space, self.map().admin);
-        let search = |session| Search { session, space, members: &members, found: BTreeMap::new() }.run(objects);
+        let search =
+            |session| Search { client: self, session, space, members: &members, found: BTreeMap::new() }.run(objects);
         self.ask_an_owner(space, search).await
     }
 
@@ -89,6 +90,7 @@ async fn list_purges(
 
 /// An id does not tell its type, so the beginning of its history is asked for in each.
 struct Search<'a> {
+    client: &'a Client,
     session: Session,
     space: SpaceId,
     members: &'a Members,
@@ -132,6 +134,10 @@ impl Search<'_> {
             match self.receive().await? {
                 ToDevice::Later { after_ms, .. } => {
                     tokio::time::sleep(STEP.min(Duration::from_millis(after_ms.into()))).await;
+                    // A node puts off the pulls of an expired period for good. One that does not tell is asked again.
+                    if self.client.members_among(self.space, &[]).await.is_ok_and(|it| it.has_expired(ty)) {
+                        return Ok(asked.len());
+                    }
                     self.session.send(&pull);
                 }
                 ToDevice::Pulled { batch, answered, .. } => {
