@@ -21,7 +21,9 @@ The file may be a draft, so that ends once a peer that has kept its data is hear
 **What we tried.** We first kept the advice to replace the node once more. That change never ended while the old node ran, since it could not catch up. And its successor, which starts empty, took the key's calls during the change.
 Barring every leaver while spaces are closed would stop a removal in which the leaver is the only sound owner. So `cluster open` now advises a rebuild, which gives all nodes new keys.
 
-**Cost.** Whoever replaces the node once more has to stop it first, and may need `--accept-loss`. Two nodes that are restored beside a draft which replaces the third wait until they are started with another file.
+A tester then added one node and removed another, which the file cannot tell from a replacement. The removed one never recovered. So `cluster open` tells the nodes which keys its folder does not have as replaced.
+
+**Cost.** Whoever replaces the node once more has to stop it first, and may need `--accept-loss`. Two nodes that are restored beside a draft which replaces the third wait for `cluster open`.
 
 **Left.** Nodes that start with a cluster file of the backups' time take the key, and so does one on an empty disk. No fix can help the first. Their disks, files and messages are those of a restore in which the node was never replaced, and there they must serve it.
 

@@ -380,6 +380,9 @@ pub enum AdminRequest {
     LogHistory,
     /// Answered by [`AdminReply::DeletionAges`].
     DeletionAges(SpaceId),
+    /// Says that the nodes with these keys have not been replaced, although the cluster file may lack them. Answered by
+    /// [`AdminReply::Status`].
+    NotReplaced(Vec<DeviceId>),
 }
 
 /// The answer, in `ToDevice::Admin`.

@@ -18,6 +18,8 @@ pub struct LogHistory {
     /// Where it ended when the node found the loss that has closed spaces, or else where it ends now.
     /// `None` if that loss was a start on an empty disk.
     pub end_before_loss: Option<Position>,
+    /// The boots of which the node has noticed that its disk may lack something.
+    pub lost_boots: Vec<BootId>,
 }
 
 impl Ledger {
@@ -36,6 +38,6 @@ impl Ledger {
             Some(at) => Some(extents[at - 1]),
         };
         extents.drain(..extents.len().saturating_sub(BOOTS_TOLD));
-        LogHistory { extents, end_before_loss }
+        LogHistory { extents, end_before_loss, lost_boots: self.lost_boots.clone() }
     }
 }

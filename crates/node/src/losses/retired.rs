@@ -29,7 +29,7 @@ impl RetiredKeys {
         for node in &replaced {
             tracing::warn!(
                 peer = node.index,
-                "the cluster file has replaced a node of this folder's map, so it is sent nothing"
+                "a node of this folder's map may have been replaced, so it is sent nothing until `cluster open`"
             );
         }
         Self(replaced.iter().map(|node| node.id).collect())
@@ -37,6 +37,11 @@ impl RetiredKeys {
 
     pub fn has(&self, key: &DeviceId) -> bool {
         self.0.contains(key)
+    }
+
+    /// The file cannot tell a replacement from the addition of one node and the removal of another. The operator's folder can.
+    pub fn pardon(&mut self, keys: &[DeviceId]) {
+        self.0.retain(|key| !keys.contains(key));
     }
 
     /// Takes in what a `peer` says of losses.

@@ -3,7 +3,7 @@
 use instep_disk::SimDisk;
 use instep_model::{Role, TreeId};
 use instep_replica::{Error, State, Target};
-use instep_sim::{Crash, Options, Tablet, World, begin_run, end_run, ms, restore, secs};
+use instep_sim::{Crash, Link, Options, Tablet, World, begin_run, end_run, ms, restore, secs};
 
 use crate::{cluster, fill};
 
@@ -250,12 +250,17 @@ fn a_run_of_the_restored_cluster_frees_a_photo_only_once_that_has_it() {
     for is_lost in [true, false] {
         let (mut world, tablet, earlier, photo) = photographer(11);
         let backups = if is_lost { earlier } else { world.back_up_cluster() };
+        // Otherwise the first new node would date the photo anew.
+        for owner in world.owners(tablet.space) {
+            world.reach_only(tablet, owner);
+            fill(&mut world, tablet, "order", 1, None);
+        }
+        world.isolate(tablet);
         world.create(tablet, "order");
-        world.crash(tablet, Crash::Kill);
         restore_in_a_new_era(&mut world, &backups);
         run_backup(&mut world);
-        world.start(tablet);
-        world.create(tablet, "order");
+        world.set_link(tablet, Link { delay: ms(25), ..Link::LAN });
+        world.reconnect(tablet);
         world.settle();
         world.run_for(secs(10));
         assert!(world.has_two_copies(photo.change), "it was lost by the restore: {is_lost}");

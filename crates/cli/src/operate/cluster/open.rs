@@ -29,7 +29,10 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     let client = admin_client(folder)?;
     let first_look = Survey::take(&client, Depth::Nodes).await;
     let map = first_look.require_newest()?;
-    // Its peers send such a node nothing, so it may never recover.
+    // Restored nodes send nothing to one that may have been replaced, so that cannot recover.
+    let is_kept = |node: &&NodeInfo| matches!(Retirement::of(folder, node.index), None | Some(Retirement::Removed));
+    let kept = first_look.in_force().into_iter().flat_map(|map| &map.nodes).filter(is_kept);
+    ask_each(&client, first_look.answering(), &AdminRequest::NotReplaced(kept.map(|node| node.id).collect())).await;
     if !first_look.closure().is_empty() && !first_look.is_changing() {
         ensure_no_replaced_key(folder, map)?;
     }
@@ -187,7 +190,7 @@ fn ensure_no_replaced_key(folder: &ClusterFolder, map: &ClusterMap) -> Result<()
         bail!(
             "nothing was opened: node {index} had been {how}, and the restore has put its key in the map again. Stop \
              all nodes, run `instep cluster rebuild`, and restore from their folders. If that key cannot have leaked, you can \
-             instead stop that node and replace it with --accept-loss, or delete {} and start the nodes with the old cluster file",
+             instead stop that node and replace it with --accept-loss, or delete {}",
             Retirement::mark(folder, *index).display()
         );
     }

@@ -1,9 +1,9 @@
-//! Noticing that all of a space's owners have been rolled back.
+//! Noticing that a space's owners have been rolled back together.
 //!
-//! No node can, since none has seen more than its disk has. So the cluster's folder remembers how far their logs have got.
+//! No node can, if none has seen more than its disk has. So the cluster's folder remembers how far their logs have got.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use instep_model::NodeIndex;
@@ -15,24 +15,33 @@ use super::notes;
 use crate::operate::retain::date;
 use crate::operate::survey::{Survey, ask_each};
 
-/// The length that a log has reached in each of its last boots.
-type Extents = BTreeMap<u64, u64>;
+#[derive(Serialize, Deserialize)]
+struct Log {
+    /// The length that it has reached in each of its last boots.
+    extents: BTreeMap<u64, u64>,
+    /// Each loss that its node notices adds to these.
+    lost_boots: BTreeSet<u64>,
+}
 
 #[derive(Default, Serialize, Deserialize)]
 struct Seen {
     era: u64,
     time_ms: u64,
-    logs: BTreeMap<NodeIndex, Extents>,
+    logs: BTreeMap<NodeIndex, Log>,
 }
 
 fn path(folder: &ClusterFolder) -> PathBuf {
-    folder.0.join("logs.json")
+    folder.0.join("journal/.logs.json")
 }
 
-/// A log that has no boot in common with the earlier one is on another disk, and has been filled from its peers.
-fn has_gone_back(earlier: &Extents, present: &Extents) -> bool {
-    let common = earlier.iter().filter_map(|(boot, extent)| Some(*extent.min(present.get(boot)?))).max();
-    common.is_some_and(|common| earlier.values().any(|extent| *extent > common))
+impl Log {
+    /// One that has no boot in common with the `earlier` one is on another disk, and has been filled from its peers.
+    fn has_gone_back_unnoticed(&self, earlier: &Self) -> bool {
+        let common =
+            earlier.extents.iter().filter_map(|(boot, extent)| Some(*extent.min(self.extents.get(boot)?))).max();
+        common.is_some_and(|common| earlier.extents.values().any(|extent| *extent > common))
+            && self.lost_boots.is_subset(&earlier.lost_boots)
+    }
 }
 
 /// Compares the logs with those of the last time. It tells of a rollback in words, and goes on doing so until [`forget`].
@@ -42,15 +51,18 @@ pub async fn find(folder: &ClusterFolder, client: &Client, survey: &Survey) -> R
     let (mut logs, mut rolled_back) = (BTreeMap::new(), BTreeSet::new());
     for (node, reply) in ask_each(client, survey.answering(), &AdminRequest::LogHistory).await {
         let Ok(AdminReply::LogHistory(history)) = reply else { continue };
-        let extents = Extents::from_iter(history.extents.iter().map(|it| (it.boot.0, it.offset)));
-        if earlier.logs.get(&node.index).is_some_and(|earlier| has_gone_back(earlier, &extents)) {
+        let log = Log {
+            extents: history.extents.iter().map(|it| (it.boot.0, it.offset)).collect(),
+            lost_boots: history.lost_boots.iter().map(|boot| boot.0).collect(),
+        };
+        if earlier.logs.get(&node.index).is_some_and(|earlier| log.has_gone_back_unnoticed(earlier)) {
             rolled_back.insert(node.index);
         }
-        logs.insert(node.index, extents);
+        logs.insert(node.index, log);
     }
-    // An owner that was not rolled back shows it to the others, once it is up.
+    // Two owners can have saved a change of which the third has never heard.
     let mut open_spaces = survey.spaces().into_iter().filter(|space| !space.closed);
-    if open_spaces.any(|space| space.owners.iter().all(|owner| rolled_back.contains(owner))) {
+    if open_spaces.any(|space| space.owners.iter().filter(|owner| rolled_back.contains(owner)).count() >= 2) {
         return Ok(Some(format!(
             "the disks of nodes {:?} have been rolled back since {}, and may have lost saved changes. Restore from the \
              latest backup, check the members, and run `instep cluster open`",
@@ -63,7 +75,9 @@ pub async fn find(folder: &ClusterFolder, client: &Client, survey: &Survey) -> R
         logs.retain(|node, _| !rolled_back.contains(node));
         logs = earlier.logs.into_iter().chain(logs).collect();
     }
-    notes::write(&path(folder), &Seen { era, time_ms: clock_ms(), logs })?;
+    if path(folder).parent().is_some_and(Path::exists) {
+        notes::write(&path(folder), &Seen { era, time_ms: clock_ms(), logs })?;
+    }
     Ok(None)
 }
 
