@@ -16,4 +16,4 @@ Waiting only for the digests would not do. An edit whose lost parent is on anoth
 
 **Cost.** After any `cluster open`, photos stay for one more run. One that others had edited before then, and whose heads stay, is kept until its room is needed. A node whose clock is fast keeps photos for longer.
 
-**Test.** `on_demand::a_run_of_the_restored_cluster…` and `a_run_whose_beginning…` in the simulator, and the cases `tablet_frees_…`.
+**Test.** `on_demand::a_kept_edit_comes_back…`, `a_run_of_the_restored_cluster…` and `a_run_whose_beginning…` in the simulator, and the cases `tablet_frees_…`.

@@ -327,6 +327,12 @@ fn a_kept_edit_comes_back_beside_the_edits_of_others_and_after_its_lost_parent()
         world.sync(tablet);
         world.run_for(secs(10));
         assert_eq!(world.has_two_copies(caption), !has_lost_parent);
+        // No run has an edit that waits for its parent.
+        for _ in 0..2 {
+            run_backup(&mut world);
+            fill(&mut world, tablet, "order", 1, None);
+        }
+        world.run_for(secs(10));
         world.start(office);
         world.settle();
         world.run_for(secs(10));
