@@ -39,3 +39,10 @@ A fault test is replaced only by one as strict. Models that had written none of 
 | `a_restore_that_has_stopped…`, `a_tablet_whose_flush_hangs…`, `a_retry_renews…`, `such_a_photo…` | a real interruption; a power cut; keys; the nodes' time | as strict or stricter, by reading |
 | `names::promises` | knows the changes that a device writes by itself | accepted: they excuse no loss |
 | `a_finished_import_leaves_named_objects…` | did not demand that its interruption came in time | **weaker,** and undone |
+| `a_former_owner_without_a_byte…` | demands that the payloads stay until there is room | had lost its check that the records go, which is back |
+| `a_long_history_is_joined…` | allows reads for runs that were newly made | looser, and accepted; tightened since |
+| `a_cluster_is_not_opened_with_a_key_that_was_replaced` | no longer waits for the replaced node to recover | as strict on its subject |
+| the two tests of opening beside a hung fsync and a damaged inode | a case with real processes, and a test of every file | fair |
+| the simulator's "silently missing" | an object that a tablet never had may be absent once its cutoff is saved | the old check was wrong. The new one also counted a cutoff that a restore had lost, and no longer does |
+| the simulator's narrower excuses | [see there](mixed-seeds.md) | much stricter. Three things that had become wider were narrowed again |
+| the rule for expired cursors in `checks/record` | damage is a cause at any later time | the old rule was wrong. The new one was too wide, and now excuses one cursor for each damage |

@@ -9,3 +9,17 @@
 | the nodes' core-seconds | 213, 203, 206 | 201, 208, 210 |
 
 The host was noisy, so a small cost is not ruled out. Later fixes are not in these figures. Each bug's file has the waits that its fix has brought.
+
+## At 3b73cffe
+
+That has the fixes for lost cutoffs, saved work after a restore, and starved widenings. The same job ran with a cached preload, so these figures do not compare with those above. No run had a violation.
+
+| | 0.9.0, seed 9701 | 3b73cffe, 9701 | 9702 | 9703 |
+|---|---|---|---|---|
+| getting in step, p99 in ms | 6,033 | 6,150 | 5,352 | 5,504 |
+| the slower of two tablets without a cursor | 6,041 | **8,466** | 5,440 | 5,521 |
+| saving, p99 in ms | 1,045 | 753 | 107 | 139 |
+| the nodes' core-seconds | 189 | 195 | 183 | 193 |
+
+**That is one pair, not three.** 0.9.0's later runs refused their cache, one of whose files had changed; we did not find out why. Only the runs of seed 9701 made their cache, so only those compare: 1.9% more time, and 3.2% more CPU. The return of 8.5 s is unexplained.
+The cache was meant to save machine time. Three pairs without it take about 18 core-hours.

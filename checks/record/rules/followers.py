@@ -42,6 +42,7 @@ class _App:
                 self._named[object_id].append(event["t"])
         self._copy: dict[str, Json] = {}
         self._last_page: Json = {}
+        self._expiries_by_damage = 0
         self._lists: dict[str, Json] = {}
         # The last list, and the requests since.
         self._recent: list[Json] = []
@@ -68,9 +69,10 @@ class _App:
         log, since = self._facts.log, self._last_page["t0"]
         crashes = [it for it in log.of("fault") if entry["d"] in it["who"] and it["what"] in CRASHES]
         has_cause = any(overlaps(it, since, entry["t1"]) for it in crashes)
-        # Damage is found at any later time.
+        # Damage is found at any later time, and costs one cursor.
         harms = [it for it in log.of("fault") if entry["d"] in it["who"] and it["what"] == "device rot"]
-        has_cause = has_cause or any(overlaps(it, log.zero, entry["t1"]) for it in harms)
+        if not has_cause and self._expiries_by_damage < sum(overlaps(it, log.zero, entry["t1"]) for it in harms):
+            has_cause, self._expiries_by_damage = True, self._expiries_by_damage + 1
         has_cause = has_cause or not self._facts.in_one_era(self._last_page, entry)
         self._rule("D39 a cursor expires only for a cause", has_cause, entry, since - log.zero)
 

@@ -197,7 +197,11 @@ impl World {
         let older = self.record.saved[..app.saved_at_join].iter().filter(|_| status.index_complete);
         let expected = older.filter(|id| !self.record.may_be_lost(**id)).map(|id| self.record.changes[id].tree);
         // No owner lists an expired object, so a tablet that has never shown it lacks it before it has the cutoff.
-        let expected = expected.filter(|tree| !self.has_expired(*tree));
+        let stands = |tree| {
+            self.record.cutoff_of(tree).is_some_and(|cutoff| !self.record.may_be_lost(cutoff))
+                || self.nodes.iter().any(|node| self.has_dropped(*node, tree))
+        };
+        let expected = expected.filter(|tree| !(self.has_expired(*tree) && stands(*tree)));
         // An object goes with the last of its changes.
         let is_taken_back =
             |id: &ChangeId| self.record.may_be_lost(*id) || self.may_take_back(tablet, *id) && self.is_in_doubt(*id);

@@ -83,9 +83,10 @@ impl Operator {
             ToDevice::Verdicts { verdicts, .. } => {
                 for (change, verdict) in verdicts {
                     match verdict {
+                        Verdict::Saved => self.unsaved.retain(|(_, record)| record.change.id() != change),
                         // A purge is gone if its object has expired meanwhile.
-                        Verdict::Saved | Verdict::Gone => {
-                            self.unsaved.retain(|(_, record)| record.change.id() != change)
+                        Verdict::Gone => {
+                            self.unsaved.retain(|(_, it)| it.change.id() != change || !it.change.is_purge())
                         }
                         Verdict::Refused(why) => panic!("the admin's change {change:?} was refused: {why:?}"),
                         _ => self.next_attempt_at = self.next_attempt_at.min(now + ms(200)),

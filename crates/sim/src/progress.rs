@@ -35,7 +35,7 @@ impl World {
         let pairs = [(a, b), (b, c), (a, c)];
         let is_free = |node: Host| {
             let status = self.node(node).status();
-            let is_open = status.closure.losses().next().is_none() && !(self.record.is_restored() && status.has_loss);
+            let is_open = !self.record.is_restored() || status.closure.losses().next().is_none() && !status.has_loss;
             is_open && (pairs.into_iter().all(is_pair) || status.waits.is_empty() && !status.recovering)
         };
         let serves = |(a, b): (Host, Host)| {

@@ -280,14 +280,15 @@ impl World {
 
     /// The index covers each live change that was made since the last restore, and two owners have that.
     fn check_has_all_since_restore(&self, space: SpaceId, index: &Index) {
-        let is_due = |id: &&ChangeId| !self.record.may_be_lost(**id) && self.deletion_of(**id).is_none();
-        for (id, tree) in self.record.trees.iter().filter(|(_, tree)| tree.space == space) {
+        let is_due = |id: &&ChangeId| !self.record.may_be_lost(**id);
+        let is_live = |id: TreeId| {
+            !self.record.deletions.contains_key(&space)
+                && !self.owners(space).iter().all(|it| self.has_dropped(*it, id))
+        };
+        for (id, tree) in self.record.trees.iter().filter(|(id, tree)| tree.space == space && is_live(**id)) {
             let covered = self.record.history(*id, index.get(id).map_or(&[], |(_, heads)| heads));
             for change in tree.changes.iter().filter(is_due).filter(|change| self.is_saved(**change)) {
-                assert!(
-                    covered.contains(change) || self.record.cutoff_of(*id).is_some(),
-                    "the saved {change:?} is lost"
-                );
+                assert!(covered.contains(change), "the saved {change:?} is lost");
                 let is_kept = !self.options.check_each_step || self.has_two_copies(*change);
                 assert!(is_kept, "at rest, the saved {change:?} is not on two owners");
             }
