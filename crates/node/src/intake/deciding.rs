@@ -412,7 +412,10 @@ impl Intake {
                 (Some(Refusal::NotDue), Origin::BroughtBack(_)) => {
                     self.close_for_stranded(log, ledger, ready, terms, now)?;
                     // Such a device would go on hiding the periods, and say that it is in step. It waits for a later cutoff.
-                    let waits = !self.can(conn, Capabilities::REVIVAL);
+                    // None will repeat one that reaches into the future, which no owner can have saved.
+                    let cutoff = retention::new_cutoff(&log.members(space)?.logged, record);
+                    let waits =
+                        !self.can(conn, Capabilities::REVIVAL) && cutoff.is_none_or(|(_, it)| it.end_ms <= clock_ms);
                     self.stranded.hold(conn, space, waits.then(|| record.change.id()));
                     return match ledger.is_closed(space) || !self.stranded.has_read_all(conn, space) {
                         true => Ok(Outcome::Now(Verdict::Unavailable)),
