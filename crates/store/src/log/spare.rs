@@ -112,11 +112,11 @@ impl Spare {
         Ok((spare, durable.max(noted)))
     }
 
-    /// Whether the spare of the log in the folder `dir` is known to reach as far as all that only the device has.
+    /// Whether the spare of the log in the folder `dir` reaches as far as that is known to have been durable.
     pub fn has_all_that_is_needed(folder: &Folder, dir: &str) -> bool {
         let end = Segments::short(folder.disk.clone(), spare_path(dir)).stored_end();
         let noted = Self::noted(&*folder.disk, &format!("{dir}-length"), folder.salt);
-        matches!((noted, end), (Ok((_, Some(needed))), Ok(end)) if needed <= end)
+        matches!((noted, end), (Ok((durable, Some(needed))), Ok(end)) if durable.max(needed) <= end)
     }
 
     pub fn files(&self) -> &Arc<Segments> {
