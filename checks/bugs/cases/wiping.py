@@ -44,9 +44,10 @@ def an_erased_object_stays_in_a_spare_that_once_failed_to_open(rig: Rig) -> Seen
     tablet.stop()
     (spare,) = tablet.data.glob("store/index-1/spare-commits/*")
     trace, fault = rig.folder / "trace", "delay_enter=1ms" if rig.is_control else "error=EIO"
+    # Each thread's calls are counted apart, so only the one that opens the store is traced.
     tablet.prefix = [
         "strace",
-        "-DfqqI1",
+        "-DqqI1",
         f"-o{trace}",
         "-etrace=openat",
         f"-einject=openat:{fault}:when=1",
