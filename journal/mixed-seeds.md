@@ -49,3 +49,7 @@ Within the hour the plain seeds also caught a regression of a fix for lost cutof
 Ten bugs named `causes:` were added, and each is caught by its test. Existing ones already stood for a backup that prunes on an inference, and for a reserve that the freeing step cannot use.
 The simulator cannot reach three kinds: the journal's replay, a command's clock, and SQL that reads at several moments. Their tests are in `crates/cli` and `crates/sql`.
 Two versions of one bug were missed. They each took out one of two costs by which a table's runs are chosen, and the other cost still chose rightly. The greedy choice of 0.9.0 is caught.
+
+## Later runs
+
+At 6f90e925, 2 of 400 new mixed seeds fail. In both a tablet's refused list keeps a write to an object that was erased and has expired, [which is open](bugs/refused-creation-outlasts-its-erasure.md). That was read from their traces, and not proved. 500 plain seeds passed a few commits before.
