@@ -46,3 +46,6 @@ A fault test is replaced only by one as strict. Models that had written none of 
 | the simulator's "silently missing" | an object that a tablet never had may be absent once its cutoff is saved | the old check was wrong. The new one also counted a cutoff that a restore had lost, and no longer does |
 | the simulator's narrower excuses | [see there](mixed-seeds.md) | much stricter. Three things that had become wider were narrowed again |
 | the rule for expired cursors in `checks/record` | damage is a cause at any later time | the old rule was wrong. The new one was too wide, and now excuses one cursor for each damage |
+| `an_erased_object_stays_in_a_spare_that_once_failed_to_open` | traces only the thread that opens the store, so that still just one call fails | read by one who did not write it: its check and its demand for that failure are the same |
+| `a_former_owner_that_was_away…` | keeps its copy with two owners cut off, and drops it with one | sound: the old form demanded the bug |
+| `abort_lets_open_pass…`, `fill_the_partners_disk`, two planted bugs of the membership and relays | follow the fixes in their set-up | not reviewed |
