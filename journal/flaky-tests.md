@@ -52,3 +52,9 @@ The look-up now leaves such a group to a cursor, and the input is in `fuzz/regre
 
 24 MiB of each is the program's code. So about 30 are in use, and what varied was freed memory, which glibc keeps apart for each thread. Real nodes do not use that allocator.
 The test now runs with one arena, and its limit has come down by about what that saves, to 80 MB.
+
+## Too many open files under Wine
+
+Three test programs failed together with that error, in a run that shared its machine with another. Wine's server had thousands of descriptors of each folder's `.lock`, and gained about 30 a second for each long test. A store opens that file again and again, to see that its folder is still there. Our reading is that Wine defers closing those, since a close would drop the lock.
+All programs shared one server, and so its limit of 20,000. Each now has its own. No test has changed. A first version left them one network, and two servers then gave out one port.
+One program still reached 12,000 on a busy machine. The lock cannot be removed on Windows, so the store could do without that look there.
