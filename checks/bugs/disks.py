@@ -224,3 +224,12 @@ def overwrite(path: Path, offset: int, data: bytes) -> None:
     with path.open("r+b") as file:
         file.seek(offset)
         file.write(data)
+
+
+def files_with(folder: Path, secret: bytes) -> list[str]:
+    found = []
+    for file in folder.rglob("*"):
+        with contextlib.suppress(OSError):
+            if file.is_file() and secret in file.read_bytes():
+                found.append(str(file.relative_to(folder)))
+    return found

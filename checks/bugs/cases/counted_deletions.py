@@ -3,8 +3,8 @@
 import os
 from collections.abc import Callable
 
-from cases.deleting import _files_with
 from catalogue import Seen, case
+from disks import files_with
 from processes import Device
 from rig import Rig
 from waits import NEVER, after, aside, need, until, waited
@@ -24,9 +24,9 @@ def _erase_beside_an_absent_owner(rig: Rig, earlier: Callable[[str, Device], obj
     absent.kill()
     move.result()
     until(lambda: rig.has_map(int(keeper.metric("map_version")), rig.running()), "the move has ended")
-    need(_files_with(former.data, secret), "the former owner has kept its copy")
+    need(files_with(former.data, secret), "the former owner has kept its copy")
     rig.instep("space", "erase", space, photo, "--yes", *rig.admin)
-    took = waited(lambda: not _files_with(former.data, secret), 60, 1)
+    took = waited(lambda: not files_with(former.data, secret), 60, 1)
     counts = [node.space(space).get("deletions") for node in rig.running()[1:]]
     return took == NEVER, f"the photo leaves it {after(took)}; it counts {own} deletions, and the owners {counts}"
 
@@ -80,5 +80,5 @@ def erased_photo_stays_on_a_former_owner_that_returns_while_an_owner_is_down(rig
         absent.stop()
     rig.instep("space", "erase", space, photo, "--yes", *rig.admin)
     former.start()
-    took = waited(lambda: not _files_with(former.data, secret), 90, 1)
+    took = waited(lambda: not files_with(former.data, secret), 90, 1)
     return took == NEVER, f"the photo leaves it {after(took)}; it is ready: {former.is_ready()}"

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from cases.backups import _open, _rebuild
-from cases.quick_rescues import _copy_of_a_folder
+from cases.rescued_spaces import _copy_of_a_folder
 from cases.seals import _due_reading, _expire
 from catalogue import Seen, case
 from rig import Rig

@@ -5,8 +5,8 @@ import time
 import tomllib
 from collections.abc import Callable
 
-from cases.deleting import _files_with
 from catalogue import Seen, case
+from disks import files_with
 from processes import Node
 from rig import Rig
 from waits import NEVER, need, until, waited
@@ -39,7 +39,7 @@ def _start_until_it_has_the_map(rig: Rig) -> None:
 def _returns_after_a_loss(rig: Rig, owners: list[Node], photo: bytes, come_back: Callable[[], object]) -> Seen:
     """The owners lose their disks, and are restored. In the control the former owner is back before `open`."""
     former = rig.nodes[0]
-    need(_files_with(former.data, photo), "the former owner has the photo")
+    need(files_with(former.data, photo), "the former owner has the photo")
     for node in owners:
         node.wipe()
     for node in owners:
@@ -50,7 +50,7 @@ def _returns_after_a_loss(rig: Rig, owners: list[Node], photo: bytes, come_back:
         rig.open()
         time.sleep(5)
     come_back()
-    is_lost = waited(lambda: not any(_files_with(node.data, photo) for node in [former, *owners]), 40, 1) < NEVER
+    is_lost = waited(lambda: not any(files_with(node.data, photo) for node in [former, *owners]), 40, 1) < NEVER
     by_word = former.has_logged("dropping the old copies")
     return is_lost, f"the photo's only copy is gone: {is_lost}; dropped on the owners' word: {by_word}"
 

@@ -4,13 +4,12 @@ import os
 import time
 
 from catalogue import Seen, case
+from processes import Device, Json
 from rig import Rig
 from waits import now, until
 
 
-@case(20)
-def an_offline_wait_for_a_saved_photo_takes_its_whole_time_out(rig: Rig) -> Seen:
-    """The manual promises `not_held`. In the control the tablet has its network."""
+def _freed_photo(rig: Rig) -> tuple[Device, Json]:
     rig.start()
     tablet = rig.device("tablet", ["work_order"])
     tablet.ok("PUT", tablet.base, {"types": ["work_order"], "on_demand": ["photo"]})
@@ -20,6 +19,13 @@ def an_offline_wait_for_a_saved_photo_takes_its_whole_time_out(rig: Rig) -> Seen
     tablet.ok("PUT", "/v1/pace", {"pace": "live"})
     tablet.sync()
     until(lambda: tablet.get(photo["id"])["state"] == "skipped", "the photo is saved and freed")
+    return tablet, photo
+
+
+@case(20)
+def an_offline_wait_for_a_saved_photo_takes_its_whole_time_out(rig: Rig) -> Seen:
+    """The manual promises `not_held`. In the control the tablet has its network."""
+    tablet, photo = _freed_photo(rig)
     if not rig.is_control:
         rig.offline(tablet)
     tablet.restart()

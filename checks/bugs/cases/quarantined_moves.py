@@ -2,8 +2,8 @@
 
 import os
 
-from cases.deleting import _files_with
 from catalogue import Seen, case
+from disks import files_with
 from rig import Rig
 from waits import NEVER, after, need, until, waited
 
@@ -30,6 +30,6 @@ def erased_photo_stays_on_a_former_owner_that_has_quarantined_its_log(rig: Rig) 
     need(rig.is_healthy(30), "the cluster is healthy")
     until(lambda: not any(former.data.glob("store/set-apart-*")), "no damaged log is left")
     rig.instep("space", "erase", space, photo, "--yes", *rig.admin)
-    took = waited(lambda: not _files_with(former.data, secret), 70, 1)
+    took = waited(lambda: not files_with(former.data, secret), 70, 1)
     is_named = "keeps" in rig.instep("cluster", "status", rig.cluster)
     return took == NEVER, f"the photo leaves its former owner {after(took)}; the status names that node: {is_named}"

@@ -3,14 +3,13 @@
 from cases.seals import _rebuild_and_restore
 from cases.stranded_edits import _back_up_and_expire, _come_back, _restore_with_the_old_folder
 from catalogue import Seen, case
+from processes import Device
 from rig import Rig
 from waits import need
 
 
-@case(40)
-def lost_cutoff_deletes_an_object_that_was_edited_between_two_restores(rig: Rig) -> Seen:
-    """In the control there is no second restore."""
-    is_control, rig.is_control = rig.is_control, False
+def _edit_behind_a_lost_cutoff(rig: Rig) -> tuple[Device, str]:
+    """Gives the stopped tablet that has the cutoff, and the edited reading."""
     rig.start()
     sleeper = rig.device("sleeper")
     _back_up_and_expire(rig, sleeper)
@@ -21,6 +20,14 @@ def lost_cutoff_deletes_an_object_that_was_edited_between_two_restores(rig: Rig)
     reading = crew.ok("GET", f"{crew.base}/objects?type=reading")["objects"][0]["id"]
     need(crew.edit(reading, {"n": 1}, "wait=saved")["saved"], "the edit is saved")
     crew.wipe()
+    return sleeper, reading
+
+
+@case(40)
+def lost_cutoff_deletes_an_object_that_was_edited_between_two_restores(rig: Rig) -> Seen:
+    """In the control there is no second restore."""
+    is_control, rig.is_control = rig.is_control, False
+    sleeper, reading = _edit_behind_a_lost_cutoff(rig)
     if not is_control:
         rig.instep("cluster", "backup", rig.cluster, rig.folder / "backup")
         _rebuild_and_restore(rig)
@@ -33,16 +40,8 @@ def lost_cutoff_deletes_an_object_that_was_edited_between_two_restores(rig: Rig)
 def lost_cutoff_deletes_an_edited_object_at_a_refilled_node(rig: Rig) -> Seen:
     """The backup is merged again, which takes another `open`. In the control no node has lost its disk before that."""
     is_control, rig.is_control = rig.is_control, False
-    rig.start()
-    sleeper = rig.device("sleeper")
-    _back_up_and_expire(rig, sleeper)
-    sleeper.sync()
-    sleeper.stop()
-    _restore_with_the_old_folder(rig, restarts=False)
-    crew, node = rig.device("crew"), rig.nodes[3]
-    reading = crew.ok("GET", f"{crew.base}/objects?type=reading")["objects"][0]["id"]
-    need(crew.edit(reading, {"n": 1}, "wait=saved")["saved"], "the edit is saved")
-    crew.wipe()
+    sleeper, reading = _edit_behind_a_lost_cutoff(rig)
+    node = rig.nodes[3]
     if not is_control:
         node.wipe()
         node.start()

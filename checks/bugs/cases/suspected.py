@@ -1,6 +1,5 @@
 """Faults that the manual warns of, or that were known only from the simulator or from reading the code."""
 
-import contextlib
 import os
 import shutil
 import time
@@ -10,7 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from catalogue import Seen, case
-from disks import Ext4, overwrite
+from disks import Ext4, files_with, overwrite
 from network import Link, Way
 from processes import FIRST_NODE_PORT, HOST, Device, Json, Node, Process, noise
 from rig import Rig
@@ -28,15 +27,6 @@ def _refused(device: Device) -> list[Json]:
 
 def _values(device: Device, kind: str) -> list[Json]:
     return [it["json"] for it in device.ok("GET", f"{device.base}/contents?type={kind}")["objects"]]
-
-
-def _files_with(folder: Path, secret: bytes) -> list[str]:
-    found = []
-    for file in folder.rglob("*"):
-        with contextlib.suppress(OSError):
-            if file.is_file() and secret in file.read_bytes():
-                found.append(str(file.relative_to(folder)))
-    return found
 
 
 def _next_addresses(rig: Rig) -> list[str]:
@@ -274,7 +264,7 @@ def _former_owner_keeps(rig: Rig, delete: Callable[[str], object]) -> Seen:
     tablet, photo = rig.device("tablet"), os.urandom(200_000)
     written = tablet.save("photo", photo)
     secret = photo[1000:1032]
-    until(lambda: _files_with(former.data, secret), "node 0 has the photo")
+    until(lambda: files_with(former.data, secret), "node 0 has the photo")
     if not rig.is_control:
         former.stop()
     _move(rig, "1,2,3")
@@ -283,8 +273,8 @@ def _former_owner_keeps(rig: Rig, delete: Callable[[str], object]) -> Seen:
     rig.ready()
     until(lambda: rig.has_map(tomllib.loads(rig.map.read_text())["version"], rig.nodes), "all have the map")
     delete(written["id"])
-    until(lambda: not any(_files_with(node.data, secret) for node in owners), "the photo leaves the owners")
-    took = waited(lambda: not _files_with(former.data, secret), 65, 1)
+    until(lambda: not any(files_with(node.data, secret) for node in owners), "the photo leaves the owners")
+    took = waited(lambda: not files_with(former.data, secret), 65, 1)
     return took == NEVER, f"the photo left the former owner {after(took)}; healthy: {rig.is_healthy(5)}"
 
 
@@ -321,7 +311,7 @@ def _die_with_a_write(node: Node, link: Link, write: Callable[[], object], mark:
     """The node is killed once its log has the mark, which is then still on its way to the other owners."""
     link.shape(0, 0.8)
     write()
-    until(lambda: _files_with(node.data / "store/log", mark), "the owner logs the write", 30, 0.005)
+    until(lambda: files_with(node.data / "store/log", mark), "the owner logs the write", 30, 0.005)
     time.sleep(0.05)
     link.cut()
     node.kill()
@@ -342,7 +332,7 @@ def _sign_off_changes(rig: Rig, bring_back: Callable[[Node, Path], object]) -> S
     path, mark = f"{first.base}/named/signoff/track-7", os.urandom(8).hex()
     _die_with_a_write(node, link, lambda: first.ok("PUT", path, {"safe": False, "note": mark}), mark.encode())
     first.wipe()
-    need(not any(_files_with(other.data, mark.encode()) for other in others), "no other owner has the put")
+    need(not any(files_with(other.data, mark.encode()) for other in others), "no other owner has the put")
     earlier, node.data = node.data, rig.folder / "spare"
     node.start()
     need(rig.is_healthy(30), "the node is refilled")
@@ -552,7 +542,7 @@ def a_query_serves_a_flipped_bit(rig: Rig) -> Seen:
     tablet.sync()
     need(query()[1]["rows"] == [["320 Nm"]], "the table has the row")
     tablet.stop()
-    files = [tablet.data / "derived" / name for name in _files_with(tablet.data / "derived", b"320 Nm")]
+    files = [tablet.data / "derived" / name for name in files_with(tablet.data / "derived", b"320 Nm")]
     need(files, "the tables' file has the value")
     for file in files * (not rig.is_control):
         overwrite(file, file.read_bytes().rindex(b"320 Nm"), b"1")
@@ -638,13 +628,13 @@ def sync_never_returns_once_an_unsaved_photo_is_lost(rig: Rig) -> Seen:
     _die_with_a_write(node, link, write, mark.encode())
     need(not author.is_saved(), "the photo is unsaved")
     author.wipe()
-    need(not any(_files_with(it.data / "store/log", mark.encode()) for it in (second, third)), "it is in one log")
+    need(not any(files_with(it.data / "store/log", mark.encode()) for it in (second, third)), "it is in one log")
     rig.firewall.join(node, [third])
     rig.instep("cluster", "remove-node", rig.cluster, second.index)
     second.stop()
     link.shape(0 if rig.is_control else 200)
     node.start()
-    until(lambda: _files_with(third.data / "store/log", mark.encode()) or node.is_ready(), "node 0 is back")
+    until(lambda: files_with(third.data / "store/log", mark.encode()) or node.is_ready(), "node 0 is back")
     time.sleep(2)
     if rig.is_control:
         need(rig.is_healthy(30), "the photo has followed")

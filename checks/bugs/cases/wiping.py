@@ -5,9 +5,8 @@ import signal
 import time
 from pathlib import Path
 
-from cases.upgrading import files_with
 from catalogue import Seen, case
-from disks import Disk
+from disks import Disk, files_with
 from processes import HOST, Device
 from rig import Rig
 from waits import NEVER, Repeating, after, need, side_by_side, until, waited
@@ -66,10 +65,10 @@ def an_erased_object_stays_in_a_spare_that_once_failed_to_open(rig: Rig) -> Seen
     need(trace.read_text().count("EIO") == (not rig.is_control), "just that call has failed")
     rig.instep("space", "erase", rig.space, customer, "--yes", *rig.admin)
     until(lambda: tablet.get(customer).get("error") == "erased", "the tablet hears of the erasure")
-    if waited(lambda: not files_with(tablet, secret.encode()), 35, 1) == NEVER:
+    if waited(lambda: not files_with(tablet.data, secret.encode()), 35, 1) == NEVER:
         tablet.restart()
         time.sleep(15)
-    left = files_with(tablet, secret.encode())
+    left = files_with(tablet.data, secret.encode())
     return bool(left), f"files that have the erased name: {left}"
 
 
@@ -85,7 +84,7 @@ def _full_of_keys(rig: Rig) -> tuple[Device, Disk, bytes]:
         disk.fill()
         time.sleep(1.5)
     sample = keys[0][20:].encode()
-    need(files_with(tablet, sample), "the tablet's files have the key")
+    need(files_with(tablet.data, sample), "the tablet's files have the key")
     return tablet, disk, sample
 
 
@@ -100,7 +99,7 @@ def leaving_a_full_disk_keeps_the_keys_although_room_comes(rig: Rig) -> Seen:
     if rig.is_control:
         time.sleep(2)
         tablet.ok("DELETE", tablet.base)
-    took = waited(lambda: not files_with(tablet, sample), 40, 1)
+    took = waited(lambda: not files_with(tablet.data, sample), 40, 1)
     return took == NEVER, f"the keys went {after(took)}"
 
 
@@ -115,5 +114,7 @@ def a_restart_fills_the_disk_that_leaving_has_freed(rig: Rig) -> Seen:
     if not rig.is_control:
         tablet.restart()
     time.sleep(25)
-    seen = f"{freed >> 10} KiB were free, and now {disk.free() >> 10}; the keys are in {files_with(tablet, sample)}"
+    seen = (
+        f"{freed >> 10} KiB were free, and now {disk.free() >> 10}; the keys are in {files_with(tablet.data, sample)}"
+    )
     return disk.free() < freed // 2, seen
