@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use instep_model::{ChangeId, Extension, Kind, Root, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, Extension, Kind, Root, SpaceId, TreeId, TypeName, codec::Reader};
 use instep_rules::PeriodWatch;
 
 use crate::{Host, Tablet, World, app::type_name, record::Record, world::OPERATOR};
@@ -14,14 +14,28 @@ pub(crate) struct Cutoff {
     /// The latest period that it deletes.
     last: TypeName,
     change: ChangeId,
+    /// The devices that have been sent it ahead of their feeds.
+    looked_up_by: BTreeSet<Host>,
 }
 
 impl Record {
     /// The first cutoff that the operator has signed for a tree, saved or not.
     pub(crate) fn cutoff_of(&self, tree: TreeId) -> Option<ChangeId> {
+        self.cutoffs_of(tree).next().map(|cutoff| cutoff.change)
+    }
+
+    fn cutoffs_of(&self, tree: TreeId) -> impl Iterator<Item = &Cutoff> {
         let tree = &self.trees[&tree];
-        let covers = |it: &&Cutoff| it.space == tree.space && it.last.plain() <= tree.ty && tree.ty <= it.last;
-        self.cutoffs.iter().find(covers).map(|cutoff| cutoff.change)
+        self.cutoffs.iter().filter(|it| it.space == tree.space && it.last.plain() <= tree.ty && tree.ty <= it.last)
+    }
+
+    /// Notes the cutoffs among the `records` with which a node answers a device's look-up.
+    pub(crate) fn note_looked_up(&mut self, device: Host, records: &[u8]) {
+        for cutoff in &mut self.cutoffs {
+            let input = &mut Reader::new(records);
+            let mut found = std::iter::from_fn(|| instep_wire::Record::decode(input, cutoff.space).ok());
+            cutoff.looked_up_by.extend(found.any(|record| record.change.id() == cutoff.change).then_some(device));
+        }
     }
 }
 
@@ -65,7 +79,7 @@ impl World {
             let Some(edit) = expiry.edit(ty, retention, now_ms) else { continue };
             let change = self.extend(space, &edit);
             let last = expiry.expiring.last().map(|end_ms| ty.in_period(*end_ms));
-            self.record.cutoffs.extend(last.map(|last| Cutoff { space, last, change }));
+            self.record.cutoffs.extend(last.map(|last| Cutoff { space, last, change, looked_up_by: BTreeSet::new() }));
             changes.push(change);
         }
         changes
@@ -104,7 +118,9 @@ impl World {
     pub(crate) fn take_expired_out_of_batch(&mut self, change: ChangeId, device: Host) {
         let first = self.record.changes[&change].batch.filter(|_| !self.record.cutoffs.is_empty());
         let batch = first.and_then(|first| self.record.batches.get(&first)).into_iter().flatten().copied();
-        let expired = Vec::from_iter(batch.filter(|id| self.has_dropped(device, self.record.changes[id].tree)));
+        let has_looked_up = |tree| self.record.cutoffs_of(tree).any(|cutoff| cutoff.looked_up_by.contains(&device));
+        let has_expired = |tree| self.has_dropped(device, tree) || has_looked_up(tree);
+        let expired = Vec::from_iter(batch.filter(|id| has_expired(self.record.changes[id].tree)));
         self.record.left_out.extend(expired);
     }
 

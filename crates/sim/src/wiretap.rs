@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use instep_model::{Role, SpaceId};
-use instep_wire::{BatchName, Fetch, Offered, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
+use instep_wire::{BatchName, Fetch, Finding, Offered, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Host, Tablet, World, world::OPERATOR};
@@ -103,6 +103,9 @@ impl World {
                     | Verdict::Outdated(_) => {}
                 }
             }
+        }
+        if let ToDevice::LookedUp { finding: Finding::Tree { records, .. }, .. } = &message {
+            self.record.note_looked_up(device, records);
         }
         let Some(lie) = self.wiretap.lies.get_mut(&device) else { return frame };
         lie(&mut message);

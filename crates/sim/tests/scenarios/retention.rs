@@ -295,6 +295,7 @@ fn save_the_rest_of_a_batch(options: &Options, edit_bytes: Option<usize>, harm: 
         expire_all(&mut world, writer.space);
         world.reconnect(tablet);
         world.wait_until("the rest is saved", secs(45), |world| world.is_saved(written[0].change));
+        assert!(!world.is_saved(written[1].change), "the expired change counts as saved with its batch");
         if loses_power {
             world.crash(tablet, Crash::PowerLoss);
         }
