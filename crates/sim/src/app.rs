@@ -356,7 +356,7 @@ impl World {
                 None => app.selections.iter().all(|(commit, _)| commit.is_some()),
             };
             let machine = &self.machines[host.0];
-            assert!(allowed || machine.corrupted, "{} has the selection {kept:?} after {app:?}", machine.name);
+            assert!(allowed || machine.is_corrupted(), "{} has the selection {kept:?} after {app:?}", machine.name);
             // Opening makes all that it finds durable, unless that fsync fails too.
             let place = app.selections.iter().rposition(|(_, made)| Some(made) == kept.as_ref());
             let selections = match place.filter(|at| machine.fails_syncs && app.selections[*at].0 > Some(durable)) {

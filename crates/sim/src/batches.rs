@@ -73,7 +73,7 @@ impl World {
 
     /// Checks that a tablet's heads cover all of each batch or none.
     pub fn check_batches_on(&self, tablet: Tablet) {
-        if !self.machines[tablet.host.0].corrupted {
+        if !self.machines[tablet.host.0].is_corrupted() {
             self.check_batches(tablet.host, tablet.space, |tree| self.heads(tablet, tree));
         }
     }
@@ -81,7 +81,7 @@ impl World {
     /// Checks the same of a node's index.
     pub fn check_batches_at(&self, node: Host, space: SpaceId) {
         let stub = |tree| self.node(node).store().stub(space, &self.record.trees[&tree].ty, tree);
-        if self.machines[node.0].corrupted && self.record.trees.keys().any(|tree| stub(*tree).is_err()) {
+        if self.machines[node.0].is_corrupted() && self.record.trees.keys().any(|tree| stub(*tree).is_err()) {
             return;
         }
         self.check_batches(node, space, |tree| stub(tree).expect("it is sound").unwrap_or_default().known);

@@ -77,7 +77,7 @@ impl World {
     }
 
     pub(crate) fn check_fsynced_before_offered(&self, change: ChangeId, device: Host) {
-        if self.options.check_each_step && !self.machines[device.0].corrupted {
+        if self.options.check_each_step && !self.machines[device.0].is_corrupted() {
             assert!(self.is_durable_on(change, device), "{} offered {change:?} before fsyncing it", self.name(device));
         }
     }
@@ -154,7 +154,7 @@ impl World {
     /// Lets a read fail only on a disk that was harmed, or has just crashed.
     fn tolerate<T>(&self, tablet: Tablet, what: &str, result: Result<T>) -> Option<T> {
         let machine = &self.machines[tablet.host.0];
-        let excused = machine.corrupted || machine.disk.has_crashed();
+        let excused = machine.is_corrupted() || machine.disk.has_crashed();
         self.failed_reads.set(self.failed_reads.get() + u64::from(result.is_err()));
         result.inspect_err(|error| assert!(excused, "{} cannot {what}: {error:?}", machine.name)).ok()
     }
@@ -176,7 +176,7 @@ impl World {
         }
         let status = self.replica(tablet).status(tablet.space, self.clock(tablet));
         let Some(status) = self.tolerate(tablet, "tell its status", status) else { return };
-        let (name, corrupted) = (self.name(tablet), self.machines[tablet.host.0].corrupted);
+        let (name, corrupted) = (self.name(tablet), self.machines[tablet.host.0].is_corrupted());
         if status.in_step && self.record.is_restored() && self.record.resubscribed.contains(&tablet) && !corrupted {
             self.check_cluster_has_heads(tablet, &entries);
         }
@@ -298,7 +298,7 @@ impl World {
 
     /// No head is an ancestor of another. Damage can take the changes that link them.
     fn check_heads_are_concurrent(&self, tablet: Tablet, entry: &Entry) {
-        if entry.heads.len() == 1 || self.machines[tablet.host.0].corrupted {
+        if entry.heads.len() == 1 || self.machines[tablet.host.0].is_corrupted() {
             return;
         }
         let parents = entry.heads.iter().flat_map(|head| self.record.changes[head].parents.iter().copied());
@@ -328,7 +328,7 @@ impl World {
         let machine = &self.machines[tablet.host.0];
         let is_lost = |id: &&ChangeId| !self.may_take_back(tablet, **id) && !self.record.may_be_lost(**id);
         let lost = app.seen.get(&entry.id).and_then(|seen| seen.difference(&known).find(is_lost));
-        let excused = machine.corrupted;
+        let excused = machine.is_corrupted();
         assert!(lost.is_none() || excused, "{} moved backwards, from {lost:?} to {entry:?}", machine.name);
         let ahead = entry.held_heads.iter().find(|head| !known.contains(head) && !self.record.may_lack_support(**head));
         assert!(ahead.is_none() || excused, "{} holds {ahead:?}, which is beyond the heads of {entry:?}", machine.name);
@@ -384,7 +384,7 @@ impl World {
     /// The tablet has the heads, or else the selected content, of the first `count` changes that were saved.
     pub(crate) fn check_has_saved(&self, tablet: Tablet, count: usize, content: bool) {
         let selection = self.apps[&tablet].selection();
-        let is_sound = !self.machines[tablet.host.0].corrupted;
+        let is_sound = !self.machines[tablet.host.0].is_corrupted();
         for (id, tree) in self.record.trees.iter().filter(|(id, _)| self.is_object_of(tablet, **id)) {
             if is_sound && !content {
                 self.check_has_expired(tablet, *id, count);
@@ -397,7 +397,7 @@ impl World {
 
     /// [`World::check_has_saved`], for one object.
     pub(crate) fn check_object_has_saved(&self, tablet: Tablet, object: TreeId, count: usize, content: bool) {
-        if count == 0 || self.machines[tablet.host.0].corrupted {
+        if count == 0 || self.machines[tablet.host.0].is_corrupted() {
             return;
         }
         let entry = self.replica(tablet).entry(tablet.space, object);

@@ -34,7 +34,7 @@ impl World {
             found
         };
         let too_soon = instep_node::unstored_fact(sent, receiver, &mut machine.last_ledger, read_durable);
-        if let Some(fact) = too_soon.filter(|_| !machine.corrupted && !machine.has_harmed_copy) {
+        if let Some(fact) = too_soon.filter(|_| !machine.is_corrupted() && !machine.has_harmed_copy) {
             panic!("{} told of {fact} that its disk does not have yet: {sent:?}", machine.name);
         }
     }

@@ -22,7 +22,7 @@ impl World {
         let payloads = changes.iter().step_by(changes.len() / 8 + 1).filter(|id| **id != object.erased_head());
         let reads = [replica.object(tablet.space, object).err(), replica.history(tablet.space, object, None, 1).err()];
         for error in payloads.map(|id| replica.payload(tablet.space, object, *id).err()).chain(reads) {
-            let is_excused = error.is_some() && (machine.corrupted || machine.disk.has_crashed());
+            let is_excused = error.is_some() && (machine.is_corrupted() || machine.disk.has_crashed());
             assert!(
                 matches!(error, Some(Error::Erased(_))) || is_excused,
                 "{} answers a read of the erased {object:?} with {error:?}",

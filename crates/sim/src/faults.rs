@@ -8,7 +8,14 @@ use instep_node::Node;
 use instep_store::{Half, Harm, device::Store};
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::{Host, Link, Tablet, World, machine::Kind, ms, process::Process, secs, world::Event};
+use crate::{
+    Host, Link, Tablet, World,
+    machine::{Corruption, Kind},
+    ms,
+    process::Process,
+    secs,
+    world::Event,
+};
 
 /// No seed's log outgrows its first file, but copies have files of their own.
 const LOG: &str = "store/log/";
@@ -210,7 +217,7 @@ impl World {
 
     /// Once the node that lost data says that it has recovered, every saved change has to have two copies again.
     pub fn note_recovery(&mut self) {
-        let Some(node) = self.record.lossy_node.filter(|node| !self.machines[node.0].corrupted) else { return };
+        let Some(node) = self.record.lossy_node.filter(|node| !self.machines[node.0].is_corrupted()) else { return };
         let Some(status) = self.try_node(node).map(|node| node.status()) else { return };
         if status.ready {
             self.trace(node, format_args!("HAS RECOVERED"));
@@ -221,11 +228,11 @@ impl World {
 
     /// A node whose damage is mended has lost no data, so that another may.
     pub(crate) fn note_mends(&mut self) {
-        let Some(node) = self.record.lossy_node.filter(|node| self.machines[node.0].corrupted) else { return };
+        let Some(node) = self.record.lossy_node.filter(|node| self.machines[node.0].is_corrupted()) else { return };
         if instep_node::verify(self.disk(node).snapshot().shared())
             .is_ok_and(|it| it.problems.is_empty() && it.notes.is_empty())
         {
-            self.machines[node.0].corrupted = false;
+            self.machines[node.0].corruption = Corruption::None;
             self.note_recovery();
         }
     }
@@ -234,7 +241,7 @@ impl World {
     pub(crate) fn may_have_lost_writes(&self, device: Host) -> bool {
         let machine = &self.machines[device.0];
         let may_lack_spares = machine.has_been_limited || machine.fails_syncs || machine.has_harmed_copy;
-        machine.corrupted && (!machine.has_one_harmless_flip || may_lack_spares)
+        machine.corruption == Corruption::Any || machine.is_corrupted() && may_lack_spares
     }
 
     pub(crate) fn check_all_copies(&self, why: std::fmt::Arguments<'_>) {
@@ -325,8 +332,7 @@ impl World {
             assert!(self.may_lose_data(host), "a second node may not lose data");
             self.record.lossy_node = Some(host);
         }
-        self.machines[host.0].corrupted = true;
-        self.machines[host.0].has_one_harmless_flip = false;
+        self.machines[host.0].corruption = Corruption::Any;
     }
 
     /// Corrupts a random byte on a disk.
@@ -336,9 +342,11 @@ impl World {
         if let Some((path, len)) = files.choose(&mut self.random).filter(|(_, len)| *len > 0) {
             let offset = self.random.random_range(0..*len);
             self.trace(host, format_args!("FLIP byte {offset} of {len} in {path}"));
-            let is_first = !self.machines[host.0].corrupted;
+            let is_first = !self.machines[host.0].is_corrupted();
             self.note_corruption(host);
-            self.machines[host.0].has_one_harmless_flip = is_first && !path.contains("payloads/");
+            if is_first && !path.contains("payloads/") {
+                self.machines[host.0].corruption = Corruption::OneByte;
+            }
             self.disk(host).flip_byte(path, offset);
         }
     }

@@ -56,6 +56,16 @@ pub(crate) enum Kind {
     Command,
 }
 
+/// What has been done to the bytes on a disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Corruption {
+    None,
+    /// One was flipped, which is not of a large payload. Reads may fail.
+    OneByte,
+    /// Unsaved writes may be lost too.
+    Any,
+}
+
 pub(crate) struct Machine {
     pub(crate) name: String,
     pub(crate) kind: Kind,
@@ -89,8 +99,7 @@ pub(crate) struct Machine {
     pub(crate) held_jobs: Vec<Job>,
     /// How it goes down when its disk reaches the crash point, and how long it then stays down.
     pub(crate) planned_crash: (Crash, Duration),
-    /// Its disk was harmed, so reads may fail and unsaved writes may be lost.
-    pub(crate) corrupted: bool,
+    pub(crate) corruption: Corruption,
     /// Its log was harmed, perhaps while another node had lost data too.
     pub(crate) has_bad_sectors: bool,
     /// One copy of a file that it keeps twice was harmed. That excuses nothing, but it may take a pass of the scrub to find.
@@ -99,12 +108,16 @@ pub(crate) struct Machine {
     pub(crate) fails_syncs: bool,
     /// Its disk has had a limit, so a commit may have failed.
     pub(crate) has_been_limited: bool,
-    /// All that has corrupted it is one byte, which is not of a large payload.
-    pub(crate) has_one_harmless_flip: bool,
     /// It has left the cluster for good.
     pub(crate) retired: bool,
     pub(crate) last_error: Option<String>,
     pub(crate) last_ledger: LastLedger,
+}
+
+impl Machine {
+    pub(crate) fn is_corrupted(&self) -> bool {
+        self.corruption != Corruption::None
+    }
 }
 
 impl World {
@@ -134,12 +147,11 @@ impl World {
             held_label: None,
             held_jobs: Vec::new(),
             planned_crash: (Crash::PowerLoss, secs(1)),
-            corrupted: false,
+            corruption: Corruption::None,
             has_bad_sectors: false,
             has_harmed_copy: false,
             fails_syncs: false,
             has_been_limited: false,
-            has_one_harmless_flip: false,
             retired: false,
             last_error: None,
             last_ledger: LastLedger::default(),
@@ -207,8 +219,8 @@ impl World {
             return;
         }
         let opened = self.open(host);
-        let Machine { corrupted, has_bad_sectors, .. } = self.machines[host.0];
-        let is_excused = corrupted || has_bad_sectors || !self.has_set_apart(host);
+        let machine = &self.machines[host.0];
+        let is_excused = machine.is_corrupted() || machine.has_bad_sectors || !self.has_set_apart(host);
         assert!(is_excused, "{} has set apart a log that nobody harmed", self.name(host));
         self.trace(host, format_args!("START {:?}", opened.as_ref().err()));
         let machine = &mut self.machines[host.0];
@@ -261,7 +273,7 @@ impl World {
                     other => std::io::Error::other(other),
                 });
                 // A device waits for a sector that it cannot read if the second copy is damaged too. Its user repairs it.
-                if machine.corrupted && is_bad_sector(&opened) {
+                if machine.is_corrupted() && is_bad_sector(&opened) {
                     let report = instep_replica::verify(disk).map(|report| report.problems);
                     self.trace(host, format_args!("REPAIR {report:?}"));
                     let is_excused =

@@ -78,7 +78,7 @@ impl World {
         let author = written.author.host;
         written.awaits_verdict()
             && written.was_caught_in_flight
-            && (!written.required || self.machines[author.0].corrupted || self.has_large_payload(change, author))
+            && (!written.required || self.machines[author.0].is_corrupted() || self.has_large_payload(change, author))
     }
 
     /// Whether a change that is shown may depend on this device for its payload. If it lost its disk too, the object could

@@ -21,7 +21,7 @@ impl World {
     /// Whether a machine is up, and nothing is wrong with its disk.
     fn is_sound(&self, host: Host) -> bool {
         let machine = &self.machines[host.0];
-        self.is_up(host) && !machine.disk_stalled && !machine.corrupted && !machine.disk.is_limited()
+        self.is_up(host) && !machine.disk_stalled && !machine.is_corrupted() && !machine.disk.is_limited()
     }
 
     pub(crate) fn are_linked(&self, a: Host, b: Host) -> bool {
@@ -45,7 +45,7 @@ impl World {
         };
         let is_writer = |(grant, role): &(_, Option<Role>)| *role >= Some(Role::Writer) && self.is_saved(*grant);
         self.is_up(tablet)
-            && !self.machines[tablet.host.0].corrupted
+            && !self.machines[tablet.host.0].is_corrupted()
             && !self.is_held_by_its_pace(tablet)
             && self.replica(tablet).map().version == self.map().version
             && self.record.roles_of(tablet).iter().all(is_writer)

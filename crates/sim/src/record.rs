@@ -49,6 +49,8 @@ pub(crate) struct Record {
     /// The bytes that the simulator itself has copied into a file of a node's cache. They may be another space's.
     pub copied_into_caches: BTreeMap<(Host, String), Vec<u8>>,
     pub(crate) changes: BTreeMap<ChangeId, Written>,
+    /// The same by author.
+    authored: BTreeMap<Tablet, Vec<ChangeId>>,
     pub(crate) trees: BTreeMap<TreeId, Tree>,
     /// The changes that were written together, by the first of them.
     pub(crate) batches: BTreeMap<ChangeId, Vec<ChangeId>>,
@@ -101,6 +103,7 @@ impl Record {
         self.changes.entry(id).or_insert_with(|| {
             let new_tree = || Tree { space: author.space, ty: ty.clone(), changes: Vec::new() };
             self.trees.entry(tree).or_insert_with(new_tree).changes.push(id);
+            self.authored.entry(author).or_default().push(id);
             let saved_before = self.saved.len();
             let (required, signature, forbidden_at, saved, has_verdict, batch) = Default::default();
             Written {
@@ -223,7 +226,7 @@ impl Record {
             let is_free = |written: &Written| types.contains(&self.trees[&written.tree].ty.plain());
             // A first put stands alone, so its refusal takes nothing with it.
             let is_lone_put = |it: &Written| it.batch.is_none() && self.puts.contains(&it.tree);
-            let mut own = self.changes.values().filter(|written| written.author == change.author);
+            let mut own = self.authored[&change.author].iter().map(|id| &self.changes[id]);
             is_free(change) && own.all(|written| is_free(written) || is_lone_put(written))
         })
     }

@@ -39,7 +39,7 @@ impl World {
 
     /// Fails if a change that `witness` offers or shows is refused. Damage can put one back in its author's outbox.
     pub(crate) fn check_not_refused(&self, change: ChangeId, witness: Host) {
-        let is_excused = || self.machines[self.record.changes[&change].author.host.0].corrupted;
+        let is_excused = || self.machines[self.record.changes[&change].author.host.0].is_corrupted();
         assert!(
             !self.record.refused.contains(&change) || is_excused(),
             "{} offers or shows {change:?}, whose refusal was final",

@@ -130,7 +130,7 @@ impl World {
     /// Reads all there is on the tablets whose disks were harmed, until no read fails any more.
     fn wait_for_repairs(&mut self, limit: Duration) {
         for tablet in self.spaces.iter().flat_map(|space| self.readers(*space)).collect::<Vec<_>>() {
-            if self.machines[tablet.host.0].corrupted {
+            if self.machines[tablet.host.0].is_corrupted() {
                 self.wait_until("a damaged tablet can be read in full", limit, |world| {
                     let failures = world.failed_reads.get();
                     // Twice, since the first reading may find in a cache what it then pushes out.
@@ -198,7 +198,7 @@ impl World {
                 true
             }
             None | Some(Ok(SaveState::Unsaved)) => false,
-            Some(Err(_)) if self.machines[host.0].corrupted => true,
+            Some(Err(_)) if self.machines[host.0].is_corrupted() => true,
             Some(_) => corrupted,
         }
     }
@@ -250,7 +250,7 @@ impl World {
                 Ok(index) => {
                     indexes.push((node, index.into_iter().map(|(ty, stub)| (stub.id, (ty, stub.known))).collect()))
                 }
-                Err(error) => assert!(self.machines[node.0].corrupted, "{} cannot scan: {error}", self.name(node)),
+                Err(error) => assert!(self.machines[node.0].is_corrupted(), "{} cannot scan: {error}", self.name(node)),
             }
         }
         let mut expected: Index = indexes.first().map(|(_, index)| Clone::clone(index)).expect("one node is sound");
@@ -309,7 +309,7 @@ impl World {
     /// Cuts the power everywhere, and has the product's own `verify` check each disk that was not harmed on purpose.
     pub fn verify_disks(&mut self) {
         for host in (1..self.machines.len()).map(Host) {
-            if !self.machines[host.0].corrupted && !self.machines[host.0].retired {
+            if !self.machines[host.0].is_corrupted() && !self.machines[host.0].retired {
                 if self.machines[host.0].has_harmed_copy {
                     self.run_for(FIRST_SCRUB.saturating_sub(self.clock(host)));
                 }
@@ -339,7 +339,9 @@ impl World {
             let _ = write!(
                 text,
                 "{} (corrupted {}, last error {:?}):",
-                machine.name, machine.corrupted, machine.last_error
+                machine.name,
+                machine.is_corrupted(),
+                machine.last_error
             );
             if let Some(node) = self.try_node(host) {
                 let status = node.status();

@@ -64,7 +64,7 @@ impl Run {
             let Some(tree) = record.trees.get(&world.named_id(tablets[0], SIGN_OFF, name)) else { continue };
             let is_saved = tree.changes.iter().any(|id| world.is_saved(*id));
             let mut puts = tree.changes.iter().map(|id| &record.changes[id]);
-            let is_owed = puts.any(|put| put.required && !world.machines[put.author.host.0].corrupted);
+            let is_owed = puts.any(|put| put.required && !world.machines[put.author.host.0].is_corrupted());
             assert!(is_saved || !is_owed, "no put of {name} is saved");
         }
     }

@@ -17,7 +17,10 @@ impl World {
         let listed = self.replica(tablet).refused(tablet.space, None, usize::MAX).ok();
         let ids = listed.map(|page| Vec::from_iter(page.items.iter().map(|refused| refused.id)));
         let known = ids.filter(|ids| ids.iter().all(|id| self.record.changes.contains_key(id)));
-        assert!(known.is_some() || self.machines[tablet.host.0].corrupted, "a sound disk has a wrong refused list");
+        assert!(
+            known.is_some() || self.machines[tablet.host.0].is_corrupted(),
+            "a sound disk has a wrong refused list"
+        );
         Some(known?.into_iter().filter(|id| !self.is_saved(*id)).collect())
     }
 
@@ -91,7 +94,7 @@ impl Run {
         self.rest();
 
         let (given_up, is_excused) =
-            (self.world.given_up_with(&discarded, &expired), self.world.machines[tablet.host.0].corrupted);
+            (self.world.given_up_with(&discarded, &expired), self.world.machines[tablet.host.0].is_corrupted());
         for id in refused {
             match self.world.is_saved(id) {
                 true => assert!(!given_up.contains(&id), "{id:?} is saved, although a discard had given it up"),

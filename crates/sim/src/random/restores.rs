@@ -66,7 +66,8 @@ impl World {
 
 impl Run {
     pub(super) fn may_lose_the_cluster(&self) -> bool {
-        !self.world.record.is_restored() && self.world.machines.iter().all(|it| !it.corrupted && !it.has_bad_sectors)
+        !self.world.record.is_restored()
+            && self.world.machines.iter().all(|it| !it.is_corrupted() && !it.has_bad_sectors)
     }
 
     /// Plays it all, from a world at rest to another.

@@ -54,7 +54,7 @@ impl Run {
         let doomed = world.given_up_with(&doomed, &BTreeSet::new());
         for (id, change) in own().filter(|(id, _)| !before.contains(id)) {
             let is_excused =
-                !change.required || world.machines[tablet.host.0].corrupted || world.deletion_of(*id).is_some();
+                !change.required || world.machines[tablet.host.0].is_corrupted() || world.deletion_of(*id).is_some();
             match world.is_saved(*id) {
                 true => assert!(is_allowed(id), "{id:?} is saved, although its author's grant does not allow it"),
                 false => assert!(doomed.contains(id) || is_excused, "{id:?} is within its grant, and is not saved"),

@@ -72,7 +72,7 @@ impl Run {
 
     /// The scrub would mend a wrong index within seconds, and mostly before any device has been misled by it.
     fn check_index_agrees_with_itself(&self, node: Host) {
-        let started = self.world.try_node(node).filter(|_| !self.world.machines[node.0].corrupted);
+        let started = self.world.try_node(node).filter(|_| !self.world.machines[node.0].is_corrupted());
         let Some(store) = started.map(Node::store) else { return };
         for (space, (ty, summary)) in store.spaces().flat_map(|space| store.types(space).map(move |it| (space, it))) {
             let has_root = |stub: &Stub| matches!(store.root(space, ty, stub.id), Ok(Some(_)));

@@ -121,7 +121,10 @@ impl Run {
         let node = self.pick(&self.world.owners(tablet.space));
         if self.world.is_up(node) {
             let index = self.world.node_index(node, tablet.space);
-            assert!(index.is_ok() || self.world.machines[node.0].corrupted, "a node cannot scan its index: {index:?}");
+            assert!(
+                index.is_ok() || self.world.machines[node.0].is_corrupted(),
+                "a node cannot scan its index: {index:?}"
+            );
         }
     }
 
