@@ -45,3 +45,13 @@ Of the sweep's seeds, 13 took over 100 s. In each, digests agreed within 28 s of
 
 The check is wider than the guarantee. Each link under 2 Mbit/s gets four round trips and 64 bytes for each missed head on top of the 60 s, which came to at most 24.6 s. The guarantee adds nothing unless the heads take over 30 s.
 None of the 103 seeds with such an allowance needed it, but one had only 0.3 s to spare. That led to [a bug](bugs/content-leaves-too-little-of-the-minute-for-heads.md) which the allowance had hidden.
+
+## A sweep at 6c2cdc4b
+
+One of about 1,250 plain seeds failed, 9601251, and so did the mixed seed 9600963. Both said that a change was saved whose refusal was final. **That was the simulator's.**
+
+In both, a tablet offers a batch with a change to an expired object, and is told `Gone`. Its disk is behind, so it looks the cutoff up, refuses that change, and offers the rest, which is saved. No node logs the refused change.
+But the simulator takes all of a batch for saved once any of it is, except for what the device has left out. It knew of that only if the device's membership had the cutoff, and a cutoff that is looked up is not in there.
+
+Now a device may also leave out a change once a node has answered its look-up with a signed cutoff that covers it. A verdict `Gone` alone still allows nothing. This only withholds an inference: a refused change that a node logs, shows or calls saved fails a seed as before.
+`retention::a_tablet_whose_flush_hangs_saves_the_rest…` now asserts that the expired change does not count as saved, which failed under the old rule.
