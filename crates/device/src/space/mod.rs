@@ -1,0 +1,139 @@
+//! One space of a device, and what it keeps.
+
+mod keeping_up;
+mod reading;
+mod writing;
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use instep_model::{Selection, SpaceId, TreeId, TypeName};
+use instep_replica::Replica;
+
+use crate::{
+    Error, Inquiry, Object, Page, Result,
+    driver::{Driver, Effect, Topic},
+};
+
+/// The most objects listed under one hold of the lock.
+const LIST_STEP: usize = 1024;
+/// How often a `sync` looks whether it is still wanted, and a `wait_saved` whether a node can still answer.
+const WANTED_POLL: Duration = Duration::from_secs(1);
+/// How long a `pin` waits to hear whether an unknown object exists.
+const PIN_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The selection of these types, whose backlogs come in this order. With none, a device keeps heads alone; [`Selection::All`] keeps everything.
+pub fn types(names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Selection> {
+    names.into_iter().map(|name| Ok(TypeName::new(name.as_ref())?)).collect()
+}
+
+/// A space that a device has joined. Cheap to clone.
+#[derive(Clone)]
+pub struct Space {
+    pub(crate) driver: Arc<Driver>,
+    id: SpaceId,
+}
+
+impl fmt::Debug for Space {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Space({:?})", self.id)
+    }
+}
+
+/// # Choosing what to keep
+impl Space {
+    pub(crate) fn new(driver: Arc<Driver>, id: SpaceId) -> Self {
+        Self { driver, id }
+    }
+
+    /// The space's id.
+    pub fn id(&self) -> SpaceId {
+        self.id
+    }
+
+    /// Changes the selection. Durable on return; works offline. No type is on demand afterwards.
+    pub fn select(&self, types: Selection) -> Result<()> {
+        self.driver.set(Some(self.id), |replica, now| replica.select(self.id, types, now))
+    }
+
+    /// [`Space::select`], with further types that are selected object by object. The device can create objects of those. It
+    /// holds, and may change, the ones that are pinned or whose writes are still on their way. The rest are skipped.
+    pub fn select_with_on_demand(&self, types: Selection, on_demand: &[impl AsRef<str>]) -> Result<()> {
+        let on_demand = on_demand.iter().map(|name| TypeName::new(name.as_ref())).collect::<Result<_, _>>()?;
+        self.driver.set(Some(self.id), |replica, now| replica.select_with_on_demand(self.id, types, on_demand, now))
+    }
+
+    /// Forgets the space, and frees its disk. Durable on return; works offline. The device stays a member, and can join
+    /// again. Fails with [`Error::UnsavedWrites`] while there are unsaved or refused changes.
+    pub fn leave(&self) -> Result<()> {
+        let freed = self.driver.commit(Effect::Change, Some(self.id), |core, now| {
+            let commit = core.replica.leave(self.id, now)?;
+            core.waiters.forget_space(self.id);
+            Ok((commit, core.waiters.begin(Topic::Left(self.id))))
+        })?;
+        if let Err(error) = self.driver.derivations.remove(self.id) {
+            tracing::warn!(%error, "the tables of a space that was left stay until the next opening");
+        }
+        match self.driver.finish(freed, Duration::MAX) {
+            // The space is left, and the next opening frees the rest.
+            Err(Error::Closed) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Keeps one object of a skipped type, and keeps it current. It is read-only unless its type is on demand.
+    ///
+    /// If the device does not know the object, it first asks a node, for up to 10 s. So [`Error::NotFound`] means that it
+    /// was not saved before the call, and [`Error::NotHeld`] that no node could be asked.
+    pub fn pin(&self, object: TreeId) -> Result<()> {
+        let pin = || self.driver.set(Some(self.id), |replica, now| replica.pin(self.id, object, true, now));
+        match pin() {
+            Err(Error::NotFound(_) | Error::NotHeld(_)) => {
+                self.inquire(object, PIN_PATIENCE)?.find(Duration::MAX)?;
+                pin()
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Stops keeping a pinned object.
+    pub fn unpin(&self, object: TreeId) -> Result<()> {
+        self.driver.set(Some(self.id), |replica, now| replica.pin(self.id, object, false, now))
+    }
+
+    /// Gets an object ahead of all other content, and waits until it has all that was saved before the call. One that keeps
+    /// changing can come as pending.
+    /// One of a skipped type is pinned, also after a time-out.
+    ///
+    /// If no node can be reached, an object that is present comes as it is held, with [`Object::unchecked`] set. One that
+    /// the device does not know is then [`Error::NotHeld`].
+    pub fn fetch(&self, object: TreeId, timeout: Duration) -> Result<Object> {
+        self.inquire(object, timeout)?.fetch(Duration::MAX)
+    }
+
+    /// Begins [`Space::fetch`], or a part of it, for a server.
+    #[doc(hidden)]
+    pub fn inquire(&self, object: TreeId, timeout: Duration) -> Result<Inquiry> {
+        Inquiry::begin(self.driver.clone(), self.id, object, timeout)
+    }
+
+    /// Joins the replica's short pages into a full one, letting other threads in between them.
+    fn fill<T, Id: Copy>(
+        &self,
+        after: Option<Id>,
+        limit: usize,
+        step: impl Fn(&Replica, Option<Id>, usize) -> instep_replica::Result<Page<T, Id>>,
+    ) -> Result<Page<T, Id>> {
+        check_limit(limit)?;
+        let mut page = self.driver.read(|replica| step(replica, after, limit))?;
+        while page.next.is_some() && page.items.len() < limit {
+            let more = self.driver.read(|replica| step(replica, page.next, limit - page.items.len()))?;
+            page.items.extend(more.items);
+            page.next = more.next;
+        }
+        Ok(page)
+    }
+}
+
+pub(crate) fn check_limit(limit: usize) -> Result<()> {
+    if limit == 0 { Err(Error::Invalid("the limit must be at least 1".into())) } else { Ok(()) }
+}
