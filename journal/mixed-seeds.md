@@ -53,3 +53,7 @@ Two versions of one bug were missed. They each took out one of two costs by whic
 ## Later runs
 
 At 6f90e925, 2 of 400 new mixed seeds fail. In both a tablet's refused list keeps a write to an object that was erased and has expired, [which is open](bugs/refused-creation-outlasts-its-erasure.md). That was read from their traces, and not proved. 500 plain seeds passed a few commits before.
+
+At 50032ee7, 8 of 1,500 fail, and all were traced. One is [about a refused change](seeds-of-0.10.0.md#a-sweep-at-6c2cdc4b). Seven have that symptom, but only five that cause.
+In 9600282 and 9601169 the object expired first, and the operator was told that its purge was `Gone`. So nothing was erased, and the tablet rightly keeps its write. The simulator had taken the verdict `Gone` on that write as a node's word that the purge was saved, although the cutoff explains it as well. It now infers a deletion only if no other can be meant.
+`erasure::an_erasure_that_comes_after_the_expiry…` failed under the old rule. A purge that a node calls saved, or shows, counts as before.

@@ -33,11 +33,11 @@ impl World {
         self.deletions_of(change).any(|deletion| self.has_record(deletion, node))
     }
 
-    /// Takes a node's word that a deletion covers a change, or another of its batch.
+    /// Takes a node's word that a deletion covers a change, or another of its batch. Of several, it need have only one.
     pub(crate) fn note_gone(&mut self, change: ChangeId, node: Host) {
         let batch = self.record.changes[&change].batch.and_then(|first| self.record.batches.get(&first));
         let batch = batch.into_iter().flatten().chain([&change]);
-        let mut deletions = BTreeSet::from_iter(batch.filter_map(|id| self.deletion_of(*id)));
+        let mut deletions = BTreeSet::from_iter(batch.flat_map(|id| self.deletions_of(*id)));
         let deletion =
             deletions.pop_first().unwrap_or_else(|| panic!("{} calls the live {change:?} gone", self.name(node)));
         if deletions.is_empty() {

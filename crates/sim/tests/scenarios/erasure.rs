@@ -630,6 +630,23 @@ fn the_refused_list_gives_up_an_object_that_was_never_saved_and_was_erased_befor
 }
 
 #[test]
+fn an_erasure_that_comes_after_the_expiry_is_not_saved_and_drops_no_write() {
+    let (mut world, space, _) = cluster(packing(18));
+    let tablet = world.join(space, &["order"]);
+    retain(&mut world, space, "order", true);
+    world.sync(tablet);
+    let object = personal(&mut world, tablet);
+    world.isolate(tablet);
+    world.edit(tablet, object);
+    expire_all(&mut world, space);
+    let purge = world.erase(object);
+    world.run_for(secs(5));
+    world.reconnect(tablet);
+    world.settle();
+    assert_eq!((world.is_saved(purge), world.status(tablet).refused), (false, 1));
+}
+
+#[test]
 fn the_refused_list_gives_up_what_was_erased_before_it_expired_and_keeps_what_has_only_expired() {
     return_after_an_erasure_and_an_expiry(false);
 }
