@@ -58,3 +58,11 @@ The test now runs with one arena, and its limit has come down by about what that
 Three test programs failed together with that error, in a run that shared its machine with another. Wine's server had thousands of descriptors of each folder's `.lock`, and gained about 30 a second for each long test. A store opens that file again and again, to see that its folder is still there. Our reading is that Wine defers closing those, since a close would drop the lock.
 All programs shared one server, and so its limit of 20,000. Each now has its own. No test has changed. A first version left them one network, and two servers then gave out one port.
 One program still reached 12,000 on a busy machine. The lock cannot be removed on Windows, so the store could do without that look there.
+
+## An expected failure that passed
+
+`retention::a_repeat_that_is_saved_before_its_original…` did not panic in one run of CI. It needs a copy of a folder that has not heard of a new rule, and paused that copy after the rule had changed.
+But `instep pace paused` [connected first](bugs/pace-connects-before-it-pauses.md). A script with the same steps showed it in 3 of 40 runs at a load of 80: both writes had the same id, so there was rightly one object. With the pause before the rule it was 0 of 40.
+
+The test now has that order, and checks that the ids differ. It also waits until the original is back, where it used to count on two calls of `sync`.
+An expected failure has to check its trigger with another message, or a run that misses the trigger looks like a fix.

@@ -33,7 +33,7 @@ impl Pace {
             let pacing: Pacing = match self.pace {
                 Some(pace) => {
                     client.link.ensure_writable()?;
-                    client.write_json(Request::new(Method::PUT, "pace"), &Pacing { pace })?
+                    client.write_json(Request::new(Method::PUT, "pace").local(), &Pacing { pace })?
                 }
                 None => client.call(Request::new(Method::GET, "pace"))?,
             };

@@ -57,6 +57,18 @@ fn the_pace_outlasts_a_kill_and_a_thrifty_upload_waits_for_a_sync() {
 }
 
 #[test]
+fn the_command_that_sets_the_pace_receives_nothing() {
+    let cluster = Cluster::start();
+    let [office, tablet] = ["office", "tablet"].map(|name| cluster.device(name, "job"));
+    tablet.sync();
+    office.pipe("put - --type job --wait", "{}").text();
+    for pace in ["thrifty", "live", "paused", "live"].repeat(20) {
+        tablet.run(&format!("pace {pace}")).text();
+    }
+    assert_eq!(tablet.run("ls").text(), "");
+}
+
+#[test]
 fn a_fetch_on_a_thrifty_tablet_sends_its_objects_photo_and_no_other() {
     let cluster = Cluster::start();
     let tablet = cluster.device("tablet", "job --on-demand photo");

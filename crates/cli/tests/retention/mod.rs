@@ -237,20 +237,23 @@ fn a_repeat_that_is_saved_before_its_original_is_brought_back_makes_no_second_ob
     shell.run(&format!("space retain north --type note --keep 30d --yes {ACCESS}"));
     enrol(&shell, "ada", "north");
     in_shell(&shell, "cp -a ada copy");
+    shell.run("pace paused --device copy");
     shell.run(&format!("space retain north --type note --keep 31536007s --yes {ACCESS}"));
     shell.run("cluster backup c b");
-    shell.run("pace paused --device copy");
-    write(&shell, "--type note --key form-17 --device copy", r#"{"litres": 40}"#);
+    let repeat = write(&shell, "--type note --key form-17 --device copy", r#"{"litres": 40}"#);
     sync(&shell, "ada");
-    write(&shell, "--type note --key form-17 --wait --device ada", r#"{"litres": 40}"#);
+    let original = write(&shell, "--type note --key form-17 --wait --device ada", r#"{"litres": 40}"#);
+    assert_ne!(repeat, original, "the copy has heard of the new rule");
     drop(nodes);
 
     let _nodes = rebuild(&shell, &addresses(&shell), &start);
     shell.run("cluster restore c b --yes");
     shell.run("cluster open c");
     shell.run("pace live --device copy");
-    for device in ["copy", "ada", "ada"] {
-        sync(&shell, device);
-    }
-    assert_eq!(objects(&shell), 1, "one key has made two objects");
+    sync(&shell, "copy");
+    let listed = wait_for("the original to come back", || {
+        sync(&shell, "ada");
+        Some(notes(&shell, "copy")).filter(|listed| listed.contains(&original))
+    });
+    assert_eq!(listed, [original], "one key has made two objects");
 }
