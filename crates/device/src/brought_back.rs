@@ -1,6 +1,6 @@
 //! Making an object again, as an export has it.
 
-use instep_model::{Name, Origin, Root, TypeName};
+use instep_model::{Name, Origin, Root, TreeId, TypeName};
 use instep_replica::Target;
 
 use crate::{
@@ -18,6 +18,13 @@ pub enum Identity {
 }
 
 impl Space {
+    /// What an erased object stood for, if it had been brought back. See [`Origin::in_nonce`].
+    #[doc(hidden)]
+    pub fn origin_of_erased(&self, object: TreeId) -> Result<Option<Origin>> {
+        let root = self.driver.read(|replica| replica.root(self.id(), object))?;
+        Ok(root.map(|root| Origin::in_nonce(&root.nonce)))
+    }
+
     /// Starts an object with all its `contents`, as one batch. It fails if the device holds an object of that name.
     #[doc(hidden)]
     pub fn bring_back(&self, ty: TypeName, identity: Identity, contents: Vec<Content<'_>>) -> Result<Written> {

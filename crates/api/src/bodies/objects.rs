@@ -2,7 +2,7 @@
 
 use instep_device as device;
 use instep_device::State;
-use instep_model::{ChangeId, DeviceId, Heads, TreeId, TypeName};
+use instep_model::{ChangeId, DeviceId, Heads, Origin, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -197,6 +197,10 @@ pub struct Content {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(ignore, value_type = Value)]
     pub descent: Option<Descent>,
+    /// The same for an erased object. If that was never brought back, it is an origin that nothing else has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(ignore, value_type = Value)]
+    pub erased_origin: Option<Origin>,
 }
 
 /// An opaque payload.

@@ -74,7 +74,8 @@ fn page_of_contents(space: &Space, query: &device::Query, moment: Option<Moment>
             Err(_) if matches!(space.entry(id), Err(device::Error::NotFound(_))) => continue,
             Err(error) if error.error == Code::Erased => {
                 let device::Entry { ty, state, .. } = space.entry(id)?;
-                Content { id, ty, state, name: None, deleted: true, json: None, bytes: None, row: None, descent: None }
+                let erased_origin = if reader == Reader::Transfer { space.origin_of_erased(id)? } else { None };
+                Content { deleted: true, erased_origin, ..content_of(space, (id, ty, state), &[], None, reader)? }
             }
             Err(error) => return Err(error),
         };
@@ -158,7 +159,8 @@ fn content_of(
         .iter()
         .filter(|_| reader == Reader::Transfer)
         .find_map(|change| Some(Descent { origin: Origin::in_mark(change.mark.as_ref()?)?, time_ms: change.time_ms }));
-    let mut content = Content { id, ty, state, name, deleted, json: None, bytes: None, row: None, descent };
+    let mut content =
+        Content { id, ty, state, name, deleted, json: None, bytes: None, row: None, descent, erased_origin: None };
     if deleted {
         return Ok(content);
     }

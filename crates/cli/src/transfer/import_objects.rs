@@ -48,7 +48,7 @@ struct Wanted<'a> {
     files: &'a Exported,
     /// The ids under which the folder has it.
     old_ids: Vec<TreeId>,
-    /// The ids that earlier imports have given it, of objects that are deleted.
+    /// The ids that earlier imports have given it, of objects that are deleted or erased.
     dead_ids: Vec<TreeId>,
     /// Its id in the space, once it is there.
     live: Option<TreeId>,
@@ -61,6 +61,7 @@ struct Held {
     dead: HashSet<TreeId>,
     descents: HashMap<TreeId, Descent>,
     by_origin: HashMap<Origin, Vec<TreeId>>,
+    erased_by_origin: HashMap<Origin, Vec<TreeId>>,
 }
 
 impl Held {
@@ -69,6 +70,9 @@ impl Held {
         holdings.each_even_if_deleted("comparing", |content| {
             let origin = content.descent.map_or(Origin::of(content.id), |descent| descent.origin);
             held.by_origin.entry(origin).or_default().push(content.id);
+            if let Some(origin) = content.erased_origin {
+                held.erased_by_origin.entry(origin).or_default().push(content.id);
+            }
             held.descents.extend(content.descent.map(|descent| (content.id, descent)));
             if content.deleted { &mut held.dead } else { &mut held.live }.insert(content.id);
             Ok(())
@@ -215,16 +219,20 @@ fn value_of(text: &str) -> Result<Json> {
 
 impl<'a> Wanted<'a> {
     fn new(identity: Identity, files: &'a Exported, held: &Held) -> Result<Self> {
-        let ids = match identity {
+        let (ids, erased) = match identity {
             Identity::Named(id) => {
                 let message = "the object with its name is deleted or erased; write another name in its .name file";
                 ensure!(!held.dead.contains(&id), failure(Code::Invalid, message));
-                vec![id]
+                (vec![id], None)
             }
-            Identity::Origin(origin) => [&[files.id][..], held.by_origin.get(&origin).map_or(&[], |it| it)].concat(),
+            Identity::Origin(origin) => {
+                let ids = [&[files.id][..], held.by_origin.get(&origin).map_or(&[], |it| it)].concat();
+                (ids, held.erased_by_origin.get(&origin))
+            }
         };
         let live = ids.iter().copied().find(|id| held.live.contains(id));
-        let dead_ids = ids.into_iter().filter(|id| held.dead.contains(id) && held.descents.contains_key(id)).collect();
+        let deleted = ids.into_iter().filter(|id| held.dead.contains(id) && held.descents.contains_key(id));
+        let dead_ids = deleted.chain(erased.into_iter().flatten().copied()).collect();
         Ok(Self { identity, files, old_ids: vec![files.id], dead_ids, live })
     }
 

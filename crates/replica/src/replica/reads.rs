@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use instep_model::{ChangeId, DeviceId, Digest, Heads, Members, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, DeviceId, Digest, Heads, Members, Root, SpaceId, TreeId, TypeName};
 use instep_wire::Now;
 
 use super::Replica;
@@ -67,6 +67,12 @@ impl Replica {
     /// An object's heads and state. Reads no content.
     pub fn entry(&self, space: SpaceId, object: TreeId) -> Result<Entry> {
         self.reader(space)?.entry(object)
+    }
+
+    /// An object's root, unless the index lacks that.
+    pub fn root(&self, space: SpaceId, object: TreeId) -> Result<Option<Root>> {
+        let (ty, _) = self.local(space)?.locate(&self.core, object)?;
+        Ok(self.core.store.root(space, &ty, object)?)
     }
 
     /// The entries of some objects of one type, as [`Replica::list`] has them: `None` for one that it lacks.

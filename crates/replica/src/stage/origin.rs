@@ -11,7 +11,7 @@ use crate::{Content, Stager};
 impl Stager {
     /// Gives an `origin` to the object whose first change has this `content`.
     pub fn set_origin(&self, content: &mut Content, origin: Origin) {
-        let nonce = self.nonces.lock().unwrap_or_else(PoisonError::into_inner).random();
+        let nonce = origin.nonce(self.nonces.lock().unwrap_or_else(PoisonError::into_inner).random());
         content.derived = Some(Derived { mark: origin.mark(), nonce, time_ms: None });
     }
 }
