@@ -41,3 +41,14 @@ def a_put_loses_a_field_unseen_if_its_job_is_unpinned(rig: Rig) -> Seen:
 def a_put_loses_a_field_unseen_if_its_type_is_dropped(rig: Rig) -> Seen:
     """In the control the type stays selected."""
     return _is_lost(rig, False, lambda laptop, _: laptop.select(["note"]))
+
+
+@case(5)
+def a_put_loses_a_field_unseen_if_its_type_is_dropped_although_its_job_is_pinned(rig: Rig) -> Seen:
+    """In the control the type stays selected."""
+
+    def pin_and_drop(laptop: Device, job: str) -> None:
+        laptop.pin(job)
+        laptop.select(["note"])
+
+    return _is_lost(rig, False, pin_and_drop)

@@ -145,7 +145,8 @@ impl Local {
             (None, Target::Append { object, parents }) => {
                 let are_chosen = parents.is_some();
                 let likely = content.guess.as_ref().and_then(|guess| guess.ty.as_ref());
-                let parents = self.parents_for(core, batch, (object, likely), parents)?;
+                let is_late_side = content.derived.as_ref().is_some_and(|derived| derived.mark.is_of_late_side());
+                let parents = self.parents_for(core, batch, (object, likely), parents, is_late_side)?;
                 let parents = self.join(core, batch, object, parents, time_ms)?;
                 let tree = (&batch.trees[&object].0, object);
                 let signed = self.sign_on(core, tree, parents, &mut content, time_ms)?;
@@ -262,6 +263,7 @@ impl Local {
         batch: &mut Batch,
         (tree, likely): (TreeId, Option<&TypeName>),
         chosen: Option<Heads>,
+        is_late_side: bool,
     ) -> Result<Heads> {
         let (ty, overlay) = match batch.trees.entry(tree) {
             btree_map::Entry::Occupied(entry) => entry.into_mut(),
@@ -271,7 +273,11 @@ impl Local {
                     Some((ty, stub)) => (ty.clone(), Some(stub)),
                     None => self.locate(core, tree)?,
                 };
-                self.check_writable(core, &ty)?;
+                match self.check_writable(core, &ty) {
+                    // It is the rest of a put that was made before the type was dropped, and a pin has kept the object.
+                    Err(Error::TypeNotSelected(_)) if is_late_side => {}
+                    checked => checked?,
+                }
                 self.check_right(core, &ty, Right::Write)?;
                 self.check_kept(&ty, tree)?;
                 if let Some(stub) = &stub
