@@ -10,4 +10,4 @@ A device that has received too little to measure its link asks for 32 KiB.
 
 **Fix.** The exception holds only for frames below 16 KiB.
 
-**Test.** `rings::nor_does_a_sync_on_nodes_that_are_three_times_as_slow` in the simulator, with its bound of 3 s.
+**Tests.** `rings::nor_does_a_sync_on_nodes_that_are_three_times_as_slow` in the simulator showed it, with its bound of 3 s. The bug now costs 2.5 s there, so `rings::nor_does_the_first_one…` allows 2 s.

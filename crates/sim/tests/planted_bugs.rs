@@ -14,3 +14,16 @@ fn each_planted_bug_has_exactly_one_place_in_the_sources() {
     });
     assert_eq!(Vec::from_iter(stale), [""; 0], "mend crates/sim/planted-bugs.toml");
 }
+
+#[test]
+fn each_scenario_of_the_simulator_that_is_named_exists() {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/scenarios");
+    let list: toml::Table = include_str!("../planted-bugs.toml").parse().unwrap();
+    let bugs = list["bug"].as_array().unwrap().iter().filter(|bug| bug.get("package").is_none());
+    let stale = bugs.filter_map(|bug| bug.get("scenario")?.as_str()).filter(|scenario| {
+        let (module, name) = scenario.rsplit_once("::").unwrap();
+        let source = fs::read_to_string(folder.join(module.replace("::", "/") + ".rs"));
+        !source.is_ok_and(|source| source.contains(&format!("fn {name}()")))
+    });
+    assert_eq!(Vec::from_iter(stale), [""; 0], "mend crates/sim/planted-bugs.toml");
+}

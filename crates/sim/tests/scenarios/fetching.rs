@@ -1,9 +1,11 @@
 //! `fetch`, which passes a barrier for one object. The world checks what the object then has.
 
-use instep_model::{ChangeId, Role, TreeId};
+use std::{cell::Cell, rc::Rc};
+
+use instep_model::{ChangeId, Heads, Role, TreeId, codec::Reader};
 use instep_replica::{Passage, State};
 use instep_sim::{Crash, Options, Tablet, World, ms, secs};
-use instep_wire::{Finding, ToDevice};
+use instep_wire::{Finding, Record, ToDevice};
 
 use crate::{cluster, fill, link};
 
@@ -325,6 +327,39 @@ fn a_forged_answer_is_not_shown_and_the_fetch_waits_for_the_feed() {
 }
 
 /// Its head would be shown beside its own child.
+#[test]
+fn an_answer_from_before_the_heads_in_the_index_is_not_stored() {
+    let mut story = Behind::stopped();
+    let (tablet, photo, outdated) = (story.tablet, story.photo, Rc::new(Cell::new(0)));
+    let edit = story.edit(photo);
+    story.world.start(tablet);
+    story.world.start_fetch(tablet, story.order);
+    fill(&mut story.world, story.office, "order", 600, Some(10_000));
+    story.world.wait_until("it has the heads", secs(60), |world| world.heads(tablet, photo).has(&edit));
+    let count = outdated.clone();
+    story.world.intercept(tablet, move |message| {
+        if let ToDevice::LookedUp { finding: Finding::Tree { heads, records, .. }, .. } = message {
+            let (mut input, mut earlier) = (Reader::new(records), Vec::new());
+            while let Ok(record) = Record::decode(&mut input, tablet.space) {
+                if record.change.id() == edit {
+                    *heads = record.change.parents.clone();
+                    count.set(count.get() + 1);
+                } else {
+                    record.encode(&mut earlier);
+                }
+            }
+            *records = earlier.into();
+        }
+    });
+    story.world.call(tablet, |replica, now| replica.pin(tablet.space, photo, true, now)).unwrap();
+    for _ in 0..200 {
+        story.world.run_for(ms(20));
+        assert_eq!(story.world.heads(tablet, photo), Heads::one(edit));
+    }
+    assert!(outdated.get() > 0, "the story needs a look-up");
+    story.world.settle();
+}
+
 #[test]
 fn an_answer_that_the_index_has_passed_is_dropped() {
     let mut story = Behind::stopped();

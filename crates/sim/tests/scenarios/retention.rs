@@ -428,10 +428,12 @@ fn a_tablet_that_misses_a_period_at_its_node_waits_for_the_members_before_it_tak
     world.crash(writer, Crash::Kill);
     expire_all(&mut world, writer.space);
     delay_members(&mut world, writer);
-    let sent = world.traffic(writer).bytes_up;
+    let before = world.traffic(writer);
     world.start(writer);
     world.sync(writer);
-    assert!(listed(&world, writer).is_empty() && world.traffic(writer).bytes_up - sent < 10_000);
+    assert!(listed(&world, writer).is_empty() && world.traffic(writer).bytes_up - before.bytes_up < 10_000);
+    // A node puts off a comparison of an expired period, but one of 0.9.0 would answer it.
+    assert_eq!(world.traffic(writer).comparisons - before.comparisons, 1, "only the members are to be compared");
 }
 
 #[test]

@@ -246,6 +246,15 @@ fn nor_does_a_sync_on_nodes_that_are_three_times_as_slow() {
     stand_by_a_widening_crowd(30);
 }
 
+#[test]
+fn nor_does_the_first_one_on_a_link_that_has_yet_to_be_measured() {
+    let mut office = Office::beside_a_crowd(ServingCost { turn: ms(30), kilobyte: ms(1) / 2 });
+    office.widen_the_crowd();
+    office.edit();
+    let waited = office.world.sync(office.bystander);
+    assert!(waited < secs(2), "it has waited {waited:?}");
+}
+
 /// These nodes also take eight times as long to send, as if their sockets shared their one core.
 #[test]
 fn nor_do_live_changes_on_nodes_that_are_slow_to_send_too() {

@@ -96,6 +96,16 @@ fn uploads_whose_batch_never_came_give_way_and_saved_ones_do_not() {
 
 #[test]
 fn the_second_copies_of_a_batch_that_is_still_arriving_do_not_give_way() {
+    want_the_room_of_second_copies(false);
+}
+
+/// They then know of the batch only by asking its owner.
+#[test]
+fn nor_do_they_once_their_nodes_have_restarted() {
+    want_the_room_of_second_copies(true);
+}
+
+fn want_the_room_of_second_copies(do_their_nodes_restart: bool) {
     let (mut world, space, owners @ [a, b, c]) = cluster(Options::large(18));
     let [camera, tablet] = [(); 2].map(|()| world.join(space, &["photo"]));
     for node in owners {
@@ -104,6 +114,9 @@ fn the_second_copies_of_a_batch_that_is_still_arriving_do_not_give_way() {
     world.reach_only(camera, a);
     let last = begin_batch(&mut world, camera, b);
     world.set_link(camera, link(0.5, 10));
+    for node in [b, c].into_iter().filter(|_| do_their_nodes_restart) {
+        restart(&mut world, node);
+    }
     world.separate(tablet, &[a]);
     photo(&mut world, tablet, 10 * MB);
     world.run_for(secs(1));
