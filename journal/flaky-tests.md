@@ -66,3 +66,9 @@ But `instep pace paused` [connected first](bugs/pace-connects-before-it-pauses.m
 
 The test now has that order, and checks that the ids differ. It also waits until the original is back, where it used to count on two calls of `sync`.
 An expected failure has to check its trigger with another message, or a run that misses the trigger looks like a fix.
+
+## Empty spaces that were worth a move
+
+`reshaping::a_cluster_without_groups…` failed once in 8 runs, at a load of 140. `rebalance` had made a 17th map after the 16 that lead to groups, and moved a space with it.
+The test took twelve empty spaces to weigh nothing. But a node packs its log after a move, a pack takes at least 38 kB, and its spaces share that. Spaces of 290 bytes were then seen to weigh 5 kB each, and a difference of 52 kB between two nodes is worth a move.
+Whether the command sees those sizes depends on when the nodes count. The test now counts such further maps apart. It still wants exactly 16 others, and that they leave a moved space where it is.
