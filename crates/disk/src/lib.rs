@@ -28,7 +28,7 @@ use std::{fmt::Debug, io, sync::Arc};
 pub use forgiving::{ForgivingDisk, PAGE_BYTES, is_bad_sector};
 pub use impatient::ImpatientDisk;
 pub use job::{Job, Ticket};
-pub use lock::{FILE as LOCK_FILE, close_inherited_locks};
+pub use lock::{FILE as LOCK_FILE, close_inherited_locks, usable_name};
 pub use real::{
     RealDisk,
     errors::{has_failed_checks, is_damaged_file},
@@ -39,6 +39,9 @@ pub use simulated::{Misread, SimDisk};
 
 /// The kind of error for a file or folder that was removed, moved or replaced while it was in use.
 pub const GONE: io::ErrorKind = io::ErrorKind::StaleNetworkFileHandle;
+
+/// Ends the name of a file that stands in for one which the file system can neither open nor remove.
+pub const SECOND_NAME_SUFFIX: &str = ".again";
 
 /// One data directory.
 pub trait Disk: Debug + Send + Sync {

@@ -8,10 +8,19 @@ use std::{
     sync::{Arc, Mutex, PoisonError, Weak},
 };
 
-use crate::{Lock, real::naming, sys};
+use crate::{Lock, SECOND_NAME_SUFFIX, has_failed_checks, real::naming, sys};
 
 /// The name of the file that is locked.
 pub const FILE: &str = ".lock";
+
+/// The name under which processes lock the file `name` in `folder`: its own, unless the file system refuses that for damage.
+///
+/// All that run at one time come to the same name. The system does not read an open file's inode again, and a failed check
+/// lasts until the repair. A read that the medium fails may succeed the next time, so that does not count.
+pub fn usable_name(folder: &Path, name: &str) -> String {
+    let is_refused = fs::symlink_metadata(folder.join(name)).is_err_and(|error| has_failed_checks(&error));
+    format!("{name}{}", if is_refused { SECOND_NAME_SUFFIX } else { "" })
+}
 
 pub enum Access {
     Shared,

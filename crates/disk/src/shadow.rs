@@ -143,8 +143,8 @@ impl Disk for ShadowDisk {
 
     fn lock(&self) -> io::Result<Lock> {
         // Nobody has the directory open if it lacks the file.
-        let file = missing_is_fine(fs::File::open(self.root.join(lock::FILE)).map(Some));
-        match file.map_err(|error| naming(&self.root, error))? {
+        let path = self.root.join(lock::usable_name(&self.root, lock::FILE));
+        match missing_is_fine(fs::File::open(&path).map(Some)).map_err(|error| naming(&path, error))? {
             Some(file) => lock::take(file, &self.root, Access::Shared),
             None => Ok(Lock { _guard: Box::new(()) }),
         }

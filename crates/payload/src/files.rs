@@ -14,7 +14,7 @@ use instep_disk::{Disk, File, folder_of};
 use instep_model::{ChunkHash, SpaceId, TreeId, TypeName, chunk_count, chunk_hash, large_payload_hash, limits};
 use instep_wire::{PayloadKey, PayloadMessage, PayloadPart, RequestId};
 
-use crate::{Lease, Reader, Writer, leases::Leases, reserve::Reserves};
+use crate::{Lease, Reader, Writer, leases::Leases, reserve::Reserves, second_names::SecondNames};
 
 const DRAFTS: &str = "payloads/drafts";
 /// How many damaged payloads are remembered until [`Files::take_damaged`]. Others are found by not being held.
@@ -156,7 +156,9 @@ pub(crate) fn read_part(file: &dyn File, key: &PayloadKey, part: PayloadPart) ->
 impl Files {
     /// Opens the payloads under `payloads/`, and clears away unfinished drafts. Hold the disk's lock first.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        disk.remove_dir(DRAFTS)?;
+        let disk = Arc::new(SecondNames(disk));
+        disk.remove_dir(DRAFTS)
+            .or_else(|error| if instep_disk::is_damaged_file(&error) { Ok(()) } else { Err(error) })?;
         Ok(Self {
             disk,
             leases: Arc::default(),

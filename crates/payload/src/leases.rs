@@ -206,7 +206,15 @@ impl Sweep {
     pub fn remove_type(&self, space: SpaceId, ty: &TypeName, keep: impl Fn(&PayloadKey) -> bool) -> io::Result<()> {
         let names = self.files.disk.list(&type_folder(space, ty))?;
         let keys = names.iter().filter_map(|name| key_of(space, ty, name.strip_suffix(".part").unwrap_or(name)));
-        keys.filter(|key| !keep(key)).try_for_each(|key| self.remove(&key))
+        let mut outcome = Ok(());
+        for key in keys.filter(|key| !keep(key)) {
+            match self.remove(&key) {
+                // That one stays until the file system is repaired, and the others need not wait for it.
+                Err(error) if instep_disk::is_damaged_file(&error) => outcome = Err(error),
+                other => other?,
+            }
+        }
+        outcome
     }
 
     /// Removes all payloads of a type that is dead, and its folder.

@@ -9,6 +9,7 @@ mod fetcher;
 mod files;
 mod leases;
 mod reserve;
+mod second_names;
 mod shares;
 mod stream;
 mod window;

@@ -184,6 +184,49 @@ fn a_damaged_payload_is_never_served_and_is_fetched_again() {
 }
 
 #[test]
+fn a_payload_is_fetched_again_beside_a_damaged_inode_and_no_copy_outlasts_its_removal() {
+    let bytes = noise(1, 3 * CHUNK_BYTES);
+    let (_, source) = sim_files(0);
+    let key = store(&source, &bytes);
+    for (ending, does_repair_remove_it) in [("", false), ("", true), (".part", false)] {
+        let (disk, files) = sim_files(0);
+        store(&files, &bytes);
+        let whole = disk.files().remove(0).0;
+        let path = format!("{whole}{ending}");
+        disk.rename(&whole, &path).unwrap();
+        disk.ruin_inode(&path);
+        assert!(!files.has(&key) && files.lacks(&key) != ending.is_empty());
+        let mut rig = Rig::new(&source, &files, 100.0, 10);
+        rig.fetcher.want(&key, ConnId(1), false);
+        rig.run(10.0);
+        assert_eq!(content(&files, &key).unwrap(), bytes);
+        assert_eq!(files.whole_keys(), std::slice::from_ref(&key));
+
+        disk.ruin_inode("");
+        if does_repair_remove_it {
+            disk.remove(&path).unwrap();
+        }
+        assert_eq!(content(&files, &key).unwrap(), bytes);
+        files.sweep().remove_trees(key.space, &key.ty, |_| true).unwrap();
+        assert_eq!(disk.files(), []);
+    }
+}
+
+#[test]
+fn one_damaged_inode_keeps_no_other_payload_from_being_removed() {
+    for is_dead in [false, true] {
+        let (disk, files) = sim_files(0);
+        let [key, ..] = [1, 2, 3].map(|seed| store(&files, &noise(seed, 20_000)));
+        let first = disk.files().remove(0);
+        disk.ruin_inode(&first.0);
+        let (sweep, PayloadKey { space, ty, .. }) = (files.sweep(), key);
+        if is_dead { sweep.remove_dead_type(space, &ty) } else { sweep.remove_type(space, &ty, |_| false) }
+            .unwrap_err();
+        assert_eq!(disk.files(), [first]);
+    }
+}
+
+#[test]
 fn a_request_for_what_is_not_there_harms_nothing() {
     let (_, files) = sim_files(0);
     let key = store(&files, &noise(0, 20_000));

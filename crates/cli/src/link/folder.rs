@@ -27,6 +27,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail};
 use instep_api::{Code, VERSION};
+use instep_disk::usable_name;
 
 pub use self::announcement::Announcement;
 use self::announcement::Own;
@@ -93,7 +94,7 @@ impl Folder {
                 let advice = "`instep device init DIR --cluster FILE` makes one";
                 return Err(failure(Code::Invalid, format!("{} is not a device's folder; {advice}", path.display())));
             }
-            token => token.with_context(|| format!("cannot read the token in {}", path.display()))?,
+            token => token.with_context(|| format!("cannot read {}", path.join("token").display()))?,
         };
         let locks = path.join("api");
         let read_only = why_read_only(path);
@@ -103,7 +104,7 @@ impl Folder {
             drop(keep_like(&locks, &path.join("token")));
             // A client that must not write in the folder cannot make these, and takes turns too.
             for turn in &[Turn::Select, Turn::Import] {
-                drop(open_to_write(&locks.join(turn.file())));
+                drop(open_to_write(&locks.join(usable_name(&locks, turn.file()))));
             }
         }
         Ok(Self { path: path.into(), token: token.trim().into(), read_only, locks, own: Own::default() })
@@ -172,7 +173,9 @@ impl Folder {
 
     /// The address of the host, if there is one.
     pub fn address(&self) -> Result<Option<Address>> {
-        let Some(text) = announcement::read(&self.path, &self.own)? else { return Ok(None) };
+        let text = announcement::read(&self.path, &self.own)
+            .with_context(|| format!("cannot read {}", self.path.join(announcement::NAME).display()))?;
+        let Some(text) = text else { return Ok(None) };
         let [socket, salt] = Vec::from_iter(text.split_whitespace())[..] else {
             bail!("this is instep {VERSION}, but the device is served by an older one: {RESTART}");
         };
@@ -180,7 +183,7 @@ impl Folder {
     }
 
     fn try_lock(&self, name: &str, lock: fn(&File) -> Result<(), TryLockError>) -> Result<Option<Lock>> {
-        let path = self.locks.join(name);
+        let path = self.locks.join(usable_name(&self.locks, name));
         let attempt = || {
             let file = match self.read_only.map_or_else(|| open_to_write(&path), |_| File::open(&path)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound && self.read_only.is_some() => {

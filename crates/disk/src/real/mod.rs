@@ -46,6 +46,7 @@ pub struct RealDisk {
 #[derive(Debug)]
 struct Claim {
     path: PathBuf,
+    name: String,
     held: Mutex<Weak<Identity>>,
     /// The directory itself, wherever it is moved.
     folder: Mutex<Weak<fs::File>>,
@@ -64,7 +65,7 @@ impl Claim {
     fn rule_out_a_successor(&self) -> io::Result<()> {
         let held = locked(&self.held).upgrade().zip(locked(&self.folder).upgrade());
         match held {
-            Some((identity, folder)) if identity.is_replaced_in(&folder, lock::FILE) => Err(gone(&self.path)),
+            Some((identity, folder)) if identity.is_replaced_in(&folder, &self.name) => Err(gone(&self.path)),
             _ => Ok(()),
         }
     }
@@ -78,7 +79,8 @@ impl RealDisk {
         let root =
             durable::make_folder(given).and_then(|()| fs::canonicalize(given)).map_err(|error| naming(given, error))?;
         let (held, folder) = Default::default();
-        let claim = Arc::new(Claim { path: root.join(lock::FILE), held, folder });
+        let name = lock::usable_name(&root, lock::FILE);
+        let claim = Arc::new(Claim { path: root.join(&name), name, held, folder });
         Ok(RealDisk {
             root,
             anchored: Mutex::default(),
@@ -231,7 +233,7 @@ pub(crate) fn names_in(dir: &Path) -> io::Result<Vec<String>> {
     let entries = fs::read_dir(dir).and_then(|entries| entries.collect::<io::Result<Vec<_>>>());
     let mut names: Vec<_> =
         missing_is_fine(entries)?.iter().filter_map(|entry| entry.file_name().into_string().ok()).collect();
-    names.retain(|name| name != lock::FILE);
+    names.retain(|name| name.strip_suffix(crate::SECOND_NAME_SUFFIX).unwrap_or(name) != lock::FILE);
     names.sort();
     Ok(names)
 }
@@ -327,11 +329,18 @@ impl Disk for RealDisk {
 
     fn lock(&self) -> io::Result<Lock> {
         // It comes first, so that a holder whose lock file was removed does not find a new one.
-        let second_lock = Arc::new(Mutex::new(self.take_second_lock()?));
-        self.make_for_owner(lock::FILE)?;
+        let second_lock = self.take_second_lock()?;
+        // Should a process ever come to the other name, only the second lock keeps it out.
+        if self.claim.name != lock::FILE && second_lock.is_none() {
+            let damaged = self.root.join(lock::FILE);
+            return Err(naming(&damaged, io::Error::other("the file is damaged; repair the file system")));
+        }
+        let second_lock = Arc::new(Mutex::new(second_lock));
+        self.make_for_owner(&self.claim.name)?;
         // A quota can refuse to truncate even an empty file.
-        let file = sys::open_to_lock(options(true).truncate(false), &self.root.join(lock::FILE))
-            .map_err(|error| naming(&self.root, error))?;
+        let file = sys::open_to_lock(options(true).truncate(false), &self.claim.path).map_err(|error| {
+            naming(if crate::is_damaged_file(&error) { &self.claim.path } else { &self.root }, error)
+        })?;
         let identity = Arc::new(Identity::of(&file)?);
         let lock = lock::take(file, &self.root, Access::Exclusive)?;
         *locked(&self.claim.held) = Arc::downgrade(&identity);

@@ -169,7 +169,7 @@ impl SimDisk {
         locked(&self.0).denied_prefix = prefix;
     }
 
-    /// Lets a file be neither opened nor removed, as when its inode is damaged.
+    /// Lets a file be neither opened, replaced nor removed, as when its inode is damaged.
     pub fn ruin_inode(&self, path: &str) {
         locked(&self.0).ruined_path = Some(path.to_owned());
     }
@@ -350,6 +350,7 @@ impl Disk for SimDisk {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let mut state = locked(&self.0);
         state.count_write()?;
+        state.check_inode(path)?;
         if let Some(inode) = state.names.get(path) {
             locked(inode).truncate(0);
             return Ok(self.handle(&state, inode.clone()));
@@ -363,6 +364,7 @@ impl Disk for SimDisk {
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let mut state = locked(&self.0);
         state.count_write()?;
+        state.check_inode(from).and(state.check_inode(to))?;
         state.check_new_name(to)?;
         let inode = state.names.get(from).ok_or_else(|| not_found(from))?.clone();
         state.change_names(vec![(from.to_owned(), None), (to.to_owned(), Some(inode))]);

@@ -12,11 +12,10 @@ use std::{
     sync::Arc,
 };
 
-use instep_disk::{Disk, File, Lock, Room, folder_of, is_damaged_file};
+use instep_disk::{Disk, File, Lock, Room, SECOND_NAME_SUFFIX as SUFFIX, folder_of, is_damaged_file};
 
 use crate::{Result, folder::Folder, log::Spare, table::read_trailer};
 
-const SUFFIX: &str = ".again";
 /// How often a file is opened before it counts as damaged.
 const TRIES: usize = 4;
 

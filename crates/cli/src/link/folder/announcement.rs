@@ -14,12 +14,13 @@ use std::{
     time::Duration,
 };
 
+use instep_disk::usable_name;
 use rustix::fs::{AtFlags, Mode, OFlags, openat, statat, unlinkat};
 
 use crate::output::note;
 
 /// From the device's folder, since `api/` can be removed and made again.
-const NAME: &str = "api/address";
+pub const NAME: &str = "api/address";
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// The host's entry in the folder, which counts until it is dropped.
@@ -32,6 +33,8 @@ pub struct Own(Mutex<Weak<Mutex<Entry>>>);
 struct Entry {
     /// The device's folder. Its path may come to be another device's, once the folder is moved or removed.
     folder: File,
+    /// What stands for [`NAME`] in it.
+    name: String,
     /// The lock of the device that is served. Another device can be made in the same folder, once that is emptied.
     device_lock: Option<u64>,
     /// `None` once it has ended.
@@ -50,7 +53,7 @@ fn lock_inode(folder: &File) -> Option<u64> {
 
 impl Entry {
     fn open(&self, flags: OFlags) -> io::Result<File> {
-        Ok(openat(&self.folder, NAME, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
+        Ok(openat(&self.folder, &self.name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
     }
 
     /// The file is overwritten in place, at a fixed width, which takes no room on most disks. A bad sector needs a new one.
@@ -62,7 +65,7 @@ impl Entry {
             file.write_all_at(text.as_bytes(), 0)?;
             file.lock().map(|()| file)
         };
-        let remove = || unlinkat(&self.folder, NAME, AtFlags::empty());
+        let remove = || unlinkat(&self.folder, &self.name, AtFlags::empty());
         self.file = Some(write().or_else(|error| remove().or(Err(error)).and_then(|()| write()))?);
         Ok(())
     }
@@ -78,8 +81,8 @@ impl Entry {
 impl Announcement {
     pub fn new(folder: &Path, socket: SocketAddr, salt: &str, own: &Own) -> io::Result<Self> {
         let text = format!("{:127}\n", format!("{socket} {salt}"));
-        let opened = File::open(folder)?;
-        let mut entry = Entry { device_lock: lock_inode(&opened), folder: opened, text: Some(text), file: None };
+        let (opened, name) = (File::open(folder)?, usable_name(folder, NAME));
+        let mut entry = Entry { device_lock: lock_inode(&opened), folder: opened, name, text: Some(text), file: None };
         if let Err(error) = entry.write() {
             note(format_args!(
                 "warning: other commands wait until {} can be written: {error}",
@@ -114,7 +117,7 @@ pub fn read(folder: &Path, own: &Own) -> io::Result<Option<String>> {
     if let Some(text) = entry.and_then(|entry| locked(&entry).text.clone()) {
         return Ok(Some(text));
     }
-    let file = match File::open(folder.join(NAME)) {
+    let file = match File::open(folder.join(usable_name(folder, NAME))) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => file?,
     };
