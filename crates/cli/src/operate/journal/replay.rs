@@ -121,7 +121,7 @@ impl Comparison<'_> {
             if let Intent::Retain { ty, rule: None } = &intent {
                 self.tell_time(members, ty).await?;
             }
-            let changes = match self.sign(members, &intent).await {
+            let changes = match self.sign(members, &intent, time_ms).await {
                 // The space has only just been made again. It is closed when it comes back, and this is run again then.
                 Err(ClientError::Refused(_, Refusal::NotDue)) if matches!(intent, Intent::CutOff { .. }) => continue,
                 changes => changes?,
@@ -146,18 +146,25 @@ impl Comparison<'_> {
         Ok(())
     }
 
-    async fn sign(self, members: &Members, intent: &Intent) -> Result<Vec<ChangeId>, ClientError> {
+    async fn sign(self, members: &Members, intent: &Intent, time_ms: u64) -> Result<Vec<ChangeId>, ClientError> {
         let Self { client, journal, space, .. } = self;
         let edit = match intent {
             Intent::Limit { devices, .. } => return client.cap(space, devices, intent.grant().as_ref()).await,
             Intent::DeleteSpace => return Ok(vec![client.delete_space(space).await?]),
             Intent::Erase(roots) => return client.erase(space, roots).await.map(|()| Vec::new()),
             Intent::Retain { ty, rule } => members.retention(ty).edit_to(ty, *rule, &journal.edits_of_rule(space, ty)),
-            Intent::CutOff { ty, end_ms } => Extension::Expire {
-                ty: ty.clone(),
-                now_ms: members.retention(ty).next_time_ms(end_ms.saturating_add(1)),
-                cutoff_ms: Some(*end_ms),
-            },
+            Intent::CutOff { ty, end_ms } => {
+                let dated = |time_ms: u64| Extension::Expire {
+                    ty: ty.clone(),
+                    now_ms: members.retention(ty).next_time_ms(time_ms.max(end_ms.saturating_add(1))),
+                    cutoff_ms: Some(*end_ms),
+                };
+                // It keeps its time, by which a later restore tells whether a source has gone on without it.
+                match client.extend(space, &dated(time_ms)).await {
+                    Err(ClientError::Refused(_, Refusal::AheadOfClock)) => dated(0),
+                    signed => return Ok(vec![signed?]),
+                }
+            }
             Intent::RestoredTo { .. } | Intent::KeepSpace | Intent::KeepPeriods { .. } | Intent::KeepObjects(_) => {
                 unreachable!("these only undo other entries, and are no gaps")
             }

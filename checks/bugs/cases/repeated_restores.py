@@ -1,0 +1,24 @@
+"""A restore is run a second time, after the first has repeated an expiry from the journal."""
+
+from cases.backups import _back_up, _rebuild, _restore
+from cases.seals import _due_reading, _expire
+from catalogue import Seen, case
+from rig import Rig
+from waits import need
+
+
+@case(15)
+def a_repeated_restore_calls_its_sound_backup_damaged(rig: Rig) -> Seen:
+    """Objects expire after the last backup. In the control they expire before it."""
+    rig.start()
+    tablet = rig.device("tablet")
+    _due_reading(rig, tablet, 4)
+    tablet.wipe()
+    _back_up(rig)
+    need("expired 1 object" in _expire(rig).out, "the reading expires")
+    if rig.is_control:
+        _back_up(rig)
+    _rebuild(rig)
+    need(_restore(rig).code == 0, "the first restore succeeds")
+    again = _restore(rig)
+    return again.code != 0, f"the repeat exits with {again.code}: {again.error[-400:]!r}"
