@@ -345,7 +345,8 @@ impl Store {
         self.side.deletions.marks.iter().copied().rfind(|mark| *mark <= self.synced())
     }
 
-    pub(crate) fn are_deletions_durable(&self) -> bool {
+    /// Whether all deletions that the index lists are durable there.
+    pub fn are_deletions_durable(&self) -> bool {
         self.side.deletions.uncommitted.is_empty() && self.deletions_mark() == self.side.deletions.marks.last().copied()
     }
 

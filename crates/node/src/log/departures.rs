@@ -29,14 +29,6 @@ pub(crate) struct Freeing {
 }
 
 impl Freeing {
-    /// Takes in a failure of the disk. Returns whether it calls for the packing reserve.
-    pub fn note_failure(&mut self, error: &instep_store::Error) -> bool {
-        let lacks_room = matches!(error, instep_store::Error::Full)
-            && (self.is_asked_for || self.has_due_files || self.awaits_packs());
-        self.lacks_room |= lacks_room;
-        lacks_room
-    }
-
     /// Whether some large payloads wait for the files that name them.
     pub fn awaits_packs(&self) -> bool {
         self.needless_payloads().len() < self.due.len()
@@ -71,6 +63,19 @@ impl Ledger {
 }
 
 impl Log {
+    /// Takes in a failure of the disk. Returns whether it calls for the packing reserve.
+    pub fn note_failure(&mut self, error: &instep_store::Error) -> bool {
+        let freeing = &mut self.freeing;
+        // No file is due for a deletion before the index has that durably.
+        let has_something_to_free = freeing.is_asked_for
+            || !self.store.are_deletions_durable()
+            || freeing.has_due_files
+            || freeing.awaits_packs();
+        let lacks_room = matches!(error, instep_store::Error::Full) && has_something_to_free;
+        freeing.lacks_room |= lacks_room;
+        lacks_room
+    }
+
     /// Takes the next step for the spaces that the ledger has dropped. That has to be durable.
     pub fn note_departures(&mut self, ledger: &Ledger) -> Result<()> {
         if let Some(last) = self.unlisted_departures.last() {

@@ -213,6 +213,8 @@ impl Saver {
         match log.store.take_job_error() {
             Some(instep_store::Error::Io(error)) if error.kind() == GONE => self.ready.fatal = Some(Error::Gone(error)),
             Some(error) => {
+                // If the job was the index's, the trouble ends below, before any beat has seen it.
+                log.note_failure(&error);
                 if self.timers.log_trouble.replace((now + DISK_RETRY, log.synced())).is_none() {
                     tracing::error!(%error, "the disk has refused a write; trying again");
                 }
@@ -371,7 +373,7 @@ impl Saver {
         if !ready.is_held()
             && let Err(error) = log.note_departures(ledger)
         {
-            log.freeing.note_failure(&error);
+            log.note_failure(&error);
             tracing::debug!(%error, "the room of spaces that have moved away has to wait");
         }
         if timers.is_disk_failing() {
@@ -380,7 +382,7 @@ impl Saver {
         }
         log.list_spaces_to_free(ledger);
         if let Some(error) = timers.disk_error() {
-            log.freeing.note_failure(error);
+            log.note_failure(error);
         }
         self.payloads.on_beat(log, ledger, ready, replication, now);
         self.replies.append(self.payloads.appeal(log, ledger, replication, &self.devices, now));

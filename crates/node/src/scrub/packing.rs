@@ -171,7 +171,7 @@ impl Packing {
                 self.closed_end = None;
             }
             Err(error) => {
-                if log.freeing.note_failure(&error) {
+                if log.note_failure(&error) {
                     self.pause_for_room = PAUSES_FOR_ROOM.following(self.pause_for_room);
                     self.pack_at = now + self.pause_for_room;
                 }

@@ -405,6 +405,10 @@ fn a_folder_from_just_after_a_move_keeps_and_lists_the_only_copy_unless_it_had_f
 
 /// A space with two photos, and a former owner that has yet to write its files again.
 fn moved_and_unpacked(options: Options) -> (World, SpaceId, Host) {
+    moved_without(instep_store::PACK_JOB, options)
+}
+
+fn moved_without(job: &'static str, options: Options) -> (World, SpaceId, Host) {
     let (mut world, first, _) = cluster(options);
     let spaces = Vec::from_iter(std::iter::once(first).chain((0..7).map(|_| world.create_space())));
     for space in &spaces {
@@ -413,7 +417,7 @@ fn moved_and_unpacked(options: Options) -> (World, SpaceId, Host) {
     world.settle();
     let nodes = world.nodes().to_vec();
     for node in &nodes {
-        world.hold_jobs(*node, Some(instep_store::PACK_JOB));
+        world.hold_jobs(*node, Some(job));
     }
     let new = world.change_map(true, None).unwrap();
     world.wait_until("the map is in force", secs(60), World::is_map_in_force);
@@ -439,16 +443,44 @@ fn a_former_owner_without_a_byte_to_spare_frees_records_before_payloads() {
     assert_eq!(world.file_with_content(former, space), None, "the payloads have gone first");
 }
 
-#[test]
-fn one_whose_first_reserve_is_taken_too_frees_both_with_its_second() {
-    let (mut world, space, former) = moved_and_unpacked(Options { reserve_bytes: None, ..Options::large(11) });
+/// Another program fills the disk and then the first reserve, and the jobs that were held go on.
+fn fill_twice(world: &mut World, node: Host) {
     for free_bytes in [100_000_000, 0, 0] {
-        world.set_free_bytes(former, Some(free_bytes));
+        world.set_free_bytes(node, Some(free_bytes));
         world.run_for(secs(5));
     }
-    world.hold_jobs(former, None);
+    world.hold_jobs(node, None);
+}
+
+fn frees_a_moved_space_if_the_first_to_find_no_room_is(job: &'static str) {
+    let (mut world, space, former) = moved_without(job, Options { reserve_bytes: None, ..Options::large(11) });
+    fill_twice(&mut world, former);
+    assert_eq!(payloads_on(&world, former, space), 2);
     world.wait_until("the payloads go", secs(10), |world| payloads_on(world, former, space) == 0);
     assert_eq!(world.file_with_content(former, space), None, "the payloads have gone first");
+}
+
+#[test]
+fn one_whose_first_reserve_is_taken_too_frees_both_with_its_second() {
+    frees_a_moved_space_if_the_first_to_find_no_room_is(instep_store::PACK_JOB);
+}
+
+#[test]
+fn so_does_one_whose_log_has_taken_the_departure_and_whose_index_has_no_room_for_it() {
+    frees_a_moved_space_if_the_first_to_find_no_room_is(instep_store::FSYNC_JOB);
+}
+
+#[test]
+fn an_owner_whose_log_has_taken_an_erasure_and_whose_index_has_no_room_for_it_carries_it_out() {
+    let (mut world, space, [owner, ..]) = cluster(Options { reserve_bytes: None, ..Options::large(11) });
+    let writer = filled(&mut world, space);
+    let object = world.create(writer, "order").object;
+    world.settle();
+    world.hold_jobs(owner, Some(instep_store::FSYNC_JOB));
+    crate::erasure::erase(&mut world, object);
+    fill_twice(&mut world, owner);
+    assert!(world.file_with_erased(owner).is_some());
+    world.wait_until("the object goes", secs(60), |world| world.file_with_erased(owner).is_none());
 }
 
 /// An open bug: see journal/bugs/full-disks-free-nothing.md.
