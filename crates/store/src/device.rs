@@ -55,6 +55,15 @@ impl Store {
         self.index.commits.insist_on_spare();
     }
 
+    /// [`Self::make_durable_twice`] for what is not worth copying a busy stream for. Until that pauses, the store does not
+    /// open without the first copy.
+    pub fn make_durable_twice_soon(&mut self) {
+        match self.index.commits.spare().filter(|spare| spare.is_behind()) {
+            Some(spare) => spare.ask_for(self.index.commits.end()),
+            None => self.make_durable_twice(),
+        }
+    }
+
     /// Whether the second copy of the commit log lacks what a busy stream has brought.
     pub fn is_spare_behind(&self) -> bool {
         self.index.commits.spare().is_some_and(|spare| spare.is_behind())

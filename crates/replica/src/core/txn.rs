@@ -69,9 +69,7 @@ impl Core {
     /// [`Core::commit`], with an fsync that does not wait.
     pub fn transact<T>(&mut self, writes: impl FnOnce(&mut Self) -> Result<T>) -> Result<(Commit, T)> {
         // No node can give back what a call has set. But only a write is worth copying a busy stream for.
-        if !self.store.is_spare_behind() {
-            self.store.make_durable_twice();
-        }
+        self.store.make_durable_twice_soon();
         let value = self.commit(writes)?;
         Ok((self.hurry(), value))
     }

@@ -104,6 +104,26 @@ fn a_log_is_kept_while_it_has_the_only_copy_of_changes_whose_parent_is_gone() {
     }
 }
 
+/// A known issue: such a log is kept whole.
+#[test]
+#[should_panic(expected = "a quarantined log keeps an erased object")]
+fn another_object_that_is_erased_leaves_such_a_log() {
+    let (mut world, _, [a, b, c], writer) = fragile(3);
+    let object = world.create(writer, "order").object;
+    let changes = saved_changes(&mut world, writer);
+    for node in [a, b] {
+        world.spoil_record(node, changes[2]);
+    }
+    world.wipe(c);
+    world.start(c);
+    world.open_once_closed(&[a, b, c]);
+    crate::erasure::erase(&mut world, object);
+    world.run_for(secs(120));
+    let files = world.files_with(world.disk(a), &[object]);
+    assert!(files.iter().all(|path| path.contains("set-apart")), "{files:?}");
+    assert!(files.is_empty(), "a quarantined log keeps an erased object");
+}
+
 /// The damaged owner has the only copy of all but one change, which the third has alone.
 #[test]
 fn no_owner_serves_before_the_log_that_was_set_apart_has_been_read() {

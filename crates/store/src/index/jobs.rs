@@ -21,7 +21,7 @@ use crate::{
     Error, Offset, Result,
     folder::Folder,
     log::{Files, Log, Segments, View},
-    table::{LiveTypes, Remains, Rewrite, Run, Table},
+    table::{Leftovers, LiveTypes, Remains, Rewrite, Run, Table},
 };
 
 /// Opening replays the commits since the last flush, so those too are limited, to this many overlays' worth.
@@ -108,6 +108,7 @@ impl Backoff {
 pub enum Cleanup {
     /// The content files before an offset. With the greatest offset, their folder goes too.
     Content(Arc<Segments>, Offset),
+    Leftovers(Leftovers),
     /// Replaced overlays and runs. Closing a deleted file is what frees its blocks.
     Remains(#[expect(dead_code, reason = "held to be dropped")] Remains),
 }
@@ -433,6 +434,7 @@ impl Index {
             let error = if matches!(result, Ok(None)) { &mut None } else { &mut jobs.error };
             new_runs.extend(jobs.merge_backoff.note(result.and_then(|run| run.ok_or(Error::Full)), 4096, error));
         }
+        let has_new_metadata = new_runs.iter().any(|(table, _)| *table == TableId::Meta);
         for (table, run) in new_runs {
             self.era += u64::from(table == TableId::Stubs);
             jobs.cleanup.push(Cleanup::Remains(self.tables[table as usize].install(run)));
@@ -447,6 +449,14 @@ impl Index {
             jobs.chore_backoff.note(result, 16, &mut jobs.error);
             jobs.cleanup.extend(left);
         }
+        if has_new_metadata {
+            self.clean_up_leftovers();
+        }
+    }
+
+    /// Only the metadata's runs can have anything of an erased object. Other tables' wait for the next opening.
+    pub(super) fn clean_up_leftovers(&mut self) {
+        self.jobs.cleanup.extend(self.table(TableId::Meta).leftovers().map(Cleanup::Leftovers));
     }
 
     pub fn take_job_error(&mut self) -> Option<Error> {
@@ -562,11 +572,18 @@ impl Index {
             let is_content = |item: &Cleanup| matches!(item, Cleanup::Content(..));
             let save = cleanup.iter().any(is_content).then(|| self.commits.saver());
             return Some(start("clean up", &self.folder, &mut jobs.cleaning, move || {
+                for item in &cleanup {
+                    if let Cleanup::Leftovers(leftovers) = item
+                        && let Err(error) = leftovers.remove()
+                    {
+                        tracing::debug!(%error, "old runs stay until after the next flush");
+                    }
+                }
                 cleanup.retain(is_content);
                 let delete = |item: &Cleanup| match item {
                     Cleanup::Content(files, Offset::MAX) => files.remove_all(),
                     Cleanup::Content(files, offset) => files.drop_before(*offset),
-                    Cleanup::Remains(_) => Ok(()),
+                    Cleanup::Leftovers(_) | Cleanup::Remains(_) => Ok(()),
                 };
                 match save.map_or(Ok(()), |save| save()).and_then(|()| cleanup.iter().try_for_each(delete)) {
                     Ok(()) => (Ok(()), Vec::new()),

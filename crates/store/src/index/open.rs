@@ -122,6 +122,7 @@ impl Index {
                 is_split: folder.is_node() && name != "meta",
                 strict: folder.is_node(),
                 alarm,
+                has_leftovers: Arc::default(),
                 spares: is_kept_twice.then(|| folder.mends.clone()),
                 lasting_section: is_kept_twice.then_some(Section::Caller as u8),
             };
@@ -156,6 +157,7 @@ impl Index {
         for table in &index.tables {
             table.end_replay(generation + 1);
         }
+        index.clean_up_leftovers();
         if !index.folder.is_node() {
             index.load_outbox_files()?;
             index.restore_content(flushed)?;

@@ -5,6 +5,7 @@
 //! for commits that insist on it. What a power cut takes from it is copied again at the next opening.
 //!
 //! A busy stream is not copied until it pauses or a commit insists, since a flush mostly makes its commits unnecessary first.
+//! A commit that only *asks* for the copy has the note fsynced meanwhile, so that the copy does not pass for whole.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -46,6 +47,8 @@ pub struct Spare {
     written: Mutex<Written>,
     /// The copy is fsynced until it is durable up to here.
     wanted: AtomicU64,
+    /// The same, once it is copied that far.
+    asked: AtomicU64,
     /// The end of the commits that the checkpoint covers.
     flushed: AtomicU64,
     /// Whether it has left bulk uncopied.
@@ -64,6 +67,8 @@ struct Written {
     /// The copy equals the log up to here.
     end: Offset,
     synced: Offset,
+    /// The note is durable with at least this length.
+    noted: Offset,
     length_file: Option<Arc<dyn File>>,
 }
 
@@ -78,7 +83,7 @@ impl Spare {
         log.stand_in(stand_in.clone());
         let last_byte = files.stored_end()?.checked_sub(1);
         let is_readable = last_byte.is_some_and(|last| stand_in.read_files(last, &mut [0]).is_ok());
-        let written = Written { end: from, synced: from, length_file: None }.into();
+        let written = Written { end: from, synced: from, noted: from, length_file: None }.into();
         let (end, mut durable, length_path) = (files.stored_end()?.max(from), from, format!("{dir}-length"));
         let spare = Self {
             files,
@@ -89,6 +94,7 @@ impl Spare {
             kept_end: end,
             written,
             wanted: 0.into(),
+            asked: 0.into(),
             flushed: 0.into(),
             is_behind: false.into(),
         };
@@ -144,6 +150,11 @@ impl Spare {
     /// Has the record at `offset` fsynced here too, before it counts as durable.
     pub fn insist_on(&self, offset: Offset) {
         self.wanted.fetch_max(offset + 1, Ordering::AcqRel);
+    }
+
+    /// Has either the record at `offset` fsynced here too, or the note that this copy lacks it.
+    pub fn ask_for(&self, offset: Offset) {
+        self.asked.fetch_max(offset + 1, Ordering::AcqRel);
     }
 
     /// How far the log has been durable, and how far this copy has to reach for all that only the device has, if known.
@@ -204,7 +215,12 @@ impl Spare {
         let copied = if may_wait { Ok(()) } else { self.copy(log, written, end) };
         let has_only_copy = written.synced < wanted;
         let needed = if has_only_copy { end } else { written.synced };
-        let noted = self.note(&mut written.length_file, [end, needed], has_only_copy);
+        let must_last =
+            has_only_copy || written.synced.max(written.noted) < self.asked.load(Ordering::Acquire).min(end);
+        let noted = self.note(&mut written.length_file, [end, needed], must_last);
+        if must_last && noted.is_ok() {
+            written.noted = end;
+        }
         if let Err(error) = copied.and(noted) {
             tracing::debug!(%error, "the second copy of the commit log is behind");
         }
@@ -231,7 +247,7 @@ impl Spare {
             }
             *copied += bytes.len() as u64;
         }
-        if *synced < self.wanted.load(Ordering::Acquire) {
+        if *synced < self.wanted.load(Ordering::Acquire).max(self.asked.load(Ordering::Acquire)) {
             // A failed fsync may have dropped what was written.
             self.files.sync(*synced..end).inspect_err(|_| *copied = *synced)?;
             *synced = end;

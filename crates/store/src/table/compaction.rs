@@ -133,7 +133,7 @@ impl Rewrite {
         Ok(writer.finish()?)
     }
 
-    /// Durably writes the run of a merge, and then deletes the files that it replaces. Opening deletes any that this fails to.
+    /// Durably writes the run of a merge, and then deletes the files that it replaces.
     pub fn merge(&self) -> Result<Run> {
         let Shape { disk, dir, .. } = &*self.shape;
         let merged = self.run().and_then(|run| Ok(disk.sync_dir(dir).map(|()| run)?));
@@ -146,8 +146,8 @@ impl Rewrite {
             // The next try may take other runs, and no erasure would reach this one.
             unwanted = vec![self.generations];
         }
-        for path in unwanted.into_iter().flat_map(|generations| self.shape.copies(&self.shape.path(generations))) {
-            disk.remove(&path).ok();
+        for generations in unwanted {
+            self.shape.remove_run(&self.shape.path(generations));
         }
         merged
     }

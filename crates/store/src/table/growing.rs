@@ -186,11 +186,7 @@ impl Table {
             Some(run) if run.file.is_lost() => run.file.note_hole(0),
             Some(_) => {}
             // If this fails, the next run of that name replaces it.
-            None => {
-                for path in self.shape.copies(&self.shape.path((generation, generation))) {
-                    drop(self.shape.disk.remove(&path));
-                }
-            }
+            None => self.shape.remove_run(&self.shape.path((generation, generation))),
         }
     }
 

@@ -11,6 +11,7 @@ mod filter;
 mod gather;
 mod growing;
 mod key;
+mod leftovers;
 mod open;
 mod overlay;
 mod run;
@@ -32,6 +33,7 @@ pub use growing::{GrowingFile, Slab, overlap};
 use instep_disk::Disk;
 use key::Key;
 pub use key::shared_len;
+pub use leftovers::Leftovers;
 use overlay::Overlay;
 use run::{Probe, RunFile};
 pub use run::{Run, TRAILER_BYTES, read_trailer};
@@ -72,6 +74,8 @@ pub struct Shape {
     pub strict: bool,
     /// Raised when a damaged block is first met, on any thread.
     pub alarm: Arc<AtomicBool>,
+    /// Raised when a run that is no longer needed cannot be deleted.
+    pub has_leftovers: Arc<AtomicBool>,
     /// Set if each run has a second copy.
     pub spares: Option<Mends>,
     /// A damaged block hides its range of keys in older runs too, lest outdated values come back. That suits only what

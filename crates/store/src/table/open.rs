@@ -11,8 +11,10 @@ use super::{
 };
 use crate::{Result, spare};
 
-fn is_sound(file: &RunFile) -> bool {
-    !file.is_lost() && file.holes() == 0
+impl RunFile {
+    pub(super) fn is_sound(&self) -> bool {
+        !self.is_lost() && self.holes() == 0
+    }
 }
 
 /// Opens the best chain, oldest run first. A gap becomes a run whose file is missing.
@@ -28,7 +30,7 @@ fn open_chain(
         let mut is_best = true;
         for range in chain::best(stored, (shape.first_generation, generation)) {
             let file = RunFile::open(&*shape.disk, &shape.path(range), shape);
-            if !file.as_ref().is_ok_and(is_sound) && stored.get(&range) == Some(&true) {
+            if !file.as_ref().is_ok_and(RunFile::is_sound) && stored.get(&range) == Some(&true) {
                 stored.insert(range, false);
                 is_best = false;
             }
@@ -70,16 +72,14 @@ impl Table {
         }
         for (first, last) in stored.into_keys() {
             let mut in_its_place = runs.iter().filter(|run| run.generations.0 <= last && first <= run.generations.1);
-            if in_its_place.all(|run| is_sound(&run.file)) {
+            if in_its_place.all(|run| run.file.is_sound()) {
                 stale.push(shape.path((first, last)));
             }
         }
         if !stale.is_empty() {
             disk.sync_dir(&shape.dir)?;
-            for path in stale.iter().flat_map(|path| shape.copies(path)) {
-                if let Err(error) = disk.remove(&path) {
-                    tracing::warn!(%error, path, "cannot delete a run that is no longer needed");
-                }
+            for path in &stale {
+                shape.remove_run(path);
             }
         }
         Ok(Self {

@@ -238,3 +238,52 @@ fn a_commit_log_whose_inode_is_damaged_is_not_given_up_while_its_spare_lacks_a_w
     disk.ruin_inode("");
     assert!(device(&disk, OVERLAY_BYTES).meta(b"w\0").unwrap().is_some());
 }
+
+#[test]
+fn nor_is_it_given_up_after_a_power_cut_with_a_setting_that_was_made_in_a_busy_stream() {
+    for has_paused in [false, true] {
+        let disk = with_files_of_all_kinds();
+        let mut store = device(&disk, OVERLAY_BYTES);
+        write_confirmed(&mut store, 1);
+        for number in 1..1000 {
+            hold(&mut store, &root(&ty("order"), number), &"received ".repeat(20)).unwrap();
+        }
+        store.commit().unwrap();
+        store.sync_job().unwrap().run();
+        assert!(store.is_spare_behind());
+        store.put_meta(b"selection", b"orders").unwrap();
+        store.make_durable_twice_soon();
+        store.commit().unwrap();
+        store.sync_job().unwrap().run();
+        assert!(store.synced() == store.committed() && store.is_spare_behind());
+        if has_paused {
+            store.spare_commits_job().unwrap().run();
+        }
+        drop(store);
+        disk.lose_unsynced();
+        disk.ruin_inode("store/index-1/commits/0000000000");
+        assert_eq!(Store::open(disk.shared(), instep_store::Config::device(1)).is_ok(), has_paused);
+        disk.ruin_inode("");
+        assert!(device(&disk, OVERLAY_BYTES).meta(b"selection").unwrap().is_some(), "the setting is undone");
+    }
+}
+
+/// An opening removes nothing while its fsyncs hang, and such a run may have what has been erased since.
+#[test]
+fn a_run_that_an_opening_could_not_delete_goes_without_another_opening() {
+    let disk = SimDisk::new(0);
+    let mut store = before_a_partial_merge(&disk);
+    let path = "store/index-1/meta-24-24";
+    let bytes = disk.shared().read(path).unwrap().unwrap();
+    store.run_jobs();
+    drop(store);
+    let needed = runs_of_metadata(&disk);
+    disk.shared().replace(path, &bytes).unwrap();
+    disk.ruin_inode(path);
+    let mut store = device(&disk, OVERLAY_BYTES);
+    disk.ruin_inode("");
+    assert_ne!(runs_of_metadata(&disk), needed);
+    store.run_jobs();
+    disk.lose_unsynced();
+    assert_eq!(runs_of_metadata(&disk), needed);
+}
