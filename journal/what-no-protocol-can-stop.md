@@ -17,7 +17,10 @@ A co-owner can tell the two apart only by something that A said to it after the 
 
 To refute one of these, show a message, a byte on a disk or a clock reading that the named machines get in one run and not in the other. Or show a rule by which they wait in both, and that still saves beside one dead owner and serves after a power cut.
 
-The operator's folder is such a witness for disks, and `cluster repair` [uses it](bugs/rolled-back-disks-undo-the-journal.md). That bounds the time, and cannot make it nothing: nodes that waited for it would not start after a power cut.
+The operator's folder is such a witness for disks, and `cluster repair` [uses it](bugs/rolled-back-disks-undo-the-journal.md). It sees only a rollback to before its last run, and nodes that waited for it would not start after a power cut.
+
+**A fix is left to try.** The proof covers only the time until a witness calls. An author holds a node's signature on what was saved, which no member can forge, so a node that lacks such a change could close the space.
+It was not built. The proof would have to be tied to the restore epoch, and told from that of a change which has since been erased or has expired, or it would close a sound cluster.
 
 ## What would change the premises
 
@@ -26,7 +29,7 @@ The operator's folder is such a witness for disks, and `cluster repair` [uses it
 | a lease from outside, which a rebuild waits out | all saving would stop with that one service, and a rebuild would wait as long as the lease lasts |
 | a new start whenever the clock jumps | a machine that was only paused jumps too, and then waits for a dead third owner. A hypervisor need not move the clock |
 | the hypervisor's generation id | Linux gives it to programs only as an event of the kernel, and only under some hypervisors. It could not be tested here |
-| let a device that has seen more close the space | any member could then stop the space |
+| let a device close the space on its own word that it has seen more | any member could then stop the space |
 
 ## What is left of the harm
 

@@ -23,6 +23,6 @@ Dropping on any two would give up a third copy for nothing. So only a space that
 The first version compared counts of deletions. A model testing it showed that those differ between nodes, after an expiry or a move back (`counted_deletions/…`).
 
 **Left.** A former owner that starts while one of its peers is down asks nobody, since it cannot yet tell whether its own folder is from a backup (`…that_returns_while_an_owner_is_down`, expected to fail). The copy also stays while two owners are away or lack a payload, or the space has lost one for good. Quarantined logs and removed nodes keep theirs on purpose, since they may have the only copy of other changes.
-A removed node is sent nothing more, and may be switched off, so no erasure can reach it. Taking records out of a quarantined log would mean rewriting a file that is known to be damaged, whose parity may yet mend it. That was not tried.
+A removed node is sent nothing more, and may be switched off, so no erasure can reach it. Quarantined logs have [their own entry](quarantined-log-keeps-erased-objects.md).
 
 **Test.** `a_former_owner_that_was_away_keeps_and_counts_its_copy…`, two in `recovery::moved_spaces`, and the cases `suspected/a_former_owner_keeps_…` and `last_copies/…`.

@@ -54,3 +54,18 @@ def a_damaged_inode_of_the_address_file_keeps_a_device_from_opening(rig: Rig) ->
 @case(30)
 def a_damaged_inode_of_a_saved_photo_keeps_a_sync_from_ending(rig: Rig) -> Seen:
     return _sync_beside(rig, "payloads/*/*/*")
+
+
+@case(30)
+def a_damaged_inode_of_the_hosts_lock_keeps_a_device_from_opening(rig: Rig) -> Seen:
+    return _sync_beside(rig, "api/host.lock")
+
+
+@case(30)
+def a_damaged_inode_of_the_token_keeps_a_device_from_opening(rig: Rig) -> Seen:
+    return _sync_beside(rig, "token")
+
+
+@case(30)
+def a_damaged_inode_of_the_cluster_file_keeps_a_device_from_opening(rig: Rig) -> Seen:
+    return _sync_beside(rig, "cluster.toml")

@@ -239,18 +239,23 @@ fn a_commit_log_whose_inode_is_damaged_is_not_given_up_while_its_spare_lacks_a_w
     assert!(device(&disk, OVERLAY_BYTES).meta(b"w\0").unwrap().is_some());
 }
 
+fn in_a_busy_stream(disk: &SimDisk) -> Store {
+    let mut store = device(disk, OVERLAY_BYTES);
+    write_confirmed(&mut store, 1);
+    for number in 1..1000 {
+        hold(&mut store, &root(&ty("order"), number), &"received ".repeat(20)).unwrap();
+    }
+    store.commit().unwrap();
+    store.sync_job().unwrap().run();
+    assert!(store.is_spare_behind());
+    store
+}
+
 #[test]
 fn nor_is_it_given_up_after_a_power_cut_with_a_setting_that_was_made_in_a_busy_stream() {
     for has_paused in [false, true] {
         let disk = with_files_of_all_kinds();
-        let mut store = device(&disk, OVERLAY_BYTES);
-        write_confirmed(&mut store, 1);
-        for number in 1..1000 {
-            hold(&mut store, &root(&ty("order"), number), &"received ".repeat(20)).unwrap();
-        }
-        store.commit().unwrap();
-        store.sync_job().unwrap().run();
-        assert!(store.is_spare_behind());
+        let mut store = in_a_busy_stream(&disk);
         store.put_meta(b"selection", b"orders").unwrap();
         store.make_durable_twice_soon();
         store.commit().unwrap();
@@ -286,4 +291,14 @@ fn a_run_that_an_opening_could_not_delete_goes_without_another_opening() {
     store.run_jobs();
     disk.lose_unsynced();
     assert_eq!(runs_of_metadata(&disk), needed);
+}
+
+/// A known issue: nothing says that all which the spare lacks can be fetched again.
+#[test]
+#[should_panic(expected = "it waits for a repair")]
+fn a_device_that_was_killed_in_a_busy_stream_goes_on_without_its_commit_log() {
+    let disk = with_files_of_all_kinds();
+    drop(in_a_busy_stream(&disk));
+    disk.ruin_inode("store/index-1/commits/0000000000");
+    assert!(Store::open(disk.shared(), instep_store::Config::device(1)).is_ok(), "it waits for a repair");
 }
