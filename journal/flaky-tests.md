@@ -72,3 +72,9 @@ An expected failure has to check its trigger with another message, or a run that
 `reshaping::a_cluster_without_groups…` failed once in 8 runs, at a load of 140. `rebalance` had made a 17th map after the 16 that lead to groups, and moved a space with it.
 The test took twelve empty spaces to weigh nothing. But a node packs its log after a move, a pack takes at least 38 kB, and its spaces share that. Spaces of 290 bytes were then seen to weigh 5 kB each, and a difference of 52 kB between two nodes is worth a move.
 Whether the command sees those sizes depends on when the nodes count. The test now counts such further maps apart. It still wants exactly 16 others, and that they leave a moved space where it is.
+
+## A folder that had rightly lost its space
+
+Load alone finds few of these, so we also stopped the tests' own processes at random, for up to 2 s each.
+`restoring::a_folder_from_after_a_nodes_removal…` then found no changes in node 0's folder. It made one space, added a fourth node, and removed node 0. With one key in four, the space leaves node 0 for the new node, and on a slow machine node 0 frees it before its removal.
+A script that waits between the steps gave the same error, and only with such a key. The test now takes a space that node 0 owns, and waits until all owners have it.

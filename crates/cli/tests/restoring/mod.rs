@@ -85,13 +85,18 @@ fn a_folder_from_after_a_nodes_removal_is_restored_with_the_newest_cluster_file(
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);
     let mut nodes = Vec::from([0, 1, 2].map(&start));
-    shell.run(&format!("space create old {ACCESS}"));
+    shell.run("cluster status c --wait 30");
     let (_port, address) = reserve_port();
     shell.run(&format!("cluster add-node c {address} --no-wait"));
     nodes.push(start(3));
     shell.run(&format!("cluster add-node c {address}"));
     let admin = instep_net::read_key(&shell.path("c/admin.key")).unwrap();
     let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
+    // Node 0 would free a space that had gone to the new node.
+    let is_on_first = |name: &String| map.owners(&SpaceId::named(&map.admin, name)).contains(&0);
+    let name = (0..).map(|number| format!("s{number}")).find(is_on_first).unwrap();
+    shell.run(&format!("space create {name} {ACCESS}"));
+    shell.run("cluster status c --wait 30");
     let client = instep_net::Client::new(admin, map.clone());
     shell.run("cluster remove-node c 0");
     wait_for("it to leave", || ask(&client, &map.nodes[0], &AdminRequest::Status).filter(|status| status.removed));
