@@ -11,6 +11,7 @@
 A copy may be older than an entry that a command writes at the same time. So it takes only the file number after the last that was read, and is dropped if that is taken. With that, a copy is an ordinary entry, which 0.9.0 reads too.
 
 `cluster init` makes a first entry, and `open` refuses without a journal. At first that also stopped every upgraded cluster that had never revoked anything. So a folder of an earlier release passes if it has the first node's key.
+The file `journal.begun` ends that. At first only the first entry wrote it, so a model testing the operator's tools found none beside a journal that 0.9.0 had begun. Now any entry and any `repair` does (`upgraded_journals/…`).
 
 **Cost.** Each run makes two or three connections for each space, and reads a space's edits of members if they have changed. What a space's admin has done since the last run still comes back only from devices.
 

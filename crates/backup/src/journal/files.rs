@@ -60,7 +60,7 @@ fn write_file(folder: &Path, number: u64, entries: &[Entry]) -> io::Result<bool>
     draft.write_all(lines.as_bytes())?;
     match durable::keep_new(draft, &path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
-        kept => kept.map(|()| true),
+        kept => kept.and_then(|()| Journal::note_begun(folder)).map(|()| true),
     }
 }
 
@@ -80,9 +80,19 @@ impl Journal {
 
     /// Makes an entry that says nothing, so that a journal with nothing to say can be told from a missing one.
     pub fn begin(folder: &Path, time_ms: u64) -> io::Result<()> {
-        Self::record(folder, &[Entry::revoking_everywhere(Vec::new(), time_ms)])?;
+        Self::record(folder, &[Entry::revoking_everywhere(Vec::new(), time_ms)])
+    }
+
+    /// Notes beside the journal that there is one, which 0.9.0 has not done. A folder that is read-only goes without.
+    pub fn note_begun(folder: &Path) -> io::Result<()> {
+        if Self::was_begun(folder)? {
+            return Ok(());
+        }
         let mark = folder.join(MARK);
-        durable::keep(durable::draft_of(&mark)?, &mark)
+        match durable::draft_of(&mark) {
+            Err(error) if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem) => Ok(()),
+            draft => durable::keep(draft?, &mark),
+        }
     }
 
     /// Whether that has been done, even if the journal is gone.

@@ -129,6 +129,9 @@ impl<'a> Audit<'a> {
         if self.journal.latest_ms().is_none() && is_copied && self.has_all_spaces && findings.failures.is_empty() {
             Journal::begin(&self.folder.0, clock_ms())?;
         }
+        if self.journal.latest_ms().is_some() {
+            Journal::note_begun(&self.folder.0)?;
+        }
         if agreed != self.agreed && self.journal.latest_ms().is_some() {
             notes::write(&self.folder.0.join(AGREED_FILE), &agreed)?;
         }
