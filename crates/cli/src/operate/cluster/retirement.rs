@@ -7,10 +7,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use instep_disk::durable;
-use instep_model::{ClusterMap, NodeIndex};
-use instep_net::{Client, ClusterFolder, read_cluster};
+use instep_model::{ClusterMap, NodeIndex, NodeInfo};
+use instep_net::{Client, ClusterFolder, read_cluster, write_cluster};
 use instep_node::{AdminReply, AdminRequest};
 
+use crate::operate::node::last_cluster_file;
 use crate::operate::survey::{Survey, ask_each};
 
 /// How a node has left. A file in the cluster's folder says so, which outlasts a restore of the nodes. It also keeps the
@@ -21,7 +22,7 @@ pub enum Retirement {
     Replaced,
     /// Given up with all the others, by a rebuild.
     Lost,
-    /// Up to 0.7.0 the file was empty in either case.
+    /// Up to 0.7.0 the file was empty in either case. So it is if another copy of the folder has taken the node out.
     Unstated,
 }
 
@@ -61,12 +62,30 @@ impl Retirement {
         let mut draft = durable::draft_of(&path)?;
         let text = match self {
             Self::Removed => Self::REMOVED,
-            Self::Replaced | Self::Unstated => Self::REPLACED,
+            Self::Replaced => Self::REPLACED,
+            Self::Unstated => "",
             Self::Lost => Self::LOST,
         };
         writeln!(draft, "{text}")?;
         Ok(durable::keep(draft, &path)?)
     }
+}
+
+/// Marks the nodes that a restore has brought back, and that another copy of the folder may have replaced. Only the cluster
+/// file tells of those, so call it before that is written.
+pub fn mark_those_taken_out_elsewhere(folder: &ClusterFolder, survey: &Survey) -> Result<()> {
+    let is_recovering = |node: &NodeInfo| survey.answer(node.index).is_some_and(|answer| answer.status.has_loss);
+    let is_restored = !survey.closure().is_empty() || survey.answering().any(is_recovering);
+    let Some(map) = survey.in_force().filter(|_| is_restored) else { return Ok(()) };
+    for node in read_cluster(&folder.cluster_file())?.may_have_replaced(map) {
+        // With this file and no mark, the change is a draft of this folder, or the operator has deleted the mark.
+        let last = last_cluster_file(&folder.node_key(node.index));
+        if !last.try_exists()? && Retirement::of(folder, node.index).is_none() {
+            Retirement::Unstated.note(folder, node.index)?;
+            write_cluster(&last, map)?;
+        }
+    }
+    Ok(())
 }
 
 /// One more than any number in the map, or in the name of a key file or a removal mark.

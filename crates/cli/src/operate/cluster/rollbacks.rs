@@ -36,33 +36,37 @@ fn path(folder: &ClusterFolder) -> PathBuf {
 
 impl Log {
     /// One that has no boot in common with the `earlier` one is on another disk, and has been filled from its peers.
-    fn has_gone_back_unnoticed(&self, earlier: &Self) -> bool {
+    fn has_gone_back(&self, earlier: &Self) -> bool {
         let common =
             earlier.extents.iter().filter_map(|(boot, extent)| Some(*extent.min(self.extents.get(boot)?))).max();
         common.is_some_and(|common| earlier.extents.values().any(|extent| *extent > common))
-            && self.lost_boots.is_subset(&earlier.lost_boots)
     }
 }
 
 /// Compares the logs with those of the last time. It tells of a rollback in words, and goes on doing so until [`forget`].
 pub async fn find(folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<Option<String>> {
     let era = survey.require_newest()?.era();
-    let earlier = notes::read::<Seen>(&path(folder)).ok().filter(|seen| seen.era == era).unwrap_or_default();
-    let (mut logs, mut rolled_back) = (BTreeMap::new(), BTreeSet::new());
+    // A later era means that another folder has opened the cluster. An earlier one is itself a rollback.
+    let earlier = notes::read::<Seen>(&path(folder)).ok().filter(|seen| seen.era >= era).unwrap_or_default();
+    let (mut logs, mut rolled_back, mut unaware) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
     for (node, reply) in ask_each(client, survey.answering(), &AdminRequest::LogHistory).await {
         let Ok(AdminReply::LogHistory(history)) = reply else { continue };
         let log = Log {
             extents: history.extents.iter().map(|it| (it.boot.0, it.offset)).collect(),
             lost_boots: history.lost_boots.iter().map(|boot| boot.0).collect(),
         };
-        if earlier.logs.get(&node.index).is_some_and(|earlier| log.has_gone_back_unnoticed(earlier)) {
+        if let Some(earlier) = earlier.logs.get(&node.index).filter(|earlier| log.has_gone_back(earlier)) {
             rolled_back.insert(node.index);
+            unaware.extend(log.lost_boots.is_subset(&earlier.lost_boots).then_some(node.index));
         }
         logs.insert(node.index, log);
     }
-    // Two owners can have saved a change of which the third has never heard.
-    let mut open_spaces = survey.spaces().into_iter().filter(|space| !space.closed);
-    if open_spaces.any(|space| space.owners.iter().filter(|owner| rolled_back.contains(owner)).count() >= 2) {
+    // Two owners can have saved a change of which the third has never heard. One that has noticed may have caught up from
+    // one that has not.
+    let may_have_lost = |owners: &[NodeIndex]| {
+        owners.iter().filter(|it| rolled_back.contains(it)).count() >= 2 && owners.iter().any(|it| unaware.contains(it))
+    };
+    if survey.spaces().iter().any(|space| !space.closed && may_have_lost(&space.owners)) {
         return Ok(Some(format!(
             "the disks of nodes {:?} have been rolled back since {}, and may have lost saved changes. Restore from the \
              latest backup, check the members, and run `instep cluster open`",
@@ -72,7 +76,7 @@ pub async fn find(folder: &ClusterFolder, client: &Client, survey: &Survey) -> R
     }
     // The rest of a rollback may show only when an absent node is back.
     if logs.len() < survey.require_newest()?.nodes.len() {
-        logs.retain(|node, _| !rolled_back.contains(node));
+        logs.retain(|node, _| !unaware.contains(node));
         logs = earlier.logs.into_iter().chain(logs).collect();
     }
     if path(folder).parent().is_some_and(Path::exists) {

@@ -21,6 +21,8 @@ pub struct Timelines(BTreeMap<SpaceId, Versions>);
 
 struct Versions {
     cluster: Version,
+    /// The cluster has never had an object of the space.
+    is_blank: bool,
     /// The journal's entries that all of the cluster's changes are known to be older than, by their times.
     later_entries: BTreeSet<u64>,
     sources: Vec<Version>,
@@ -67,9 +69,11 @@ impl Timelines {
         for (&space, Membership { members, .. }) in present {
             let mut cluster = Version { members: members.clone(), ..Version::new("the cluster", space, map.admin) };
             let mut later = Vec::from_iter(journal.entries_of(space));
+            let mut is_blank = true;
             if members.name().is_some() {
                 let told: Option<Vec<_>> = map.owners(&space).iter().map(|owner| ends.get(owner).copied()).collect();
-                cluster.alive_ms = alive_ms(space, told.as_ref().is_some_and(|it| it.iter().all(Option::is_none)));
+                let alive_ms = alive_ms(space, told.as_ref().is_some_and(|it| it.iter().all(Option::is_none)));
+                (cluster.alive_ms, is_blank) = (alive_ms.unwrap_or(0), alive_ms.is_none());
                 // Nothing tells when its changes were made. They have come from the owners' logs, and from restores.
                 let follows_logs =
                     |entry: &Entry| told.as_ref().is_some_and(|it| it.iter().flatten().all(|end| entry.follows(end)));
@@ -82,7 +86,7 @@ impl Timelines {
                     source.heed(entry);
                 }
             }
-            all.insert(space, Versions { cluster, later_entries, sources });
+            all.insert(space, Versions { cluster, is_blank, later_entries, sources });
         }
         Ok(Self(all))
     }
@@ -107,8 +111,8 @@ impl Timelines {
     pub async fn tell_ages(&self, client: &Client, survey: &Survey) {
         let mut ages = self.alive_ms();
         ages.retain(|space, _| {
-            let Versions { cluster, sources, .. } = &self.0[space];
-            cluster.members.name().is_none() && sources.iter().all(|source| source.is_backup)
+            let Versions { is_blank, sources, .. } = &self.0[space];
+            *is_blank && sources.iter().all(|source| source.is_backup)
         });
         ask_each(client, survey.answering(), &AdminRequest::RestoredAsOf(ages)).await;
     }

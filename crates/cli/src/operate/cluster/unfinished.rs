@@ -170,18 +170,18 @@ pub fn await_a_restore(folder: &ClusterFolder) -> Result<()> {
 }
 
 /// Gives the [`alive_ms`](instep_backup::Version::alive_ms) of a space that the cluster has, given whether all its owners began empty.
-pub fn alive_ms(folder: &ClusterFolder, survey: &Survey) -> Result<impl Fn(SpaceId, bool) -> u64> {
+/// It has none if the operator has only made it again, to revoke a device.
+pub fn alive_ms(folder: &ClusterFolder, survey: &Survey) -> Result<impl Fn(SpaceId, bool) -> Option<u64>> {
     let progress = notes::read::<Progress>(&folder.0.join(PROGRESS))?;
     let (closure, era) = (survey.closure(), survey.require_newest()?.era());
     // Folders that were put back may be of any time since the last opening. If no node has lost data, the space has all of it.
     let unnoted_ms = if closure.nodes().is_empty() { u64::MAX } else { era * 1000 };
     let knows_all = progress.knows_all_restores(survey);
     Ok(move |space, began_empty| match progress.spaces.get(&space).and_then(|space| space.alive_ms) {
-        _ if !closure.closes(&space) => u64::MAX,
-        Some((noted_in, alive_ms)) if noted_in == era => alive_ms,
-        // The operator has made it again, to revoke a device.
-        None if began_empty && knows_all => 0,
-        _ => unnoted_ms,
+        _ if !closure.closes(&space) => Some(u64::MAX),
+        Some((noted_in, alive_ms)) if noted_in == era => Some(alive_ms),
+        None if began_empty && knows_all => None,
+        _ => Some(unnoted_ms),
     })
 }
 
