@@ -78,3 +78,7 @@ Whether the command sees those sizes depends on when the nodes count. The test n
 Load alone finds few of these, so we also stopped the tests' own processes at random, for up to 2 s each.
 `restoring::a_folder_from_after_a_nodes_removal…` then found no changes in node 0's folder. It made one space, added a fourth node, and removed node 0. With one key in four, the space leaves node 0 for the new node, and on a slow machine node 0 frees it before its removal.
 A script that waits between the steps gave the same error, and only with such a key. The test now takes a space that node 0 owns, and waits until all owners have it.
+
+## An import that fetched the photo that it was to miss
+
+With the same stops, `puts::a_pending_object_takes_no_import…` saw an import succeed. [The product was wrong](bugs/thrifty-import-fetches-photos.md), and the test now has that outage in every run.

@@ -322,7 +322,9 @@ pub fn wait_for_types(space: &Space, is_wanted: impl Fn(&str) -> bool) -> Result
             received = status.bytes_received;
             standstill = Standstill::new();
         }
-        if !status.connected && status.problem.is_some() {
+        // That asks with a sync, which would move the payloads that a thrifty pace holds back.
+        let may_ask = |problem: &str| matches!(pace, Pace::Live) || status.deleted || problem.contains("not a member");
+        if !status.connected && status.problem.as_deref().is_some_and(may_ask) {
             fail_if_denied(space)?;
         }
         if !status.connected && standstill.seen > OFFLINE_NOTICE && !std::mem::replace(&mut told, true) {

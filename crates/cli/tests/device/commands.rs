@@ -145,7 +145,10 @@ fn an_import_on_a_revoked_device_fails_on_the_denial_and_works_after_a_grant() {
     crate::transfer::write_files(&cluster.path("notes"), &crate::transfer::files([("a.txt", "a")]));
     cluster.admin(&format!("revoke {} {}", cluster.space, device.id));
     let _run = device.serve();
-    device.run("import notes").fails(5, "nothing was imported: this device is not a member any more");
+    for pace in ["live", "thrifty"] {
+        device.run(&format!("pace {pace}")).text();
+        device.run("import notes").fails(5, "nothing was imported: this device is not a member any more");
+    }
     cluster.admin(&format!("grant {} {} --role writer --reinstate", cluster.space, device.id));
     assert_eq!(device.run("import notes --json").json()["imported"], 1);
 }

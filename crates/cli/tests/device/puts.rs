@@ -25,13 +25,8 @@ fn value(device: &Device, id: &str) -> Value {
     device.run(&format!("get {id} --json")).json()["value"].take()
 }
 
-/// A laptop that has missed a put runs `command` on its old row, and its first dial is slow.
-fn check_catches_up(command: &str) {
-    let cluster = Cluster::start();
-    let [office, laptop] = ["office", "laptop"].map(|name| cluster.device(name, "order"));
-    let order = put(&laptop, OPEN);
-    office.sync();
-    put(&office, CLOSED);
+/// Runs a `command` while the nodes are frozen for its first seconds.
+fn with_slow_dials(cluster: &Cluster, command: impl FnOnce() + Send) {
     let tell_nodes = |signal| {
         for node in &cluster.nodes {
             kill_process(Pid::from_child(&node.0), signal).unwrap();
@@ -39,11 +34,21 @@ fn check_catches_up(command: &str) {
     };
     tell_nodes(Signal::STOP);
     thread::scope(|scope| {
-        scope.spawn(|| laptop.pipe(command, OPEN).text());
+        scope.spawn(command);
         // This gives the import time to go wrong.
         thread::sleep(Duration::from_secs(6));
         tell_nodes(Signal::CONT);
     });
+}
+
+/// A laptop that has missed a put runs `command` on its old row, and its first dial is slow.
+fn check_catches_up(command: &str) {
+    let cluster = Cluster::start();
+    let [office, laptop] = ["office", "laptop"].map(|name| cluster.device(name, "order"));
+    let order = put(&laptop, OPEN);
+    office.sync();
+    put(&office, CLOSED);
+    with_slow_dials(&cluster, || drop(laptop.pipe(command, OPEN).text()));
     office.sync();
     assert_eq!(value(&office, &order)["state"], "open");
 }
@@ -84,8 +89,11 @@ fn a_pending_object_takes_no_import_and_no_put_that_could_be_lost_unseen() {
     widened.run("pace paused").text();
     widened.run("select order").text();
 
+    let import = |device: &Device| device.pipe(IMPORT, OPEN).fails(4, r#"1 object of type "order" pending"#);
+    // An outage must not make it fetch the photo.
+    with_slow_dials(&cluster, || import(&thrifty));
+    import(&widened);
     for device in [&thrifty, &widened] {
-        device.pipe(IMPORT, OPEN).fails(4, r#"1 object of type "order" pending"#);
         device.pipe("put - --type order --name A-1", OPEN).fails(4, r#""A-1" is pending"#);
     }
     // The command's own device has only begun to dial.
