@@ -26,7 +26,7 @@ ORDERS = """
         (SELECT group_concat(value->>'by', ', ') FROM sign_off WHERE value->>'order' = +work_order.id)
     FROM work_order
 """
-MATCHING = """WHERE id IN (SELECT id FROM work_order_search(printf('"%w"*', ?)))"""
+MATCHING = """WHERE id IN (SELECT id FROM work_order_search(replace(printf('"%w"*', ?), ' ', '"* "')))"""
 ONE_SCREEN = " ORDER BY value->>'title' LIMIT 50"
 
 

@@ -5,13 +5,13 @@ use instep_model::TypeName;
 
 use crate::{
     Table,
-    connection::{SEARCHED, tokenize_option},
+    connection::{SEARCHED, TOKENIZER},
 };
 
 /// The most indexes of a table, and the most fields of an index or a search.
 const MOST: usize = 16;
 /// It changes with these statements, so that the tables of another release are made afresh.
-pub(crate) const VERSION: u32 = 5;
+pub(crate) const VERSION: u32 = 6;
 
 pub(crate) fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
@@ -106,7 +106,7 @@ fn create_search(ty: &TypeName, fields: &[String]) -> [String; 5] {
     let (old, new) = (values("old"), values("new"));
     let insert = format!("INSERT INTO {search} (rowid, id, {columns}) SELECT new.rowid, new.id, {new}");
     let delete = format!("DELETE FROM {search} WHERE rowid = old.rowid");
-    let tokenize = literal(&tokenize_option());
+    let tokenize = literal(&TOKENIZER.to_string_lossy());
     let trigger = |event: &str| format!("CREATE TRIGGER {} AFTER {event} ON {table}", part_name(ty, event));
     [
         format!("CREATE VIRTUAL TABLE {search} USING fts5 (id UNINDEXED, {columns}, tokenize = {tokenize})"),

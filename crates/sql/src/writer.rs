@@ -1,7 +1,8 @@
 //! The one connection that writes: it makes tables, and keeps their rows equal to the device's objects.
 //!
 //! Rows commit together with the cursor of changed objects, and a row is never older than that cursor. So the database may
-//! lose its last commits, or be an old copy, and still catches up.
+//! lose its last commits, or be an old copy, and still catches up. Nor is a row newer than what the device keeps through a
+//! power cut, since nothing would list its object afterwards.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -187,7 +188,7 @@ impl Writer {
             make_table(&transaction, space, ty, table)?;
         }
         transaction.pragma_update(None, "user_version", schema::VERSION)?;
-        commit(transaction, &cursor, wanted)?;
+        commit(transaction, space, &cursor, wanted)?;
         self.built = wanted.clone();
         self.cursor = Some(cursor);
         Ok(())
@@ -213,7 +214,7 @@ impl Writer {
                 }
             }
         }
-        commit(transaction, &next, &self.built)?;
+        commit(transaction, space, &next, &self.built)?;
         self.cursor = Some(next);
         Ok(())
     }
@@ -276,7 +277,8 @@ fn as_json(value: &impl serde::Serialize) -> io::Result<String> {
     Ok(serde_json::to_string(value)?)
 }
 
-fn commit(transaction: Transaction<'_>, cursor: &ChangedCursor, tables: &Definitions) -> Result<()> {
+fn commit(transaction: Transaction<'_>, space: &Space, cursor: &ChangedCursor, tables: &Definitions) -> Result<()> {
+    space.make_durable()?;
     let replace = r#"REPLACE INTO "$state" (rowid, cursor, tables) VALUES (1, ?, ?)"#;
     transaction.prepare_cached(replace)?.execute([cursor.to_string(), as_json(tables)?])?;
     Ok(transaction.commit()?)

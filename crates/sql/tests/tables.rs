@@ -559,8 +559,13 @@ fn a_search_ignores_the_accents_of_every_script_and_keeps_other_marks() {
         ("גֶּשֶׁר", "גשר"),
         ("Zu\u{308}rich", "zürich"),
         ("ト\u{3099}ア", "ドア"),
+        ("ｶﾞｽ", "ガス"),
+        ("ＷＯ１２３", "wo123"),
+        ("Schie\u{ad}ne", "Schiene"),
+        ("قـطار", "قطار"),
     ];
-    let other = [("がき", "かき"), ("мост", "моста"), ("दिन", "दान"), ("கால்", "கல்"), ("กิน", "กัน")];
+    let other =
+        [("がき", "かき"), ("мост", "моста"), ("दिन", "दान"), ("கால்", "கல்"), ("กิน", "กัน"), ("ទឹក", "ទូក"), ("མིག", "མེག")];
     for (title, _) in same.iter().chain(&other) {
         tablet.space.create("order", order(title)).unwrap();
     }
@@ -574,6 +579,34 @@ fn a_search_ignores_the_accents_of_every_script_and_keeps_other_marks() {
     }
     for (title, typed) in other {
         assert_eq!([found(title), found(typed)], [json!([[format!("[{title}]")]]), json!([])]);
+    }
+}
+
+#[test]
+fn a_search_finds_typed_words_that_no_space_sets_apart_and_in_any_order() {
+    let (_cluster, tablet) = start();
+    let titles = [
+        ("เปลี่ยน[ราง]รถไฟ", "ราง"),
+        ("ផ្លូវ[ដែក]", "ដែក"),
+        ("更换北站的[A17]钢轨扣件", "a17"),
+        ("[钢筋]和水泥", "钢筋"),
+        ("東京駅で[レール]を交換", "レール"),
+        ("🟢[open]", "open"),
+        ("✅\u{fe0f}[done]", "done"),
+        ("\u{2068}[Anna]\u{2069}", "anna"),
+        ("[Replace] the \"rail\" [clip]", " clip  - \"repl "),
+    ];
+    for (title, _) in titles {
+        tablet.space.create("order", order(title.replace(['[', ']'], ""))).unwrap();
+    }
+    let sql =
+        r#"SELECT highlight(order_search, 1, '[', ']') FROM order_search(replace(printf('"%w"*', ?), ' ', '"* "'))"#;
+    let found = |typed: &str| json!(tablet.space.query(sql, &[typed.into()]).unwrap().rows);
+    for (title, typed) in titles {
+        assert_eq!(found(typed), json!([[title]]), "{typed}");
+    }
+    for typed in ["轨钢", "open done", "", " "] {
+        assert_eq!(found(typed), json!([]), "{typed}");
     }
 }
 

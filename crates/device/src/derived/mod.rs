@@ -148,6 +148,11 @@ impl Space {
         Ok(first.without_listing())
     }
 
+    /// Waits until all that has been read outlasts a power cut. Call it before storing anything that was derived from that.
+    pub fn make_durable(&self) -> Result<()> {
+        self.driver.make_durable()
+    }
+
     /// Whether an object has a change that waits to be saved. [`Space::changed`] does not tell when that ends.
     pub fn has_unsaved(&self, object: TreeId) -> Result<bool> {
         self.driver.read(|replica| replica.has_unsaved(self.id(), object))

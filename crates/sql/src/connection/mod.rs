@@ -1,19 +1,19 @@
-//! Opens SQLite with what this crate adds to it: checked files, and a search that ignores accents.
+//! Opens SQLite with what this crate adds to it: checked files, and a search for the words of any script.
 //!
 //! SQLite takes both only as tables of C functions, which `rusqlite` does not wrap. So all of the crate's `unsafe` is here.
 
-mod accents;
 mod checksums;
 mod searched;
 mod tokenizer;
 mod vfs;
+mod words;
 mod workplace;
 
 use std::path::Path;
 
 use rusqlite::{Connection, FileControl, OpenFlags, Result};
 
-pub(crate) use self::{searched::FUNCTION as SEARCHED, tokenizer::tokenize_option, workplace::working_in};
+pub(crate) use self::{searched::FUNCTION as SEARCHED, tokenizer::NAME as TOKENIZER, workplace::working_in};
 
 pub(crate) fn open(file: &Path, flags: OpenFlags) -> Result<Connection> {
     let flags = flags | OpenFlags::SQLITE_OPEN_NO_MUTEX;
