@@ -283,12 +283,8 @@ impl Intake {
         }
         load.turnaround.note_offer(now);
         let round = replication.begin_saving_round(space, load.turnaround.is_waiting(), now);
-        if offered.records.iter().any(|record| record.change.has_name())
-            && !self.restorers.has(conn)
-            && let Ok(members) = log.members(space)
-            && members.logged.role(&sender) >= Some(Role::Writer)
-        {
-            self.naming.claim(&members.logged, ledger, replication, (conn, space, &offered), now);
+        if offered.records.iter().any(|record| record.change.has_name()) && !self.restorers.has(conn) {
+            self.claim_names(log, ledger, replication, (from, space, &offered), now);
         }
         let brings_back = self.restorers.has(conn) || standing.is_some_and(Standing::brings_back);
         let adds = if brings_back { 0 } else { growth::count_new_types(log, space, sender, &offered) };

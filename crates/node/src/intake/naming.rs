@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use instep_model::{Members, SpaceId};
+use instep_model::{Heads, Members, Right, Role, SpaceId};
 use instep_payload::Files;
 use instep_rules::Contest;
 use instep_wire::{ConnId, Now, Offered, Record, ShortName};
@@ -15,6 +15,7 @@ use super::{
     uploads::{Name, Parked},
 };
 use crate::{
+    driver::Remote,
     ledger::{Claim, ClaimId, Closure, Ledger},
     log::{Log, News},
     replication::{Clearance, Replication},
@@ -62,28 +63,6 @@ fn claim_for(members: &Members, space: SpaceId, batch: &[Record]) -> Claim {
 }
 
 impl Naming {
-    /// Makes the claims of an offer whose round has yet to begin.
-    pub fn claim(
-        &mut self,
-        members: &Members,
-        ledger: &mut Ledger,
-        replication: &mut Replication,
-        (conn, space, offered): (ConnId, SpaceId, &Offered),
-        now: Now,
-    ) {
-        for batch in offered.batches() {
-            let is_eligible = |it: &Record| takes_claim(members, it) && members.ever_allowed(&it.change.author, &it.ty);
-            if !batch.iter().any(is_eligible) {
-                continue;
-            }
-            let name = (conn, last_id(batch));
-            let kept = self.open.get(&name).map(|(id, _)| *id);
-            if let Some(id) = kept.or_else(|| replication.claim(ledger, claim_for(members, space, batch), now)) {
-                self.open.insert(name, (id, now + KEPT));
-            }
-        }
-    }
-
     /// Whether the `new` changes of a batch may be logged, as far as their names go.
     pub fn contest(
         &mut self,
@@ -130,6 +109,39 @@ impl Naming {
 }
 
 impl Intake {
+    /// Makes the claims of an offer whose round has yet to begin.
+    pub(super) fn claim_names(
+        &mut self,
+        log: &mut Log,
+        ledger: &mut Ledger,
+        replication: &mut Replication,
+        (from, space, offered): (Remote, SpaceId, &Offered),
+        now: Now,
+    ) {
+        for batch in offered.batches() {
+            if !batch.iter().any(|record| self.may_claim(log, from, space, record)) {
+                continue;
+            }
+            let Ok(members) = log.members(space) else { return };
+            let (name, claim) = ((from.conn, last_id(batch)), || claim_for(&members.logged, space, batch));
+            let kept = self.naming.open.get(&name).map(|(id, _)| *id);
+            if let Some(id) = kept.or_else(|| replication.claim(ledger, claim(), now)) {
+                self.naming.open.insert(name, (id, now + KEPT));
+            }
+        }
+    }
+
+    /// A put that is permitted waits for ever without a claim. But a sender that is no writer must hold up no name with any other.
+    fn may_claim(&self, log: &mut Log, Remote { conn, id: sender }: Remote, space: SpaceId, record: &Record) -> bool {
+        let Record { ty, change, .. } = record;
+        let Ok(members) = log.members(space).map(|members| &members.logged) else { return false };
+        takes_claim(members, record)
+            && members.ever_allowed(&change.author, ty)
+            && (members.role(&sender) >= Some(Role::Writer)
+                || (members.right(&change.author, ty) > Right::None || self.proofs.cover(conn, members, record))
+                    && !log.has_all(space, ty, change.tree(), &Heads::one(change.id())).unwrap_or(true))
+    }
+
     /// Notes that a `closure` has ended.
     pub fn note_opening(&mut self, closure: &Closure, now: Now) {
         let opened = self.naming.opened.get_or_insert_default();

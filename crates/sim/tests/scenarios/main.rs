@@ -38,6 +38,7 @@ mod refusals;
 mod relays;
 mod repeats;
 mod retention;
+mod returning_names;
 mod rights;
 mod rings;
 mod salvage;
