@@ -43,6 +43,8 @@ pub struct RealDisk {
 }
 
 /// The lock's file, while the lock is held. If its path leads elsewhere, the directory is gone or is another's.
+///
+/// Where that file cannot be removed, the directory itself tells as much. Wine keeps a descriptor for each look at a locked file.
 #[derive(Debug)]
 struct Claim {
     path: PathBuf,
@@ -55,8 +57,10 @@ struct Claim {
 impl Claim {
     fn confirm(&self) -> io::Result<()> {
         let held = locked(&self.held).upgrade();
-        held.map_or(Ok(()), |identity| identity.confirm_at(&self.path)).map_err(|error| match error.kind() {
-            crate::GONE => gone(durable::parent_of(&self.path)),
+        let root = durable::parent_of(&self.path);
+        let path = if sys::ARE_LOCKS_REMOVABLE { &self.path } else { root };
+        held.map_or(Ok(()), |identity| identity.confirm_at(path)).map_err(|error| match error.kind() {
+            crate::GONE => gone(root),
             _ => error,
         })
     }
@@ -341,10 +345,10 @@ impl Disk for RealDisk {
         let file = sys::open_to_lock(options(true).truncate(false), &self.claim.path).map_err(|error| {
             naming(if crate::is_damaged_file(&error) { &self.claim.path } else { &self.root }, error)
         })?;
-        let identity = Arc::new(Identity::of(&file)?);
+        let folder = Arc::new(sys::open_to_sync(&self.root).map_err(|error| naming(&self.root, error))?);
+        let identity = Arc::new(Identity::of(if sys::ARE_LOCKS_REMOVABLE { &file } else { &folder })?);
         let lock = lock::take(file, &self.root, Access::Exclusive)?;
         *locked(&self.claim.held) = Arc::downgrade(&identity);
-        let folder = Arc::new(sys::open_to_sync(&self.root).map_err(|error| naming(&self.root, error))?);
         *locked(&self.claim.folder) = Arc::downgrade(&folder);
         *locked(&self.second_lock) = Arc::downgrade(&second_lock);
         Ok(Lock { _guard: Box::new((Closing(self.descriptors.clone()), identity, folder, lock, second_lock)) })
