@@ -14,6 +14,9 @@ And a node dates a write no earlier than its own clock, so it takes both a misse
 
 Waiting only for the digests would not do. An edit whose lost parent is on another tablet is in step, and is not in the cluster.
 
+**What that fix missed,** as another model testing the operator's tools found. The tablet took a verdict's runs to be of its own map's epoch. Nodes that keep their keys send the new map only with a stream, and a verdict can come first. So 4 to 9 of 24 tablets freed their lost photos.
+A verdict now names its node's epoch, in about 5 more bytes, and its runs count only in that one.
+
 **Cost.** After any `cluster open`, photos stay for one more run. One that others had edited before then, and whose heads stay, is kept until its room is needed. A node whose clock is fast keeps photos for longer.
 
-**Test.** `on_demand::a_kept_edit_comes_back…`, `a_run_of_the_restored_cluster…` and `a_run_whose_beginning…` in the simulator, and the cases `tablet_frees_…`.
+**Test.** `on_demand::a_kept_edit_comes_back…`, `a_run_of_the_restored_cluster…`, the one after it and `a_run_whose_beginning…` in the simulator, and the cases `tablet_frees_…`.

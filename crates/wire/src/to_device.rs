@@ -133,7 +133,7 @@ pub enum ToDevice {
         signatures: crate::SaveSignatures,
         /// How far the backups have got, if the node knows of any.
         #[serde(with = "crate::added")]
-        backups: Option<BackupRuns>,
+        backups: Option<BackupNews>,
     },
     /// The node's map, sent before it turns a device away from a space that it does not own. Check the signature, and
     /// keep it if its version is higher.
@@ -286,6 +286,15 @@ pub struct BackupRuns {
     pub begun_ms: u64,
     /// The last to succeed, or 0.
     pub completed_ms: u64,
+}
+
+/// What a verdict says of the backups.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupNews {
+    /// The latest runs.
+    pub runs: BackupRuns,
+    /// The restore epoch of the node's map. A verdict can overtake that map, and its runs may lack what was saved in another epoch.
+    pub era: u64,
 }
 
 /// What a pause keeps back.

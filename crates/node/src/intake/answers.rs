@@ -1,7 +1,7 @@
 //! The answers to offers, on their way to the devices, and how many changes have had each kind.
 
 use instep_model::{ChangeId, SecretKey, SpaceId};
-use instep_wire::{BackupRuns, ConnId, Offered, SaveSignatures, Verdict};
+use instep_wire::{BackupNews, ConnId, Offered, SaveSignatures, Verdict};
 
 use super::{last_id, uploads::Parked, verdicts::Ruling};
 use crate::replication::{Clearance, Rebuff, Replies};
@@ -12,7 +12,7 @@ pub(crate) struct Answers {
     /// The node's, which signs what is saved.
     pub key: Option<SecretKey>,
     /// As in the ledger.
-    pub backups: Option<BackupRuns>,
+    pub backups: Option<BackupNews>,
     pub offered: u64,
     pub saved: u64,
     pub refused: u64,

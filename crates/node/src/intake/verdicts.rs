@@ -2,7 +2,7 @@
 
 use instep_model::{ChangeId, SpaceId, TypeName};
 use instep_store::{Found, Offset};
-use instep_wire::{BackupRuns, ConnId, Now, Record, ShortName, Verdict};
+use instep_wire::{BackupNews, BackupRuns, ConnId, Now, Record, ShortName, Verdict};
 
 use super::{Intake, answers::Answers, last_id, second_copies::stands};
 use crate::{
@@ -48,7 +48,8 @@ impl Intake {
     pub fn conclude(&mut self, log: &Log, ledger: &Ledger, replication: &Replication, now: Now) {
         // This node may have missed the beginning of a run.
         let clock_ms = self.wall_clock.time_ms(now);
-        self.answers.backups = ledger.backups.map(|runs| BackupRuns { begun_ms: runs.begun_ms.max(clock_ms), ..runs });
+        let runs = ledger.backups.map(|runs| BackupRuns { begun_ms: runs.begun_ms.max(clock_ms), ..runs });
+        self.answers.backups = runs.map(|runs| BackupNews { runs, era: ledger.layout.map.era() });
         let mut all = std::mem::take(&mut self.decided);
         all.retain(|space, queue| {
             let Some(cleared) = Clearance::of(replication, ledger, *space) else {

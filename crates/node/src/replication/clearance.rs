@@ -11,7 +11,7 @@ use instep_model::{ChangeId, ClusterMap, Prefix, SpaceId};
 use instep_rules::Contest;
 use instep_store::{Result, Store};
 use instep_wire::{
-    BackupRuns, BatchName, ConnId, Now, PayloadKey, PayloadMessage, Refusal, RequestId, SaveSignatures, ShortName,
+    BackupNews, BatchName, ConnId, Now, PayloadKey, PayloadMessage, Refusal, RequestId, SaveSignatures, ShortName,
     ToDevice, Verdict,
 };
 
@@ -132,7 +132,7 @@ impl Replies {
         conn: ConnId,
         verdicts: Vec<(ChangeId, Verdict)>,
         signatures: SaveSignatures,
-        backups: Option<BackupRuns>,
+        backups: Option<BackupNews>,
     ) {
         self.verdicts(conn, cleared.space, verdicts, signatures, backups);
     }
@@ -154,7 +154,7 @@ impl Replies {
         space: SpaceId,
         verdicts: Vec<(ChangeId, Verdict)>,
         signatures: SaveSignatures,
-        backups: Option<BackupRuns>,
+        backups: Option<BackupNews>,
     ) {
         if !verdicts.is_empty() {
             self.0.push((conn, ToDevice::Verdicts { space, verdicts, signatures, backups }));

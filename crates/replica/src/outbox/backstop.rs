@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use instep_model::{ChangeId, Heads, NodeIndex, TreeId, TypeName, codec::Reader};
-use instep_wire::{BackupRuns, PayloadKey, Record};
+use instep_wire::{BackupNews, PayloadKey, Record};
 use serde::{Deserialize, Serialize};
 
 use super::{Local, Seq, encode_record, read_record, reclaim::store_dropped_payload};
@@ -32,7 +32,7 @@ struct Date {
 }
 
 impl Date {
-    fn by((node, runs): (NodeIndex, BackupRuns)) -> Self {
+    fn by((node, BackupNews { runs, .. }): (NodeIndex, BackupNews)) -> Self {
         Self { run_ms: runs.begun_ms, only_by: Some(node) }
     }
 }
@@ -70,7 +70,7 @@ impl Kept {
 pub(super) struct Backstop {
     is_backed_up: bool,
     /// What came with the last verdict.
-    runs: Option<(NodeIndex, BackupRuns)>,
+    runs: Option<(NodeIndex, BackupNews)>,
     /// By number, so parents first.
     kept: BTreeMap<u64, Kept>,
     by_tree: BTreeSet<(TreeId, u64)>,
@@ -95,9 +95,14 @@ impl Backstop {
         self.by_tree.range((tree, 0)..=(tree, u64::MAX)).map(|(_, number)| *number)
     }
 
+    /// What came with the last verdict, unless its node was in another `era`.
+    fn runs_of(&self, era: u64) -> Option<(NodeIndex, BackupNews)> {
+        self.runs.filter(|(_, news)| news.era == era)
+    }
+
     /// The first of those that a run of this `era` has.
     fn backed_up(&self, era: u64) -> impl Iterator<Item = u64> {
-        let completed_ms = self.runs.map_or(0, |(_, runs)| runs.completed_ms);
+        let completed_ms = self.runs_of(era).map_or(0, |(_, news)| news.runs.completed_ms);
         let numbers = self.by_era.range((era, 0)..=(era, u64::MAX)).map(|(_, number)| *number);
         numbers.take_while(move |number| self.kept[number].date.is_some_and(|date| date.run_ms < completed_ms))
     }
@@ -163,7 +168,7 @@ impl Local {
     }
 
     /// Takes in what a node has said of the backups, with its verdict that changes are saved.
-    pub fn hear_of_backups(&mut self, core: &mut Core, runs: Option<(NodeIndex, BackupRuns)>) -> Result<()> {
+    pub fn hear_of_backups(&mut self, core: &mut Core, runs: Option<(NodeIndex, BackupNews)>) -> Result<()> {
         let backstop = &mut self.backstop;
         let last_node = std::mem::replace(&mut backstop.runs, runs).map(|(node, _)| node);
         let Some(today) = runs.map(Date::by) else { return Ok(()) };
@@ -187,7 +192,7 @@ impl Local {
     /// and only if all digests have matched in this era.
     pub fn find_kept_in_new_era(&mut self, core: &Core) -> Result<()> {
         let (backstop, era) = (&mut self.backstop, core.config.map.era());
-        let Some(told @ (_, runs)) = backstop.runs else { return Ok(()) };
+        let Some(told @ (_, BackupNews { runs, .. })) = backstop.runs_of(era) else { return Ok(()) };
         if backstop.looked_for.replace((era, runs.completed_ms)) == Some((era, runs.completed_ms)) {
             return Ok(());
         }
@@ -250,8 +255,9 @@ impl Local {
         let record = read_record(&core.store, self.id, seq)?;
         // Those without a run stay the last, where the next verdict finds them.
         let follows_dated = backstop.kept.last_key_value().is_none_or(|(_, last)| last.date.is_some());
-        let date = backstop.runs.filter(|_| follows_dated && !self.outbox.unsaved.contains(&seq)).map(Date::by);
-        let stored = Stored { era: core.config.map.era(), date, record: encode_record(&record).into() };
+        let era = core.config.map.era();
+        let date = backstop.runs_of(era).filter(|_| follows_dated && !self.outbox.unsaved.contains(&seq)).map(Date::by);
+        let stored = Stored { era, date, record: encode_record(&record).into() };
         let number = backstop.kept.last_key_value().map_or(0, |(last, _)| last + 1);
         backstop.insert(number, &stored, &record, record.large_payload(self.id));
         Table::Backstop.put(&mut core.store, self.id, &number.to_be_bytes(), &stored)

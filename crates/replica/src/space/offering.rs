@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use instep_model::{ChangeId, Members, NodeIndex, SpaceId, TypeName};
 use instep_wire::{
-    BackupRuns, BatchName, ConnId, Now, PayloadKey, RequestId, SaveProof, SaveSignatures, Standing, Verdict,
+    BackupNews, BatchName, ConnId, Now, PayloadKey, RequestId, SaveProof, SaveSignatures, Standing, Verdict,
 };
 
 use super::Space;
@@ -143,7 +143,7 @@ impl Space {
         conn: ConnId,
         verdicts: &[(ChangeId, Verdict)],
         signatures: &SaveSignatures,
-        backups: Option<BackupRuns>,
+        backups: Option<BackupNews>,
     ) {
         self.stream.hear_verdicts(verdicts);
         self.guarded(core, |space, core| {

@@ -1,6 +1,6 @@
 //! Making a frame of the batches whose turn it is, and sending it to the owner that takes offers.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem::take, time::Duration};
 
 use bytes::Bytes;
 use instep_model::TypeName;
@@ -160,7 +160,8 @@ impl Uploader {
             return Ok(false);
         }
         let (frame_bytes, mut records, mut lasts, mut long) = (round.frame_bytes, Vec::new(), Vec::new(), None);
-        while records.len() < frame_bytes
+        let mut sent_bytes = 0;
+        while sent_bytes + records.len() < frame_bytes
             && let Some(choice) = self.next_batch(outbox, round, io.clock())
         {
             let (last, size) = (choice.last, outbox.size(choice.last));
@@ -168,6 +169,11 @@ impl Uploader {
             if goes_in_parts(size, frame_bytes) || is_worth_keeping || self.offers.begun_at(last).is_some() {
                 long = Some(choice);
                 break;
+            }
+            // An offer says of all its batches that they were saved before, and a new one must not share their privileges.
+            if lasts.last().is_some_and(|before| outbox.was_saved(*before) != outbox.was_saved(last)) {
+                sent_bytes += records.len();
+                self.send_offer(io, outbox, round, take(&mut records), &take(&mut lasts));
             }
             Offered::begin_batch(&mut records, size.changes);
             for seq in outbox.members(last) {
@@ -178,12 +184,10 @@ impl Uploader {
             lasts.push(last);
         }
         if !lasts.is_empty() {
-            if records.len() < frame_bytes && long.is_none() {
+            if sent_bytes + records.len() < frame_bytes && long.is_none() {
                 self.gathered_at = round.now + self.gathering(round.now);
             }
-            let standing = Some(self.standing(io, outbox, &lasts));
-            let offer = ToNode::Offer { space: round.space, standing, records: records.into() };
-            self.send_for(io, round.conn, offer.pack(), &lasts);
+            self.send_offer(io, outbox, round, records, &lasts);
         }
         let Some(long) = long else { return Ok(!lasts.is_empty()) };
         if self.offers.sent(long.last).is_some() {
@@ -191,6 +195,12 @@ impl Uploader {
         }
         self.begin_parts(io, outbox, round, long);
         Ok(true)
+    }
+
+    fn send_offer(&mut self, io: &mut impl Io, outbox: &Outbox, round: &Round, records: Vec<u8>, lasts: &[Seq]) {
+        let standing = Some(self.standing(io, outbox, lasts));
+        let offer = ToNode::Offer { space: round.space, standing, records: records.into() };
+        self.send_for(io, round.conn, offer.pack(), lasts);
     }
 
     /// How long to gather batches after an offer that has taken all there were.

@@ -301,3 +301,25 @@ fn a_refusal_is_final_only_if_each_earlier_offer_was_turned_down_unlogged() {
         assert_eq!(bench.outbox.changes[&note].open_offers.is_refusal_final(), is_final, "after {first:?}");
     }
 }
+
+#[test]
+fn a_new_batch_shares_no_offer_with_one_that_is_brought_back() {
+    let mut bench = Bench::new();
+    let notes = [(); 4].map(|()| bench.note(None));
+    bench.offers();
+    // The first two are saved, and then doubted.
+    bench.answer_all(0, &notes[..2], Verdict::Saved);
+    bench.answer_all(0, &notes[2..], Verdict::Contested);
+    for &saved in &notes[..2] {
+        bench.uploader.offers.line_up(bench.outbox.type_of(saved), saved);
+    }
+    bench.uploader.offers.wake_resting();
+    bench.uploader.offer(&mut bench.io, &mut bench.outbox, bench.facts).unwrap();
+    let offers = bench.io.frames.iter().map(|(_, frame)| match ToNode::read(frame).unwrap() {
+        Some(ToNode::Offer { standing, records, .. }) => {
+            (standing.unwrap().brings_back(), Offered::decode(&records, SPACE, usize::MAX).unwrap().records.len())
+        }
+        other => panic!("{other:?} is no offer"),
+    });
+    assert_eq!(Vec::from_iter(offers), [(true, 2), (false, 2)]);
+}

@@ -275,6 +275,34 @@ fn a_run_of_the_restored_cluster_frees_a_photo_only_once_that_has_it() {
 }
 
 #[test]
+fn nor_does_it_if_a_verdict_tells_of_that_run_before_the_new_map_has_come() {
+    for seed in 13..17 {
+        let (mut world, tablet, backups, photo) = photographer(seed);
+        for owner in world.owners(tablet.space) {
+            world.reach_only(tablet, owner);
+            fill(&mut world, tablet, "order", 1, None);
+        }
+        world.reconnect(tablet);
+        // The nodes keep their keys, so the tablet needs no new map to reach them.
+        world.restore_closed_cluster(&backups);
+        world.create(tablet, "order");
+        world.run_for(secs(5));
+        world.begin_era(0);
+        world.wait_until("the new map is in force", secs(30), World::is_map_in_force);
+        world.open_cluster();
+        let run_ms = begin_run(&mut world);
+        end_run(&mut world, run_ms);
+        for _ in 0..100 {
+            world.create(tablet, "order");
+            world.run_for(ms(50));
+        }
+        world.settle();
+        world.run_for(secs(10));
+        assert!(world.has_two_copies(photo.change), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_run_whose_beginning_the_nodes_have_missed_frees_no_photo_that_was_saved_since() {
     let (mut world, tablet, _, _) = photographer(12);
     run_backup(&mut world);
