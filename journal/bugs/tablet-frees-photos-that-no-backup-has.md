@@ -16,6 +16,7 @@ Waiting only for the digests would not do. An edit whose lost parent is on anoth
 
 **What that fix missed,** as another model testing the operator's tools found. The tablet took a verdict's runs to be of its own map's epoch. Nodes that keep their keys send the new map only with a stream, and a verdict can come first. So 4 to 9 of 24 tablets freed their lost photos.
 A verdict now names its node's epoch, in about 5 more bytes, and its runs count only in that one.
+The same model then emptied all nodes of a cluster's first map, which begins no epoch, and backed that up to a new folder. So a run also counts only while all digests match on a standing connection, by when a lost photo is back in the outbox. A tablet that never catches up keeps its photos until their room is needed.
 
 **Cost.** After any `cluster open`, photos stay for one more run. One that others had edited before then, and whose heads stay, is kept until its room is needed. A node whose clock is fast keeps photos for longer.
 

@@ -62,6 +62,7 @@ pub(crate) enum Table {
     /// The same for the log of all spaces, under the id zero.
     AllChanged = b'J',
     /// The name of a type that a note in those logs stands for whole, and no value. They get its objects when it expires.
+    /// With no name, the epoch and end of the device's log when the space was joined.
     NotedTypes = b'N',
     /// No name and no value. The device has left the space, whose large payloads may still be on the disk.
     Left = b'l',

@@ -115,7 +115,7 @@ pub async fn run(Retain { space: given, ty, keep, even_if_edited, yes, access, f
         let journal = access.journal(&client);
         if let JournalFolder::At(folder) = &journal
             && retention.rule().is_none()
-            && let Err(error) = note_before_rule(folder, space, &ty, &periods)
+            && let Err(error) = note_before_rule(folder, client.map().era(), space, &ty, &periods)
         {
             note(format_args!("warning: {error:#}, so the objects so far age from the next `cluster expire`"));
         }

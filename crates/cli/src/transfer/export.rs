@@ -108,9 +108,13 @@ fn unselected_objects(status: &Status) -> u64 {
     left_out
 }
 
-/// The API's `null` stands both for no JSON and for that value, which an object without bytes then has.
+/// The API's `null` stands both for no JSON and for that value, which a named object, or one without bytes, then has.
 fn json_of(content: &Content) -> Option<&str> {
-    content.json.as_ref().map(|json| json.0.as_str()).or(content.bytes.is_none().then_some("null"))
+    content
+        .json
+        .as_ref()
+        .map(|json| json.0.as_str())
+        .or((content.bytes.is_none() || content.name.is_some()).then_some("null"))
 }
 
 /// Whether this is a file whose path may be the one that another object has by its id.
@@ -148,7 +152,9 @@ fn to_folder(wanted: &Holdings, folder: &Path, all_by_id: bool) -> Result<Summar
         let descent = content.descent.filter(|descent| with_origin.get(&descent.origin) == Some(&1));
         let about =
             || About { ty: content.ty.to_string(), name: content.name.clone(), row: content.row.clone(), descent };
-        let about = all_by_id.then(|| serde_json::to_string(&about())).transpose()?;
+        // A value that is no JSON object cannot stand for the row.
+        let needs_row = content.name.is_some() && !json.is_some_and(|json| json.trim_start().starts_with('{'));
+        let about = (all_by_id || needs_row).then(|| serde_json::to_string(&about())).transpose()?;
         let texts = [about.as_deref(), json.map(str::trim), content.name.as_deref()];
         for (extension, text) in [id_paths::ABOUT, id_paths::JSON, id_paths::NAME].into_iter().zip(texts) {
             if let Some(text) = text {

@@ -309,7 +309,9 @@ impl Local {
     }
 
     /// Lets a slice go of those that are dead, backed up, narrowed away or in the way. Nothing may be uncommitted.
-    pub(super) fn release_kept(&mut self, core: &mut Core) {
+    ///
+    /// A cluster can lose all and stay in its era. So a run counts only while the index `has_matched` that of a node.
+    pub(super) fn release_kept(&mut self, core: &mut Core, has_matched: bool) {
         if self.backstop.kept.is_empty() || self.must_reload || core.is_backlogged() {
             return;
         }
@@ -317,7 +319,9 @@ impl Local {
         let unwanted = self.backstop.by_type.iter().filter(|(ty, _)| is_unwanted(ty)).flat_map(|(_, numbers)| numbers);
         let mut numbers = Vec::from_iter(unwanted.copied().take(SLICE));
         let has_dead = numbers.iter().any(|number| self.is_dead(&self.backstop.kept[number].ty));
-        numbers.extend(self.backstop.backed_up(core.config.map.era()).take(SLICE));
+        if has_matched {
+            numbers.extend(self.backstop.backed_up(core.config.map.era()).take(SLICE));
+        }
         let Backstop { ref kept, mut record_bytes, mut payload_bytes, .. } = self.backstop;
         let most_bytes = self.room_for_kept(core, record_bytes + payload_bytes).min(MOST_BYTES);
         for (number, kept) in kept.iter().take(if numbers.is_empty() { SLICE } else { 0 }) {

@@ -96,8 +96,9 @@ impl Local {
         Ok(())
     }
 
-    pub fn reclaim_payloads(&mut self, core: &mut Core) {
-        self.release_kept(core);
+    /// `has_matched` says whether all digests have matched on a connection that still stands.
+    pub fn reclaim_payloads(&mut self, core: &mut Core, has_matched: bool) {
+        self.release_kept(core, has_matched);
         if !self.must_reload {
             self.trees.remove_erased_payloads(core);
         }

@@ -182,7 +182,10 @@ impl Changes<'_> {
         let (ids, within) = if note.objects.is_empty() {
             // Only later notes can tell which objects an expired period had.
             let trees = reader.local.trees();
-            if trees.has_expired(&note.ty) && !trees.changed_log().names_objects_of(&self.core.store, &note.ty)? {
+            if trees.has_expired(&note.ty)
+                && !trees.changed_log().names_objects_of(&self.core.store, &note.ty)?
+                && !self.log.is_from_before_joining(&self.core.store, note.space, (cursor.epoch, cursor.note))?
+            {
                 return Err(Error::CursorExpired);
             }
             let after = if let Within::Type(after) = before { Some(after) } else { None };

@@ -30,6 +30,7 @@ use crate::{
     read::LongHistories,
     scrub::Scrub,
     space::Space,
+    trees::Log,
     upgrade,
     value::Memos,
 };
@@ -176,6 +177,7 @@ impl Replica {
         let (commit, ()) = self.core.transact(|core| {
             meta::put_identity(&mut core.store, core.config.key.id())?;
             leave::remove_long_tables(&mut core.store, space)?;
+            Log::of_device(core).note_joining(&mut core.store, space)?;
             Table::ProvenEra.put(&mut core.store, space, &[], &0u64)?;
             Table::Spaces.put(&mut core.store, space, &[], &joined)
         })?;

@@ -139,7 +139,8 @@ impl Space {
         if self.local.free_remains(core) {
             self.settle(core);
         }
-        self.local.reclaim_payloads(core);
+        let has_matched = self.stream.connected(core).is_some_and(|following| following.covers(0));
+        self.local.reclaim_payloads(core, has_matched);
         self.local.clear_up_expired(core);
         self.review_puts(core);
         self.untold.tell_slice(core, &self.local);

@@ -144,6 +144,19 @@ impl Log {
         self.add(store, space, &TypeName::members(), &[])
     }
 
+    /// Stores where this log ends as a space is joined.
+    pub fn note_joining(&self, store: &mut Store, space: SpaceId) -> Result<()> {
+        let Some(Extent { epoch, end, .. }) = self.extent(store)? else { return Ok(()) };
+        Table::NotedTypes.put(store, space, &[], &(epoch, end))
+    }
+
+    /// Whether a note of a space is from before that was last joined. A later one then says that it has been left.
+    pub fn is_from_before_joining(&self, store: &Store, space: SpaceId, (epoch, number): (u64, u64)) -> Result<bool> {
+        let joined =
+            undamaged(Table::NotedTypes.get(store, space, &[]).and_then(|it| meta::decode::<(u64, u64)>(&it)))?;
+        Ok(joined.is_some_and(|(its_epoch, end)| its_epoch == epoch && number < end))
+    }
+
     fn add(&self, store: &mut Store, space: SpaceId, ty: &TypeName, objects: &[TreeId]) -> Result<()> {
         if !self.may_exist {
             return Ok(());

@@ -37,9 +37,23 @@ pub struct Expire {
 type Notes = BTreeMap<SpaceId, BTreeMap<TypeName, PeriodWatch>>;
 
 const NOTES_FILE: &str = "periods.json";
+/// The restore epoch in which those were made. There is no such file in the first.
+const ERA_FILE: &str = "periods-epoch.json";
+
+/// Drops the notes from before this `era`. A restore can have put a period back as it was last seen, and devices may yet bring back
+/// the writes that it has had since.
+fn forget_earlier_eras(folder: &Path, era: u64) -> Result<()> {
+    let path = folder.join(ERA_FILE);
+    if notes::read::<u64>(&path).ok() < Some(era) {
+        notes::write(&folder.join(NOTES_FILE), &Notes::new())?;
+        notes::write(&path, &era)?;
+    }
+    Ok(())
+}
 
 /// Notes the `periods` that a type had before it was given its rule, so that the next run can tell whether objects came since.
-pub fn note_before_rule(folder: &Path, space: SpaceId, ty: &TypeName, periods: &Periods) -> Result<()> {
+pub fn note_before_rule(folder: &Path, era: u64, space: SpaceId, ty: &TypeName, periods: &Periods) -> Result<()> {
+    forget_earlier_eras(folder, era)?;
     let path = folder.join(NOTES_FILE);
     let mut notes: Notes = notes::read(&path)?;
     let counts = periods.of(ty).into_iter().map(|(end_ms, state)| (end_ms, state.trees));
@@ -52,12 +66,14 @@ pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
     let mut client = admin_client(&folder)?;
     let (journal, path) = (journal::read(&folder)?, folder.0.join(NOTES_FILE));
     // Without them, each period is watched anew before it expires.
-    let mut notes: Notes = notes::read(&path).unwrap_or_default();
+    let read_notes = || notes::read::<Notes>(&path).unwrap_or_default();
     // Nothing is deleted unless the journal can be written.
-    notes::write(&path, &notes)?;
+    notes::write(&path, &read_notes())?;
     let survey = Survey::take(&client, Depth::Spaces).await;
     survey.require_newest()?;
     let map = survey.in_force().context("no node answers")?;
+    forget_earlier_eras(&folder.0, map.era())?;
+    let mut notes = read_notes();
     client.go_by(map);
     client.avoided = survey.silent_in(map);
     let clock = ClusterClock::read(&client).await?;
@@ -78,8 +94,14 @@ pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
         note(format_args!("{}\nThey are deleted for good, on nodes and devices. Go on? [y/N]", expiring.join("\n")));
         ensure!(is_answered_yes()?, bad_input("nothing has expired: answer y, or give --yes"));
     }
+    let latest = Survey::take(&client, Depth::Nodes).await;
+    let is_same_era = latest.in_force().is_none_or(|it| it.era() <= map.era());
+    ensure!(
+        is_same_era,
+        "nothing has expired, since the cluster has been restored or opened meanwhile; run this again"
+    );
     // A restore may have lost the edit that lengthened a type's retention.
-    let closure = Survey::take(&client, Depth::Nodes).await.closure();
+    let closure = latest.closure();
     for visit in visits.iter_mut().filter(|visit| !visit.findings.is_empty()) {
         if closure.closes(&visit.space.id) || survey.closure().closes(&visit.space.id) {
             visit.failure = Some(anyhow::anyhow!("nothing expires while it is closed; see `instep cluster open`"));
