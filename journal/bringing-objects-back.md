@@ -16,6 +16,6 @@
 | A key that includes the payload | It mends one of the bugs. Keys are of one device. |
 | A hidden name for each object, so that all ids are known ahead | A type with retention takes no names, and an object of bytes alone would get a value. |
 | The old id in a field, or in a patch of its own | Apps would see the field. A second patch loses a record's text, with its nulls and its order. |
-| The origin in the root's nonce | Nonces are random, so some would pass for origins, and the history does not show them. |
+| The origin only in the root's nonce | Nonces are random, so every object would seem to have one. It is there as well, and is read only for erased objects, to see whether it is one that the export has. |
 
 **Costs.** `export --objects` writes one more file for each object. An import reads its types twice. No format or protocol changes: 0.9.0 sees an operation without twins. Two of a million objects share an origin with a chance of 1 in 20 million. The import then leaves one out, with a note.

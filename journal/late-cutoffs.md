@@ -70,7 +70,7 @@ Each mend of the second design had added a condition, and each condition had a h
 | a backup that lacks a period's last writes | `cluster restore` tells the nodes the time of its backups, and they note the digests. Those count for later cutoffs | refusing always, which would bring expired objects back more often than before. The times of changes, which devices set. Nodes' folders, whose age nothing proves |
 | `--even-if-edited` | dated periods need no evidence, since the next `cluster expire` would take them | signing seals for those too, which would need all three owners |
 | an edit at another owner | a [freeze](../docs/internals/claims.md#freezes) that all three have answered | two owners in two-owner mode: the third could still call its edit saved. Holding the offer in the queue, which stops the space's other offers. Freezing at each offer, by which a refused cutoff could hold up writes for ever |
-| a device of 0.9.0 whose cutoff may not come back | it is never told to give it up, so it says that it is not in step | making it reload its members. Even a failed commit only adds to those in memory |
+| a device of 0.9.0 whose cutoff may not come back | it is never told to give it up, so it [says that it is not in step](bugs/old-tablet-keeps-a-refused-cutoff.md) | making it reload its members. Even a failed commit only adds to those in memory |
 
 The first build answered `Contested` during the freeze. A device that was enrolled behind the cutoff took that for a verdict on its appeal, and stayed shut out. A case showed it only by taking 30 s longer.
 

@@ -20,8 +20,16 @@ A later twin has no effect in any release, and this one, like a put's, [is a sid
 Naming the put as a parent would have made the history straight, and so free of conflicts. And a clock that was ahead took a put for older although it followed the device's own. A batch that failed kept the notes of its unchanged rows, which now go in its own commit. And the row was worked out in the order of the whole history, in which an unseen original moves its twin.
 The cases are in `early_sides`, `fast_importers`, `failed_puts` and `reordered_puts`.
 
-**Left.** A device that unpins the object or drops its type before it has caught up writes no side, until it holds the object again. It gets only heads then, which do not tell a put from an edit, and it may not write to an object that it skips.
-Keeping the object for that would undo narrowing, which has to free a full disk at once. Writing a side with the whole row beforehand would take a change for each object that the device has ever put. The cases in `dropped_puts` are expected to fail.
+A side was also turned down like an app's write, if the type had been dropped and a pin had kept the object. It is now written.
+
+**Left.** A device that unpins the object or drops its type before it has caught up writes no side, until it holds the object again. It gets only heads then, which do not tell a put from an edit. Two cases in `dropped_puts` are expected to fail.
+
+| option | what came of it |
+|---|---|
+| keeping each object that has been put, as if it had unsaved writes, until a later beat has been reviewed | built. Both cases passed, and so did the simulator's scenarios of names. But an offline laptop that had repeated an import of 5,000 rows and then dropped the type still held all 5,000, in 16.4 MB instead of 3.7. Narrowing is the way out of a full disk, and an importer is what fills one. Objects of a dropped type also stay readable for a beat, or for as long as the device is offline. Taken out |
+| the same for a few objects only, or only while the disk has room | not built. It makes the loss rarer, and leaves both it and the readable objects |
+| writing a side with the whole row just before | not built. It takes two changes for each such object, on a disk that may be full. And a patch cannot say that the row lacks a field which the unseen put has added |
+| reading the history from a node later, without storing it | not built, and it would be whole. It takes writes to skipped objects, and fetches content of types that the app has dropped |
 
 **Cost.** An importer that repeats a stale file after another has put the new one, and before it has heard of that, now causes conflicts. So do two devices that put different fields of a row without seeing each other; both fields still stay.
 An unchanged row writes about 100 bytes on the device, which stay for each object, so it can fail on a full disk. Each put that arrives costs a look-up. Only upgraded devices write or show such sides, and a clock that is behind by more than the time between the two puts hides them. One that is ahead by so much causes one for a row that it has put unchanged.

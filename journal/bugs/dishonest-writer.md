@@ -11,8 +11,14 @@
 1. A writer saves a change, which the office receives. All disks are rolled back unnoticed, and the writer is revoked. The office brings the change back, with its own work on top.
 2. The writer is revoked, signs that same change afterwards with an earlier time, and the office passes it on.
 
-The nodes' disks and the offer can be the same in every byte. So any rule that refuses the second loses saved work in the first, and any that waits leaves the office out of step for good. Only a node's signature on each change that a reader receives would tell them apart, and devices of 0.9.0 keep none.
-The harm of the second is a wrong author, since the office could write the same content itself.
+The nodes' disks and the offer can be the same in every byte. So any rule that refuses the second loses saved work in the first, and any that waits leaves the office out of step for good.
+
+That is a choice, and no proof. The guarantees leave out unannounced rollbacks just as they do dishonest writers, and we would rather keep saved work than an author's name. The office could write the same content itself. Only after an announced restore can no node tell the two apart by what devices hold today.
+
+| fix left to try | why it is not in |
+|---|---|
+| the one that was taken out | it is sound within the guarantees, in a cluster that has never closed a space. It loses saved work after an unannounced rollback, and does nothing after the first restore |
+| a node's signature on each change that a device receives | not built. It would tell the two apart always, [at this price](saved-sign-off-gives-way-after-a-restore.md#fixes-left-to-try). Devices of 0.9.0 keep none, so their offers would still have to be believed |
 
 **Test.** `saving::no_writer_passes_on…` in the node is expected to fail.
 
@@ -20,8 +26,11 @@ The harm of the second is a wrong author, since the office could write the same 
 
 **Cause.** An edit, or a new object without a period, holds its period back. A cutoff covers all periods before its end, so the later ones stay too.
 
-**Why no cutoff can skip a period.** Digests cover the live periods, so every replica has to drop the same ones. One of 0.9.0 that ignores such an edit never agrees again, and one that takes it as critical stops serving the space. Either way all would have to upgrade together.
-Nor would it help under the default rule, where one edit in each period holds all of them back, just as honest edits must.
+**Under the default rule no fix is possible.** One edit in each period holds all of them back, just as honest edits must, and no node can tell the two apart.
+
+**Under `--even-if-edited` two fixes are left to try.** Neither is built.
+
+A cutoff could skip a period. But digests cover the live periods, so every replica has to drop the same ones. One of 0.9.0 that ignores such an edit never agrees again, and one that takes it as critical stops serving the space. Either way all would have to upgrade together, which no release has asked for. That is a cost, and no proof.
 
 Refusing new objects without a period, once that is due, would end the wait under `--even-if-edited`. But it refuses the work of every tablet that was offline when the rule came, and one of 0.9.0 cannot sign that again.
 

@@ -22,4 +22,6 @@
 
 **Left, since nothing can tell.** The device restarts between the write and its refusal, or a cutoff passes that time before a retry after a restart. Take a copy of its folder just then, let the original save the object, let that expire, and start the copy. Its disk and all that it hears are the same as in the first story, since an expired period leaves no trace. There a renewal would bring back what has expired, or was erased. The object stays listed, with its payload. So does one whose key has an expired time in it.
 
+That argument does not cover a device that was first enrolled after the cutoff, less than `keep` ago: no copy of it can have saved anything earlier. Its grant's place in the membership could stand in for the stored time. That is not built. A restore signs lost grants and cutoffs again, in another order, so an old copy could then renew what has expired or was erased. And it would do nothing for older devices.
+
 **Tests.** `retention::a_retry_renews_the_object…` in the simulator, where the one after it is expected to fail; `retention::a_retry_saves_the_new_objects…` in `crates/cli`, and the two cases `…is_refused_for_good`.

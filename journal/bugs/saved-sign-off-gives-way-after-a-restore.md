@@ -28,17 +28,27 @@ A proof does not outrank a revocation, and does not count for an admin's edits, 
 
 The two minutes stay. Without them both puts are saved, and a saved sign-off gains a rival. They are also all that devices of 0.9.0 have.
 But a tablet's digest covers its waiting put, so it differed from the nodes' for two minutes, against the promise of one. The wait now ends 50 s after the last change that was brought back, which is a write too. A crowd that takes longer to return still gets two minutes.
+The price is that a sign-off without a proof is refused if its holders return after those 50 s and after a rival.
 
 **Wrong guess.** Proofs were first kept by size alone. A test of retention then found 200 kB of them left after their objects had expired. They now go with their periods.
 
 **What is left.** Only the device that got the verdict has a proof. So work that only readers hold is still refused. So is a change whose verdict was lost and that the feed showed, one saved on a nearly full disk or by 0.9.0, and one whose node has since been replaced.
-For readers, every frame of the feed would need a signature, and every device would have to store those.
 
-Without those, no node can do it. Let a reader offer a change by an author whose grant has shrunk. In one story it was saved and lost. In the other the author has signed it today, and handed it to the reader. The reader's and the nodes' disks are the same in both, and the second must be refused.
-To refute that, name something that a reader holds only in the first story. We know of none but a node's signature. One for each live frame is a signature every 60 ms for each space, a check on each tablet, and a way through relays and stored runs, which make their frames anew.
+Without signatures for readers, no node can do it. Let a reader offer a change by an author whose grant has shrunk. In one story it was saved and lost. In the other the author has signed it today, and handed it to the reader. The reader's and the nodes' disks are the same in both, and the second must be refused.
+To refute that, name something that a reader holds only in the first story. We know of none but a node's signature. So a fix exists, and [has not been built](#fixes-left-to-try).
 
 **Cost.** Named objects of create-only types are not saved for 50 s to two minutes after `cluster open`. Other writes go on.
 
 **Cost of proofs.** A message of verdicts grows by 67 bytes, and takes a signature on the saving thread. A device stores about 150 bytes for a single save, and up to 8 MiB in a space.
 
 **Test.** `rights::after_a_restore_a_saved_signoff_has_a_head_start…` in the simulator. `rights::saved_work_comes_back…` and `a_saved_signoff_comes_back…` there. `the_head_start_ends…` too, and `saved_work_that_only_a_reader_holds…`, which is expected to fail. The cases `saved_work_of_a_writer_that_was_given_other_types…` and `a_saved_sign_off_whose_holders_return_late…`.
+
+## Fixes left to try
+
+None of these has been built. Each has a cost, and none is ruled out.
+
+| fix | cost, and why it was left |
+|---|---|
+| a node signs each frame of the feed, and devices store that | a signature every 60 ms for each space, a check and storage on each tablet, and a way through relays and stored runs, which make their frames anew. That is a redesign of the feed, and does nothing for readers on 0.9.0 |
+| a reader asks an owner now and then to sign the heads that it has gained | it needs no change of the feed, but a new request, whose load grows with the readers. It misses what came just before the loss, which is what a restore lacks most often |
+| the operator vouches for a reader's refused work | a new command, and an admin's judgement in the place of evidence |
