@@ -278,6 +278,8 @@ fn comes_back_from_a_folder(is_after_verdict: bool) -> bool {
     let [home, ..] = world.owners(ada.space);
     let backups = world.back_up_cluster();
     world.isolate(ben);
+    // What waits on a cut connection arrives later, and he would bring the put back himself.
+    world.drop_connections(ben, None);
     world.reach_only(ada, home);
     world.sync(ada);
     world.set_link(home, Link { delay: ms(20), ..Link::LAN });
