@@ -54,7 +54,8 @@ def _edits(facts: Facts) -> list[Json]:
 
 def _keyed(facts: Facts) -> Json:
     keyed = [it for it in _during(facts, "create") if "key" in it["q"] and not it["q"]["reuse"]]
-    return _middle(it for it in keyed if it["q"]["type"] == "form")
+    spoilt = {it["q"].get("key") for it in facts.log.of("create", "batch") if it["q"]["reuse"] and it["st"] < 400}
+    return _middle(it for it in keyed if it["q"]["type"] == "form" and it["q"]["key"] not in spoilt)
 
 
 def _last_rows(facts: Facts) -> list[list[object]]:
@@ -140,6 +141,27 @@ def saved_edit_is_listed_as_refused(facts: Facts) -> None:
     _again(facts, entry, k="refused", r={"changes": [item]})
 
 
+def _list_after_a_put_back(facts: Facts, *others: tuple[str, float]) -> None:
+    """An edit is listed as refused 5 s after its folder is put back. The other requests come so long after that."""
+    entry = _middle(it for it in _edits(facts) if it["d"] == ARCHIVE)
+    item = {"id": entry["r"]["change"], "object": entry["r"]["id"], "in_doubt": False}
+    end = facts.log.entries[-1]["t0"]
+    for kind, seconds in (("put back", 0), ("refused", 5), *others):
+        times = {"t0": entry["t0"], "t1": end} if seconds < 0 else dict.fromkeys(("t0", "t1"), end + 1 + seconds)
+        _again(facts, entry, k=kind, to=entry["t0"], r={"changes": [item]}, **times)
+
+
+@breaks("W12")
+def put_back_folder_lists_a_saved_edit_that_nobody_retried(facts: Facts) -> None:
+    facts.log.entries[:] = [it for it in facts.log.entries if (it["k"], it.get("d")) != ("retry", ARCHIVE)]
+    _list_after_a_put_back(facts)
+
+
+@breaks("W12")
+def put_back_folder_lists_a_retried_edit_after_a_sync(facts: Facts) -> None:
+    _list_after_a_put_back(facts, ("retry", -1), ("sync", 2))
+
+
 @breaks("B3 D41")
 def history_lacks_its_root(facts: Facts) -> None:
     pages = [it["r"]["changes"] for it in _during(facts, "hist") if "since" not in it["q"] and not it["q"]["page"]]
@@ -199,6 +221,16 @@ def changed_leaves_objects_out(facts: Facts) -> None:
     _hide_some(facts, "changed")
 
 
+@breaks("D39 a cursor")
+def one_damage_expires_two_cursors(facts: Facts) -> None:
+    page = [it for it in facts.log.ok("changed") if it["d"] == ARCHIVE][-1]
+    facts.log.entries[:] = [it for it in facts.log.entries if it.get("what") != "device rot"]
+    _again(facts, page, k="fault", what="device rot", who=[ARCHIVE], t0=facts.log.zero + 1, t1=facts.log.zero + 2)
+    end = max(entry["t1"] for entry in facts.log.entries)
+    for seconds in (1, 2):
+        _again(facts, page, st=410, r={"error": "cursor_expired"}, t0=end + seconds, t1=end + seconds)
+
+
 @breaks("D40 the feed of")
 def feed_of_all_spaces_leaves_objects_out(facts: Facts) -> None:
     _hide_some(facts, "all")
@@ -217,6 +249,16 @@ def row_is_wrong(facts: Facts) -> None:
 @breaks("Q5")
 def search_misses_a_row(facts: Facts) -> None:
     _last_rows(facts)[0][6] = 0
+
+
+@breaks("Q8 a live query ends")
+def live_query_sleeps_through_a_new_row(facts: Facts) -> None:
+    end = max(entry["t1"] for entry in facts.log.entries)
+    status = _middle(it for it in facts.log.ok("sync") if it["d"] == ARCHIVE)
+    _again(facts, status, t0=end + 1, t1=end + 1, r=status["r"] | {"on_demand": []})
+    creation = _middle(it for it in _during(facts, "create") if it["q"]["type"] == "order" and it["r"]["saved"])
+    _again(facts, creation, d=ARCHIVE, s=status["s"], t0=end + 3, t1=end + 3)
+    _again(facts, facts.log.ok("watch")[0], d=ARCHIVE, s=status["s"], t0=end + 2, t1=end + 10)
 
 
 @breaks("R2 R7 R8")
@@ -258,6 +300,7 @@ def object_goes_before_expires_ms(facts: Facts) -> None:
 
 @breaks("E1 E2 E6")
 def lifted_rule_goes_on_deleting(facts: Facts) -> None:
+    _middle(facts.absences)
     first, *later = facts.log.of("retain")
     facts.log.entries.append(first | {"t0": first["t1"], "keep": None})
     for entry in later:

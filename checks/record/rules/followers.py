@@ -132,6 +132,15 @@ def _check_last_lists(facts: Facts, rule: Verdict) -> None:
                 rule("D40 the feed of all spaces misses nothing", _mirrors(*pair), entry, *pair)
 
 
+def _may_be_let_go(facts: Facts, creation: Json, by: float) -> bool:
+    """An on-demand object has a row only until it is saved, which can be between two looks of a live query."""
+    statuses = by_member(facts.log.ok("sync", "status", "select"))[creation["d"], creation["s"]]
+    statuses = [it for it in statuses if facts.era(it, it["t1"]) == facts.era(creation, creation["t1"])]
+    nearest = [it for it in statuses if it["t1"] < creation["t0"]][-1:] or statuses[:1]
+    is_on_demand = any("order" in it["r"]["on_demand"] for it in nearest)
+    return is_on_demand and facts.ever_saved.get(creation["r"]["change"], by) < by
+
+
 def _check_live_queries(facts: Facts, rule: Verdict) -> None:
     creations = [it for it in facts.log.ok("create") if it["q"]["type"] == "order" and "key" not in it["q"]]
     orders = by_member([it for it in creations if it["r"]["change"] not in facts.refusals])
@@ -147,6 +156,7 @@ def _check_live_queries(facts: Facts, rule: Verdict) -> None:
             entry["d"] in it["who"] and overlaps(it, start, end) for it in facts.log.of("fault")
         ):
             missed = [it for it in orders[entry["d"], entry["s"]] if start < it["t0"] and it["t1"] < end - 3]
+            missed = [it for it in missed if not _may_be_let_go(facts, it, end)]
             rule("Q8 a live query ends when its result differs", not missed, entry)
 
 

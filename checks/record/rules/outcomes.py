@@ -2,7 +2,7 @@
 
 from record import Json
 from rules.facts import Facts
-from rules.log import WRITES, writes_of
+from rules.log import NEVER, WRITES, overlaps, writes_of
 from rules.verdict import Verdict
 
 
@@ -46,10 +46,26 @@ def _check_saved(facts: Facts, rule: Verdict) -> None:
             rule("B1 S2 D8 K1 what was saved or shown is kept", change in facts.kept, None, *about)
 
 
+def _has_forgotten_its_retry(facts: Facts, change: str, entry: Json) -> bool:
+    """A folder that is put back knows of no retry since its copy, until it has synced."""
+    if change not in facts.changes.all or facts.synced(entry):
+        return False
+    return any(
+        facts.changes.made_at(change) < retry["t1"]
+        and retry["t0"] < facts.ever_saved.get(change, NEVER)
+        and overlaps(retry, back["to"], back["t0"])
+        for back in facts.log.of("put back")
+        if back["d"] == entry["d"] and back["t0"] < entry["t0"] and facts.changes.made_at(change) < back["to"] + 1
+        for retry in facts.log.of("retry")
+        if (retry["d"], retry["s"]) == (entry["d"], entry["s"])
+    )
+
+
 def _check_refusal(facts: Facts, rule: Verdict, change: str, entry: Json, item: Json, last_retry: float) -> None:
     # An event may be read long after it has happened.
     if not item["in_doubt"] and last_retry < entry["t0"] - (30 if entry["k"] == "event" else 0):
-        rule("W12 a final refusal is never saved", change not in facts.kept or change in facts.shaky, entry, item)
+        is_sound = change not in facts.kept or change in facts.shaky or _has_forgotten_its_retry(facts, change, entry)
+        rule("W12 a final refusal is never saved", is_sound, entry, item)
     if entry["k"] == "event":
         return
     told = [it for it in facts.told[entry["d"], change] if it["t1"] < entry["t0"] and facts.in_one_era(it, entry)]
