@@ -14,7 +14,7 @@ Our first version counted a lost limit only if the device exceeded it, since 0.9
 
 **A rollback that loses no entry** still went unnoticed. So `repair` keeps in `journal/.logs.json` how far each node's log has got, in each of its last boots. If two owners of an open space have gone back from that, and one of them has noted no loss since, it fails until `cluster open`.
 At first that took all three, noticed or not. A tester then hid a rollback behind an owner that had been down, and raised a false alarm by putting the three back in turn.
-Then it took two that had not noticed. But with snapshots that are seconds apart, one owner notices, and catches up from the other. And the note was dropped whenever the era differed, though a lower era is itself a rollback. A model testing the fix found both (`hidden_rollbacks`).
+Then it took two that had not noticed. But with snapshots that are seconds apart, one owner notices, and catches up from the other. And the note was dropped whenever the era differed, though a lower era is itself a rollback. A model testing the fix found both (`hidden_rollbacks`). The mend then forgot an owner that had noticed, if a run came before the next owner was up (`forgotten_rollbacks`).
 It closes nothing, since it runs unattended. A rollback to a time after its last run is still not seen.
 
 **Test.** `journal::an_open_space_that_has_lost_entries…` and `timelines::a_repair_notices…` in `crates/cli`. The cases `rolled_back_disks_…` use real snapshots.

@@ -382,6 +382,7 @@ pub enum AdminRequest {
     DeletionAges(SpaceId),
     /// Says that the nodes with these keys have not been replaced, although the cluster file may lack them. Answered by
     /// [`AdminReply::Status`].
+    /// Answered by [`AdminReply::KeptOut`].
     NotReplaced(Vec<DeviceId>),
 }
 
@@ -415,6 +416,8 @@ pub enum AdminReply {
     LogHistory(crate::LogHistory),
     /// How many milliseconds ago the node has learnt of the latest erasures in a space and, under `None`, of its deletion.
     DeletionAges(Vec<(Option<instep_model::TreeId>, u64)>),
+    /// The keys of the map that the node still takes for replaced ones.
+    KeptOut(Vec<DeviceId>),
 }
 
 impl AdminRequest {

@@ -330,10 +330,7 @@ impl Saver {
             Ok(AdminRequest::DeletionAges(space)) => {
                 Ok(AdminReply::DeletionAges(self.deletion_times.ages(space, self.now)))
             }
-            Ok(AdminRequest::NotReplaced(keys)) => {
-                self.retired_keys.pardon(&keys);
-                Ok(status(self))
-            }
+            Ok(AdminRequest::NotReplaced(keys)) => Ok(AdminReply::KeptOut(self.retired_keys.pardon(&keys))),
             Ok(AdminRequest::HighestNode) => Ok(AdminReply::HighestNode(self.ledger.highest_node)),
             Ok(_) if self.is_stuck() => Err("this node's disk does not answer; ask another".into()),
             Ok(AdminRequest::LastSeen(after)) => {

@@ -13,7 +13,7 @@ use instep_node::{AdminReply, AdminRequest, Status};
 use super::listing::{Listing, ShownLosses};
 use super::proposing::{LOOK_EVERY, propose};
 use super::rebuild::era_clock;
-use super::retirement::{Retirement, mark_those_taken_out_elsewhere, numbers_in};
+use super::retirement::{Retirement, numbers_in, settle_doubts};
 use super::timelines::Timelines;
 use super::watching::watch;
 use super::{admin_client, rollbacks, unfinished};
@@ -29,11 +29,7 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     let client = admin_client(folder)?;
     let first_look = Survey::take(&client, Depth::Nodes).await;
     let map = first_look.require_newest()?;
-    mark_those_taken_out_elsewhere(folder, &first_look)?;
-    // Restored nodes send nothing to one that may have been replaced, so that cannot recover.
-    let is_kept = |node: &&NodeInfo| matches!(Retirement::of(folder, node.index), None | Some(Retirement::Removed));
-    let kept = first_look.in_force().into_iter().flat_map(|map| &map.nodes).filter(is_kept);
-    ask_each(&client, first_look.answering(), &AdminRequest::NotReplaced(kept.map(|node| node.id).collect())).await;
+    settle_doubts(folder, &client, &first_look).await?;
     if !first_look.closure().is_empty() && !first_look.is_changing() {
         ensure_no_replaced_key(folder, map)?;
     }

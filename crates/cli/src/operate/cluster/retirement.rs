@@ -71,18 +71,24 @@ impl Retirement {
     }
 }
 
-/// Marks the nodes that a restore has brought back, and that another copy of the folder may have replaced. Only the cluster
-/// file tells of those, so call it before that is written.
-pub fn mark_those_taken_out_elsewhere(folder: &ClusterFolder, survey: &Survey) -> Result<()> {
-    let is_recovering = |node: &NodeInfo| survey.answer(node.index).is_some_and(|answer| answer.status.has_loss);
-    let is_restored = !survey.closure().is_empty() || survey.answering().any(is_recovering);
-    let Some(map) = survey.in_force().filter(|_| is_restored) else { return Ok(()) };
-    for node in read_cluster(&folder.cluster_file())?.may_have_replaced(map) {
-        // With this file and no mark, the change is a draft of this folder, or the operator has deleted the mark.
-        let last = last_cluster_file(&folder.node_key(node.index));
-        if !last.try_exists()? && Retirement::of(folder, node.index).is_none() {
-            Retirement::Unstated.note(folder, node.index)?;
-            write_cluster(&last, map)?;
+/// Restored nodes send nothing to one that may have been replaced, so that cannot recover. This vouches for those that the
+/// folder knows better, and marks the others, which another copy of the folder has taken out.
+pub async fn settle_doubts(folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<()> {
+    let Some(map) = survey.in_force() else { return Ok(()) };
+    let last_map = |node: &NodeInfo| last_cluster_file(&folder.node_key(node.index));
+    let is_kept = |node: &&NodeInfo| match Retirement::of(folder, node.index) {
+        Some(how) => how == Retirement::Removed,
+        // Its replacement is only a draft, or the operator has deleted its mark.
+        None => last_map(node).exists(),
+    };
+    let kept = AdminRequest::NotReplaced(map.nodes.iter().filter(is_kept).map(|node| node.id).collect());
+    for (_, reply) in ask_each(client, survey.answering(), &kept).await {
+        let Ok(AdminReply::KeptOut(keys)) = reply else { continue };
+        for node in keys.iter().filter_map(|key| map.node_with_id(key)) {
+            if Retirement::of(folder, node.index).is_none() {
+                Retirement::Unstated.note(folder, node.index)?;
+                write_cluster(&last_map(node), map)?;
+            }
         }
     }
     Ok(())

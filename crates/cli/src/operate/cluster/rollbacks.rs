@@ -76,7 +76,7 @@ pub async fn find(folder: &ClusterFolder, client: &Client, survey: &Survey) -> R
     }
     // The rest of a rollback may show only when an absent node is back.
     if logs.len() < survey.require_newest()?.nodes.len() {
-        logs.retain(|node, _| !unaware.contains(node));
+        logs.retain(|node, _| !rolled_back.contains(node));
         logs = earlier.logs.into_iter().chain(logs).collect();
     }
     if path(folder).parent().is_some_and(Path::exists) {
