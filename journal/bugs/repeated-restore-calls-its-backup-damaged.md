@@ -6,6 +6,6 @@
 
 **Cause.** The repeated cutoff was dated at the end of its periods, which no node refuses as ahead of its clock. That is about one `keep` before it was first signed, so the backup seemed to have [gone on without it](restore-repeats-an-outlived-cutoff.md).
 
-**Fix.** It gets the time of the journal's entry. Only if the nodes refuse that as ahead of their clocks does it get the early one.
+**Fix.** It gets the time of the journal's entry. If the nodes refuse that as ahead of their clocks it gets the command's time, and only then the early one. A model testing the fix found that second step missing.
 
-**Test.** The case `a_repeated_restore_calls_its_sound_backup_damaged`.
+**Test.** The cases `repeated_restores/…`.

@@ -276,7 +276,7 @@ impl Disk for RealDisk {
     fn remove(&self, path: &str) -> io::Result<()> {
         let place = self.place(path)?;
         self.descriptors.pin(&place);
-        missing_is_fine(fs::remove_file(place))
+        missing_is_fine(fs::remove_file(&place)).map_err(|error| naming(&place, error))
     }
 
     fn remove_dir(&self, dir: &str) -> io::Result<()> {

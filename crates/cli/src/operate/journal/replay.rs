@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_backup::{Entry, Gap, Intent, Journal, Reach};
 use instep_model::{ChangeId, Extension, Members, SpaceId, TreeId, TypeName};
-use instep_net::{Client, ClientError, ClusterFolder};
+use instep_net::{Client, ClientError, ClusterFolder, clock_ms};
 use instep_wire::Refusal;
 
 use super::{JournalFolder, SPACES_AT_ONCE, read};
@@ -160,10 +160,13 @@ impl Comparison<'_> {
                     cutoff_ms: Some(*end_ms),
                 };
                 // It keeps its time, by which a later restore tells whether a source has gone on without it.
-                match client.extend(space, &dated(time_ms)).await {
-                    Err(ClientError::Refused(_, Refusal::AheadOfClock)) => dated(0),
-                    signed => return Ok(vec![signed?]),
+                for time_ms in [time_ms, time_ms.min(clock_ms())] {
+                    match client.extend(space, &dated(time_ms)).await {
+                        Err(ClientError::Refused(_, Refusal::AheadOfClock)) => {}
+                        signed => return Ok(vec![signed?]),
+                    }
                 }
+                dated(0)
             }
             Intent::RestoredTo { .. } | Intent::KeepSpace | Intent::KeepPeriods { .. } | Intent::KeepObjects(_) => {
                 unreachable!("these only undo other entries, and are no gaps")
