@@ -3,6 +3,7 @@
 import instep.*
 import java.io.File
 import java.time.Duration
+import java.time.temporal.ChronoUnit
 import kotlin.io.path.createTempDirectory
 import kotlin.random.Random
 
@@ -39,6 +40,9 @@ fun aTabletWorksOfflineSkipsAPhotoAndFetchesIt(site: Site) {
     val offline = Device(folder, offline = true)
     val order = offline.join(north, listOf("work_order")).create("work_order", Content.Json("""{"title":"Gleis 🚧"}"""))
     fails<InstepException.TimedOut> { offline.space(north).waitSaved(order, Duration.ZERO) }
+    fails<InstepException.Invalid> { offline.space(north).waitSaved(order, Duration.ofMillis(-1)) }
+    fails<InstepException.Invalid> { offline.space(north).change(order.id, Content.Json("\"${"🚧".take(1)}\"")) }
+    fails<InstepException.Invalid> { offline.space(north).get("🚧".take(1)) }
     fails<InstepException.TypeNotSelected> { offline.space(north).create("photo", Content.Bytes(pixels)) }
     fails<InstepException.Locked> { Device(folder) }
     offline.shutdown()
@@ -47,6 +51,7 @@ fun aTabletWorksOfflineSkipsAPhotoAndFetchesIt(site: Site) {
     val tabletDevice = Device(folder)
     val tablet = tabletDevice.space(north)
     tablet.sync(WAIT)
+    tablet.waitSaved(order, ChronoUnit.FOREVER.duration)
     do {
         val page = office.events(cursor, WAIT)
         check(page.cursor != cursor) { "the office heard nothing of the order" }

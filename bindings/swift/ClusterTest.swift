@@ -53,11 +53,16 @@ func aTabletWorksOfflineTakesAPhotoAndFetchesAnother() throws {
     let order = try tablet.putNamed(typeName: "work_order", name: "A-1", row: .json(text: #"{"title":"Gleis 🚧"}"#))
     let photo = try tablet.create(typeName: "photo", content: .bytes(data: pixels.prefix(500_000)))
     try fails("TimedOut") { try tablet.waitSaved(written: order, timeout: 0) }
+    try fails("Invalid") { try tablet.waitSaved(written: order, timeout: -0.1) }
+    try fails("Invalid") { try tablet.sync(timeout: .nan) }
+    try fails("Invalid") { try Device(folder: "tablet", beat: -1) }
     try fails("TypeNotSelected") { try tablet.create(typeName: "drawing", content: .json(text: "{}")) }
     try fails("Locked") { try Device(folder: "tablet") }
 
     try tabletDevice.setPace(pace: .live)
     try tablet.sync(timeout: patience)
+    try tablet.waitSaved(written: order, timeout: .infinity)
+    try tablet.waitSaved(written: photo, timeout: .greatestFiniteMagnitude)
     try office.sync(timeout: patience)
     try same(office.openBytes(id: photo.id)?.read(offset: 0, length: 2_000_000), pixels.prefix(500_000))
     try same(officeDevice.changed(typeName: "work_order", values: true).items.last?.name, "A-1")

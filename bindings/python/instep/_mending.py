@@ -65,7 +65,7 @@ def check_arguments() -> None:
     _require(_native._UniffiFfiConverterTypeState, State, "a State, such as State.PRESENT")
     _require(_native._UniffiFfiConverterTypePace, Pace, "a Pace, such as Pace.LIVE")
     _require(_native._UniffiFfiConverterMapStringTypeContent, Mapping, "a dict of names and their Content")
-    _require(_native._UniffiFfiConverterDuration, timedelta, "a timedelta")
+    _require(_native._UniffiFfiConverterTypeTimeSpan, timedelta, "a timedelta")
 
 
 def _read_text(stream: Any) -> str:

@@ -179,6 +179,10 @@ def test_an_argument_of_the_wrong_type_is_named_and_changes_nothing(site: Site) 
         space.create("note", instep.patch("\ud83d"))
     with pytest.raises(instep.Invalid):
         space.list_objects(limit=-1)
+    with pytest.raises(instep.Invalid, match="negative"):
+        space.sync(timedelta(microseconds=-1))
+    with pytest.raises(TypeError, match="timedelta"):
+        site.devices[0].changed(timeout=30)
     with pytest.raises(instep.TooLarge, match="FILE"), mmap.mmap(-1, 2**31) as untouched:
         space.create("note", Content.BYTES(untouched))
     assert (space.status().types, space.status().unsaved) == (["note"], 0)

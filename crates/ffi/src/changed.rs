@@ -1,11 +1,9 @@
 //! One feed of changed objects over all of a device's spaces.
 
-use std::time::Duration;
-
 use instep_device::{Changed, ChangedQuery, HeldValue};
 
 use crate::{
-    Device,
+    Device, TimeSpan,
     error::Result,
     records::{State, texts},
     space::parse,
@@ -78,7 +76,7 @@ impl Device {
         after: Option<String>,
         type_name: Option<String>,
         values: bool,
-        timeout: Option<Duration>,
+        timeout: Option<TimeSpan>,
         limit: u32,
     ) -> Result<FeedPage> {
         let page = self.0.changed(&ChangedQuery {
@@ -86,7 +84,7 @@ impl Device {
             ty: parse(type_name)?,
             with_values: values,
             limit: limit as usize,
-            timeout: timeout.unwrap_or_default(),
+            timeout: timeout.map(|it| it.0).unwrap_or_default(),
         })?;
         let items = page.objects.into_iter().map(FeedItem::from).collect();
         Ok(FeedPage { left: texts(&page.left), items, more: page.more, next: page.next.to_string() })

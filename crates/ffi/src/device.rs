@@ -3,13 +3,12 @@
 use std::{
     fmt, fs,
     sync::{Arc, OnceLock},
-    time::Duration,
 };
 
 use instep_device::{Options, Pace};
 
 use crate::{
-    Space,
+    Space, TimeSpan,
     error::Result,
     records::{FilePath, selection, texts},
     space::Opening,
@@ -61,7 +60,8 @@ impl fmt::Debug for Device {
 impl Device {
     /// Opens a device folder. `beat` is how often the heads of skipped types are brought up to date.
     #[uniffi::constructor(default(offline = false, beat = None))]
-    pub fn new(folder: FilePath, offline: bool, beat: Option<Duration>) -> Result<Self> {
+    pub fn new(folder: FilePath, offline: bool, beat: Option<TimeSpan>) -> Result<Self> {
+        let beat = beat.map(|beat| beat.0);
         let device = instep_device::Device::open_with(&folder, Options { offline, beat, ..Options::default() })?;
         Ok(Self(device, Arc::new(Opening { folder: fs::canonicalize(folder)?, shut_down: OnceLock::new() })))
     }

@@ -1,10 +1,10 @@
 //! The plain values that cross into other languages, and their translations.
 
-use std::{fs::File, io, path::PathBuf};
+use std::{fs::File, io, path::PathBuf, time::Duration};
 
 use instep_device::{self as device, Heads, Selection};
 
-use crate::error::Result;
+use crate::error::{InstepError, Result};
 
 /// A path. It crosses as text, and Python takes a `Path` for it too.
 pub type FilePath = PathBuf;
@@ -13,6 +13,21 @@ uniffi::custom_type!(FilePath, String, {
     lower: |path| path.to_string_lossy().into_owned(),
     try_lift: |text| Ok(text.into()),
 });
+
+/// A time-out or an interval. It crosses as seconds, since UniFFI's own form kills a Swift app that gives one below zero
+/// or without end.
+pub struct TimeSpan(pub(crate) Duration);
+uniffi::custom_type!(TimeSpan, f64, {
+    lower: |span| span.0.as_secs_f64(),
+    try_lift: |seconds| Ok(time_span(seconds)?),
+});
+
+fn time_span(seconds: f64) -> Result<TimeSpan> {
+    if seconds.is_nan() || seconds < 0.0 {
+        return Err(InstepError::Invalid(format!("a time cannot be negative or undefined, as {seconds} s is")));
+    }
+    Ok(TimeSpan(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)))
+}
 
 pub(crate) fn texts<T: ToString>(values: &[T]) -> Vec<String> {
     values.iter().map(T::to_string).collect()

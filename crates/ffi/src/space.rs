@@ -8,7 +8,6 @@ use std::{
     process,
     str::FromStr,
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
-    time::Duration,
 };
 
 use instep_device::{
@@ -18,7 +17,7 @@ use instep_device::{
 
 use crate::{
     ChangePage, ChangedPage, Content, Entry, EntryPage, EventPage, ObjectPage, ObjectView, RefusedPage, Status,
-    UnsavedPage, Write, Written,
+    TimeSpan, UnsavedPage, Write, Written,
     error::Result,
     records::{FilePath, PutRow, State, heads, selection},
 };
@@ -116,13 +115,13 @@ impl Space {
     }
 
     /// Waits until a change is on two nodes. After a time-out the change stays queued.
-    pub fn wait_saved(&self, written: Written, timeout: Duration) -> Result<()> {
-        Ok(self.0.wait_saved(&written.into_device()?, timeout)?)
+    pub fn wait_saved(&self, written: Written, timeout: TimeSpan) -> Result<()> {
+        Ok(self.0.wait_saved(&written.into_device()?, timeout.0)?)
     }
 
     /// Waits until the device has all that was saved before the call, and its own earlier writes are saved or refused.
-    pub fn sync(&self, timeout: Duration) -> Result<()> {
-        Ok(self.0.sync(timeout)?)
+    pub fn sync(&self, timeout: TimeSpan) -> Result<()> {
+        Ok(self.0.sync(timeout.0)?)
     }
 
     /// An object, its value and its conflicts.
@@ -188,8 +187,8 @@ impl Space {
 
     /// Gets an object ahead of all other content, and waits until it is present with all that was saved before the call.
     /// One of a skipped type is pinned. If no node can be reached, a present object comes as it is held, with `unchecked` set.
-    pub fn fetch(&self, id: &str, timeout: Duration) -> Result<ObjectView> {
-        Ok(self.0.fetch(id.parse()?, timeout)?.into())
+    pub fn fetch(&self, id: &str, timeout: TimeSpan) -> Result<ObjectView> {
+        Ok(self.0.fetch(id.parse()?, timeout.0)?.into())
     }
 
     /// The changes that wait to be saved, in the order of writing.
@@ -234,9 +233,9 @@ impl Space {
     }
 
     /// The events after `cursor`, waiting for one if need be.
-    pub fn events(&self, cursor: &str, timeout: Duration) -> Result<EventPage> {
+    pub fn events(&self, cursor: &str, timeout: TimeSpan) -> Result<EventPage> {
         let cursor = cursor.parse()?;
-        Ok(EventPage::new(cursor, self.0.events(cursor, timeout)?))
+        Ok(EventPage::new(cursor, self.0.events(cursor, timeout.0)?))
     }
 }
 

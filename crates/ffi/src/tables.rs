@@ -6,7 +6,7 @@ use instep_device::Error;
 use instep_sql::{Rows, Sql, Table};
 use serde_json::Value;
 
-use crate::{Space, error::Result};
+use crate::{Space, TimeSpan, error::Result};
 
 /// How long a query waits for another result, unless it is told.
 const DEFAULT_WAIT: Duration = Duration::from_secs(10);
@@ -46,12 +46,12 @@ impl Space {
         sql: &str,
         params: &str,
         after: Option<String>,
-        timeout: Option<Duration>,
+        timeout: Option<TimeSpan>,
     ) -> Result<QueryResult> {
         let params: Vec<Value> = serde_json::from_str(params)
             .map_err(|error| Error::Invalid(format!("params must be a JSON array: {error}")))?;
         let Rows { columns, rows, complete, next } = match after {
-            Some(after) => self.0.query_after(sql, &params, &after, timeout.unwrap_or(DEFAULT_WAIT))?,
+            Some(after) => self.0.query_after(sql, &params, &after, timeout.map_or(DEFAULT_WAIT, |it| it.0))?,
             None => self.0.query(sql, &params)?,
         };
         Ok(QueryResult { columns, rows: Value::from(rows).to_string(), complete, next })
