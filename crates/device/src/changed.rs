@@ -6,7 +6,7 @@ use std::{
 };
 
 use instep_model::{SpaceId, TreeId, TypeName};
-use instep_replica::Passed;
+use instep_replica::{Passed, Replica};
 
 use crate::{Changed, ChangedCursor, Device, Error, Result, Space, State, space::check_limit};
 
@@ -95,7 +95,11 @@ impl Device {
         while page.objects.len() < query.limit && !has_enough(value_bytes) {
             let (before, limit) = (page.next.clone(), step.min(query.limit - page.objects.len()));
             match self.driver.read(|replica| replica.changed_in_all_spaces(&mut page.next, query.ty.as_ref(), limit))? {
-                _ if page.next == before => return Ok(()),
+                _ if page.next == before => {
+                    if !self.tell_of_expiries()? {
+                        return Ok(());
+                    }
+                }
                 Passed::Leaving(space) => {
                     page.objects.retain(|(object, _)| object.space != space);
                     places = page.objects.iter().map(|(object, _)| object.id).zip(0..).collect();
@@ -117,6 +121,15 @@ impl Device {
         }
         page.more = true;
         Ok(())
+    }
+
+    /// Adds to the log some of the expired objects that it lacks, and says whether it lacked any.
+    fn tell_of_expiries(&self) -> Result<bool> {
+        let Some(space) = self.driver.read(Replica::space_with_untold_expiries)? else { return Ok(false) };
+        match self.driver.update(|core, now| Ok(core.replica.tell_of_expiries(space, now)?)) {
+            Ok(()) | Err(Error::NotJoined(_)) => Ok(true),
+            Err(error) => Err(error),
+        }
     }
 
     /// The object may have moved on since it was passed, so the rest of what is said of it is renewed with its value.

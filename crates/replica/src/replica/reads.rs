@@ -10,6 +10,7 @@ use crate::{
     ChangeInfo, Changed, ChangedCursor, Entry, Filter, Object, Page, Passed, PayloadReader, Refused, Result, Snapshot,
     Status, Unsaved,
     core::Core,
+    meta::Table,
     outbox::Local,
     read::{Changes, NO_CONTENT, Reader},
     trees::Log,
@@ -183,6 +184,12 @@ impl Replica {
     /// Whether objects have expired that [`Replica::changed`] does not have yet. They are added in the background.
     pub fn has_untold_expiries(&self, space: SpaceId) -> Result<bool> {
         Ok(self.local(space)?.trees().has_untold_expiries())
+    }
+
+    /// A space that has such objects. It looks only at those that have a record of an expiry.
+    pub fn space_with_untold_expiries(&self) -> Result<Option<SpaceId>> {
+        let spaces = Table::Expired.spaces(&self.core.store)?;
+        Ok(spaces.into_iter().find(|space| self.has_untold_expiries(*space).unwrap_or(false)))
     }
 
     /// Adds some of those at once.
