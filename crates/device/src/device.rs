@@ -15,7 +15,7 @@ use instep_replica::{Config, Now, Pace, Replica};
 use crate::{
     Event, Result, Space, Verified,
     derived::Derivations,
-    driver::{ClusterFile, Driver, Stop},
+    driver::{ClusterFile, Driver, Handle, Stop},
     folder,
 };
 
@@ -56,7 +56,7 @@ pub struct Options {
 /// It belongs to the process that opened it. In a fork, calls fail with [`Error::Forked`](crate::Error::Forked).
 #[derive(Clone)]
 pub struct Device {
-    pub(crate) driver: Arc<Driver>,
+    pub(crate) driver: Handle,
     id: DeviceId,
     admin: DeviceId,
     /// Until the whole folder has been synced.
@@ -113,7 +113,7 @@ impl Device {
             derivations.keep_only(&replica.spaces())?;
             derivations.drop_erased(derivations.last_erasures(&replica))?;
         }
-        let driver = Arc::new(Driver::start(replica, endpoint, cluster_file, waiting, derivations, options)?);
+        let driver = Handle::new(Driver::start(replica, endpoint, cluster_file, waiting, derivations, options)?);
         driver.derivations.belong_to(&driver);
         Ok(Self { driver, id, admin, unsynced })
     }

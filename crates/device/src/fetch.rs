@@ -13,7 +13,7 @@ use instep_replica::{Barrier, Entry, Now, Passage};
 
 use crate::{
     Error, Object, Result, Space, State,
-    driver::{Core, Driver, Topic, Wait},
+    driver::{Core, Handle, Topic, Wait},
 };
 
 /// An object that has changed again during a call is mostly soon present. It is waited for until the call has lasted this long.
@@ -30,7 +30,7 @@ enum Look<T> {
 #[doc(hidden)]
 #[derive(Clone)]
 pub struct Inquiry {
-    driver: Arc<Driver>,
+    driver: Handle,
     space: SpaceId,
     object: TreeId,
     /// `None` if the folder is open for reading only.
@@ -45,7 +45,7 @@ impl Inquiry {
     /// No object has this id. It passes its barrier once the whole index has.
     pub const EVERY_OBJECT: TreeId = TreeId([0; 32]);
 
-    pub(crate) fn begin(driver: Arc<Driver>, space: SpaceId, object: TreeId, timeout: Duration) -> Result<Self> {
+    pub(crate) fn begin(driver: Handle, space: SpaceId, object: TreeId, timeout: Duration) -> Result<Self> {
         let began = Instant::now();
         let named = Some(object).filter(|object| *object != Self::EVERY_OBJECT);
         let barrier = match driver.update(|core, now| Ok(core.replica.ask_barrier(space, named, now)?)) {

@@ -17,7 +17,7 @@ use instep_replica::Replica;
 use super::Derivations;
 use crate::{
     Error, Result, Space,
-    driver::{Driver, locked},
+    driver::{Driver, Handle, locked},
 };
 
 const STAMP: &str = "last-erasure";
@@ -37,8 +37,8 @@ pub(super) struct Wiper {
 }
 
 impl Derivations {
-    pub fn belong_to(&self, driver: &Arc<Driver>) {
-        self.wiper.driver.get_or_init(|| Arc::downgrade(driver));
+    pub fn belong_to(&self, driver: &Handle) {
+        self.wiper.driver.get_or_init(|| driver.downgrade());
     }
 
     /// Has what is derived from a space wiped soon.
@@ -65,7 +65,7 @@ impl Derivations {
     fn wipe_all_due(&self) {
         for space in std::iter::from_fn(|| self.take_due()).flatten() {
             let began = Instant::now();
-            let Some(driver) = self.wiper.driver.wait().upgrade() else { return };
+            let Some(driver) = Handle::for_background(self.wiper.driver.wait()) else { return };
             match self.wipe(&Space::new(driver, space)) {
                 Ok(()) | Err(Error::Closed | Error::NotJoined(_)) => {}
                 Err(error) => {

@@ -8,6 +8,7 @@ mod cluster_file;
 mod commits;
 mod core;
 mod fair_lock;
+mod handle;
 mod jobs;
 mod links;
 mod turns;
@@ -45,6 +46,7 @@ pub(crate) use self::{
     commits::Effect,
     core::Core,
     fair_lock::locked,
+    handle::Handle,
     waiters::{Topic, Wait, Waiters},
 };
 use crate::{
@@ -80,7 +82,7 @@ pub(crate) enum Stop {
     Panicked,
 }
 
-/// The handle that an app's `Device` and `Space`s share. Dropping it stops the thread.
+/// What an app's `Device` and `Space`s share, through [`Handle`]s.
 pub(crate) struct Driver {
     shared: Arc<Shared>,
     thread: Mutex<Option<JoinHandle<Result<()>>>>,
@@ -383,17 +385,6 @@ impl Driver {
         }
         let mut thread = locked(&self.thread);
         thread.take().map_or(Ok(()), |thread| thread.join().unwrap_or_else(|_| Err(panicked())))
-    }
-}
-
-impl Drop for Driver {
-    fn drop(&mut self) {
-        if self.ensure_unforked().is_err() {
-            // The thread is not in this process. Its share of the memory keeps the folder's lock from being released.
-            mem::forget(self.thread.get_mut().unwrap_or_else(PoisonError::into_inner).take());
-        } else if let Err(error) = self.stop(Stop::Cleanly) {
-            tracing::warn!(%error, "the device did not close cleanly");
-        }
     }
 }
 

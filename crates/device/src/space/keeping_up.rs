@@ -48,6 +48,7 @@ impl Space {
 
     /// Says whether the device is to be closed after its next [`Space::sync`]. If so, it receives nothing in this space
     /// past the end of a sync, but for a further one. So it is closed on whole batches, however late that comes.
+    /// Meanwhile a [`Space::fetch`] is answered as if no node could be reached.
     pub fn end_on_sync(&self, is_closing: bool) -> Result<()> {
         self.driver.update(|core, now| Ok(core.replica.end_on_sync(self.id, is_closing, now)?))
     }

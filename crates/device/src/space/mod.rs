@@ -4,14 +4,14 @@ mod keeping_up;
 mod reading;
 mod writing;
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, time::Duration};
 
 use instep_model::{Selection, SpaceId, TreeId, TypeName};
 use instep_replica::Replica;
 
 use crate::{
     Error, Inquiry, Object, Page, Result,
-    driver::{Driver, Effect, Topic},
+    driver::{Effect, Handle, Topic},
 };
 
 /// The most objects listed under one hold of the lock.
@@ -29,7 +29,7 @@ pub fn types(names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Selecti
 /// A space that a device has joined. Cheap to clone.
 #[derive(Clone)]
 pub struct Space {
-    pub(crate) driver: Arc<Driver>,
+    pub(crate) driver: Handle,
     id: SpaceId,
 }
 
@@ -41,7 +41,7 @@ impl fmt::Debug for Space {
 
 /// # Choosing what to keep
 impl Space {
-    pub(crate) fn new(driver: Arc<Driver>, id: SpaceId) -> Self {
+    pub(crate) fn new(driver: Handle, id: SpaceId) -> Self {
         Self { driver, id }
     }
 

@@ -1,12 +1,13 @@
 //! Closing, crashing, and being called from awkward places.
 
 use std::{
-    sync::{Arc, RwLock, mpsc},
+    fs,
+    sync::{Arc, OnceLock, RwLock, mpsc},
     thread,
     time::Duration,
 };
 
-use instep_device::{Device, Dialer, Dialing, Error, Event, Options, Write, verify};
+use instep_device::{Derived, Device, Dialer, Dialing, Error, Event, Options, Space, Write, verify};
 
 use crate::site::*;
 
@@ -180,4 +181,46 @@ fn closing_tells_of_a_callbacks_panic_that_comes_after_it_began() {
         drop(let_go);
         assert!(closing.join().unwrap().is_err());
     });
+}
+
+/// Stands for tables whose wipe takes until they are closed.
+struct SlowWipe {
+    began: mpsc::Sender<()>,
+    closed: OnceLock<()>,
+}
+
+impl Derived for SlowWipe {
+    fn close(&self) {
+        self.closed.get_or_init(|| ());
+    }
+
+    fn rest(&self) -> bool {
+        true
+    }
+
+    fn wipe(&self, _: &Space) -> Result<(), Error> {
+        self.began.send(()).ok();
+        self.closed.wait();
+        Err(Error::Closed)
+    }
+}
+
+#[test]
+fn dropping_the_last_handle_unlocks_the_folder_during_a_wipe() {
+    let site = Site::start();
+    let (device, space) = site.open("tablet", only(["note"]));
+    let note = space.create("note", numbered(1)).unwrap();
+    space.sync(WAIT).unwrap();
+    let (began, has_begun) = mpsc::channel();
+    let open = |folder| {
+        fs::create_dir_all(folder).unwrap();
+        SlowWipe { began, closed: OnceLock::new() }
+    };
+    space.derived(open).unwrap();
+    site.cluster.erase(site.space, &[note.id]);
+    has_begun.recv_timeout(WAIT).unwrap();
+
+    drop((device, space));
+    let (_, space) = site.open_with("tablet", only(["note"]), offline());
+    assert!(matches!(space.get(note.id), Err(Error::Erased(_))));
 }

@@ -9,13 +9,13 @@ use instep_replica::{Config, Now, Replica};
 
 use crate::{
     Content, Error, Options, Result, Space,
-    driver::{Driver, Stop},
+    driver::{Driver, Handle, Stop},
     types,
 };
 
 const SPACE: SpaceId = SpaceId([7; 32]);
 
-fn open(disk: &SimDisk) -> (Arc<Driver>, Space) {
+fn open(disk: &SimDisk) -> (Handle, Space) {
     let key = |number| SecretKey::from_seed([number; 32]);
     let node =
         |index| NodeInfo { index, id: key(index as u8).id(), address: format!("n{index}:1"), zone: String::new() };
@@ -24,7 +24,7 @@ fn open(disk: &SimDisk) -> (Arc<Driver>, Space) {
     let options = Options { offline: true, ..Options::default() };
     let derivations = Arc::new(crate::derived::Derivations::new("unused".as_ref()).unwrap());
     let cluster_file = crate::driver::ClusterFile::new(Default::default(), replica.map().clone());
-    let driver = Arc::new(
+    let driver = Handle::new(
         Driver::start(replica, Endpoint::new(&key(8)), cluster_file, Arc::default(), derivations, options).unwrap(),
     );
     (driver.clone(), Space::new(driver, SPACE))
