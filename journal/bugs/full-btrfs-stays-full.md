@@ -18,3 +18,6 @@ So the other owners play no part, and it is a race. Whether btrfs gives freed ro
 and has [a reserve that its own other writes cannot take](full-disks-free-nothing.md). That was not enough: 3 of 25 runs still never recovered.
 In the two that were watched, the node's own writes took all freed room within 2 s, the second reserve included, and it refused about ten writes a second throughout. The store grew and shrank by 6 to 9 MiB, as a flush of the index would that fails and is tried again.
 Data filled the disk, not btrfs's metadata. Holding the index's jobs back while a pack waits for room is the next thing to try.
+
+Since [a failure of the index alone gives up that reserve](move-off-a-twice-filled-disk-frees-nothing.md), the case has passed 24 times of 24, in 10 to 43 s. At the earlier rate that happens by chance once in twenty,
+and the runs that were watched had another symptom. So it stays open.
