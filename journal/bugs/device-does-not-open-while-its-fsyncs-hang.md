@@ -25,3 +25,6 @@ A file's fsync counts as failed, which the store can bear anyway. The device the
 **Cost.** Each fsync of an opening takes a thread.
 
 **Tests.** `device_disk/a_device_that_is_restarted_while_its_fsyncs_hang_offers_nothing`, and `nothing_is_removed_or_called_durable_before…` in `crates/disk`. They replace a test that asked the replica to open with no fsync at all.
+
+**Left.** `instep get` on a stopped device prints its answer after those 5 s, and exits only once the disk answers. Closing waits for the opening's fsyncs, and a process cannot end while one of its threads is stuck in one.
+Opening the folder for reading alone would make none. That is not built, since it would show writes that a killed process had never fsynced, on sound disks too.
