@@ -19,11 +19,11 @@ use crate::{
 
 const DOUBTS_PER_MESSAGE: usize = 4096;
 
-/// The part of the log from before the node last had to prove itself.
+/// The part of the log from before the node started, or last missed stages of the map.
 #[derive(Default)]
 pub(super) struct Doubted {
     pub end: Offset,
-    /// Whether that was for missing stages of the map.
+    /// Whether it was the latter.
     pub has_slept: bool,
     /// Whether a peer has met a boot that this disk lacks. No claim goes until the owners have met a later boot of its maker.
     pub is_of_an_earlier_disk: bool,
@@ -63,6 +63,11 @@ impl Doubt {
 }
 
 impl Replication {
+    /// Notes that the node has missed stages of the map, so that the claims of all its unsaved records may have been forgotten.
+    pub fn note_sleep(&mut self, log: &Log) {
+        self.doubted = Doubted { end: log.end(), has_slept: true, is_of_an_earlier_disk: false };
+    }
+
     /// Names those records on a stream that has just begun.
     pub(super) fn tell_doubts(&self, log: &Log, ledger: &Ledger, ready: &mut Ready, conn: ConnId) {
         // A follower that lacks a record may only be behind, so that takes a sign that its claim can have gone.

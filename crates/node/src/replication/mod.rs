@@ -59,13 +59,12 @@ impl Replication {
             groups: Groups::new(config.pledge_after, now),
             rounds: Rounds::new(config.stream_after, now),
             claims: Claims::new(ledger),
-            doubted: Doubted::default(),
+            doubted: Doubted { end: log.end(), ..Doubted::default() },
             losses: LossWatch::default(),
             suspects_loss: false,
             doubts_payloads: false,
         };
         replication.await_again(log, ledger, now);
-        replication.doubted.has_slept = false;
         replication
     }
 
@@ -83,7 +82,6 @@ impl Replication {
 
     /// Forgets all that the node has proved about its log, as a start does. No link may be open, and no session.
     pub fn await_again(&mut self, log: &Log, ledger: &Ledger, now: Now) {
-        self.doubted = Doubted { end: log.end(), has_slept: true, is_of_an_earlier_disk: false };
         self.groups.await_again(ledger);
         self.restart(log, ledger, now);
     }

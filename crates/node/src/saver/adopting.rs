@@ -114,6 +114,8 @@ impl Saver {
         self.map_change.enter_stage(&self.ledger, &mut self.ready, &self.replication, &earlier_maps);
         if in_step {
             self.payloads.carry_findings_over(&mut self.ledger, &before);
+        } else {
+            self.replication.note_sleep(&self.log);
         }
         // What a party knows of a space that has come as a copy does not outlast the stage.
         let in_step = in_step && !(is_party && self.replication.groups().has_late_spaces());

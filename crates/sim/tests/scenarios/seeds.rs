@@ -75,7 +75,7 @@ fn the_first_seeds_that_mix_all_features_keep_every_promise() {
 /// worth as much as any other seeds. A fault that a seed finds needs a scenario.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
-    for seed in [3779, 30_209, 45_614, 61_397, 74_078, 77_749, 95_999] {
+    for seed in [1077, 3779, 30_209, 45_614, 61_397, 74_078, 77_749, 95_999] {
         run_seed(seed, false);
     }
     run_log_seed(36_978, false);
