@@ -82,3 +82,11 @@ A script that waits between the steps gave the same error, and only with such a 
 ## An import that fetched the photo that it was to miss
 
 With the same stops, `puts::a_pending_object_takes_no_import…` saw an import succeed. [The product was wrong](bugs/thrifty-import-fetches-photos.md), and the test now has that outage in every run.
+
+## A limit as long as a heartbeat
+
+`fleet::devices_are_listed_with_their_labels…` wanted a running tablet to be absent from `--not-seen 1s` at one instant. A tablet is heard once a second, so a late heartbeat failed it.
+It now waits until the tablet has been connected for over a second, and then for a listing without it. That still fails if heartbeats do not count.
+
+Two more tests failed with stops of up to 4 s, and are unchanged: `a_members_long_offer_passes_strangers…` in `crates/server`, and `lanes::a_photo_goes_up_once…` in `crates/device`.
+Each has its nodes in its own process, and a freeze of all that for about 4 s makes links fall silent. Load alone has failed neither.

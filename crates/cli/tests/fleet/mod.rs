@@ -75,8 +75,11 @@ fn devices_are_listed_with_their_labels_and_last_times_also_after_all_nodes_rest
         shell.json(&format!("cluster devices c{options}")).as_array().unwrap().iter().find(|it| it["id"] == id).cloned()
     };
     wait_for("the running tablet to be in step", || find("", &ben)?["last_in_step_ms"].as_u64());
+    std::thread::sleep(std::time::Duration::from_secs(1));
     wait_for("the other to count as silent", || find(" --not-seen 1s", &ada));
-    assert_eq!([find(" --not-seen 1s", &ben), find(" --not-seen 7d", &ada), find("", &gone)], [None, None, None]);
+    // Its heartbeats are a second apart too, so one that is late makes it silent for a moment.
+    wait_for("the running one to be heard again", || find(" --not-seen 1s", &ben).is_none().then_some(()));
+    assert_eq!([find(" --not-seen 7d", &ada), find("", &gone)], [None, None]);
     assert_eq!(find(" --not-seen 7d", &spare).unwrap()["last_seen_ms"], json!(null));
     assert_eq!(find("", &ben).unwrap()["types"], "all");
     drop(running);
