@@ -8,6 +8,8 @@
 
 **Fix.** The notes count only in the restore epoch in which they were made, and a run that spans two epochs signs nothing. The epoch has a file of its own, so that 0.9.0 can still read the notes.
 
+The first version let a run go on if no node answered after its question. A model testing the fix left one waiting across a rebuild, whose nodes have other keys, and it deleted the object. Such a run now fails, and the epoch is checked again before each seal and cutoff.
+
 | not chosen | why |
 |---|---|
 | `cluster open` dropping the notes of the spaces that it opens | it can be run from another folder than the timer's |
@@ -16,4 +18,4 @@
 **Cost.** After any `cluster open` that opens a space, no space expires anything for a quarter of `keep`. A period from before the rule that still has objects waits for all of `keep`. Under `--even-if-edited` only the second applies.
 An edit whose holders stay away for longer is dropped, like any that is made offline.
 
-**Test.** The case in `stale_notes`.
+**Tests.** The cases in `stale_notes` and `late_answers`.

@@ -86,7 +86,13 @@ pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
         visits.extend((!space.deleted).then(|| Visit::new(space, watches)));
     }
 
-    let signer = Signer { client: &client, clock, journal: &journal, folder: JournalFolder::At(folder.0.clone()) };
+    let signer = Signer {
+        client: &client,
+        clock,
+        era: map.era(),
+        journal: &journal,
+        folder: JournalFolder::At(folder.0.clone()),
+    };
     let look = async |visit: &mut Visit| visit.failure = visit.look(&signer).await.err();
     stream::iter(&mut visits).for_each_concurrent(SPACES_AT_ONCE, look).await;
     let expiring = lines(&visits, "would expire");
@@ -95,11 +101,8 @@ pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
         ensure!(is_answered_yes()?, bad_input("nothing has expired: answer y, or give --yes"));
     }
     let latest = Survey::take(&client, Depth::Nodes).await;
-    let is_same_era = latest.in_force().is_none_or(|it| it.era() <= map.era());
-    ensure!(
-        is_same_era,
-        "nothing has expired, since the cluster has been restored or opened meanwhile; run this again"
-    );
+    // The nodes of a rebuilt cluster have other keys, and so do not answer.
+    signer.ensure_same_era(latest.in_force().context("nothing has expired: no node answers any more")?)?;
     // A restore may have lost the edit that lengthened a type's retention.
     let closure = latest.closure();
     for visit in visits.iter_mut().filter(|visit| !visit.findings.is_empty()) {
@@ -110,6 +113,7 @@ pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
     let sign = async |visit: &mut Visit| visit.failure = visit.sign(&signer).await.err();
     stream::iter(visits.iter_mut().filter(|it| it.failure.is_none())).for_each_concurrent(SPACES_AT_ONCE, sign).await;
 
+    signer.ensure_same_era(&client.map())?;
     notes.extend(visits.iter().filter(|it| !it.watches.is_empty()).map(|it| (it.space.id, it.watches.clone())));
     notes::write(&path, &notes)?;
     Journal::prune(&folder.0)?;

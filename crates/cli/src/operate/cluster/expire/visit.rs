@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use instep_backup::{Entry, Intent, Journal};
-use instep_model::{ChangeId, Digest, Extension, Retention, SpaceId, TypeName};
+use instep_model::{ChangeId, ClusterMap, Digest, Extension, Retention, SpaceId, TypeName};
 use instep_net::{Client, ClientError, Periods};
 use instep_node::{AdminReply, AdminRequest};
 use instep_rules::{Expiry, PeriodWatch};
@@ -119,11 +119,18 @@ impl Visit {
 pub struct Signer<'a> {
     pub client: &'a Client,
     pub clock: ClusterClock,
+    /// The restore epoch in which the run began. What it has seen counts in no other.
+    pub era: u64,
     pub journal: &'a Journal,
     pub folder: JournalFolder,
 }
 
 impl Signer<'_> {
+    pub fn ensure_same_era(&self, map: &ClusterMap) -> Result<()> {
+        ensure!(map.era() <= self.era, "the cluster has been restored or opened meanwhile; run this again");
+        Ok(())
+    }
+
     /// Signs and journals what is due in one type. The `finding` then says what was done.
     async fn see_to(
         &self,
@@ -155,6 +162,7 @@ impl Signer<'_> {
         finding: &mut Finding,
         roll_call: &RollCall,
     ) -> Result<Option<ChangeId>> {
+        self.ensure_same_era(&self.client.map())?;
         let now_ms = finding.retention.next_time_ms(self.clock.now_ms());
         // With the very next time, owners can tell if another edit has ended the seal meanwhile.
         let end_seal = |cutoff_ms| Extension::Expire { ty: ty.clone(), now_ms: now_ms.saturating_add(1), cutoff_ms };
@@ -193,6 +201,7 @@ impl Signer<'_> {
             false => finding.expiry.edit(ty, &finding.retention, now_ms),
         };
         let Some(edit) = edit else { return Ok(None) };
+        self.ensure_same_era(&self.client.map())?;
         Ok(Some(self.client.extend(space, &edit).await?))
     }
 
