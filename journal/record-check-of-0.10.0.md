@@ -42,3 +42,14 @@ The second row was run by a model that had written none of the code. With a load
 Saves took at most 0.39 s while a zone died, and 0.32 s beside a wiped owner. So the 4.2 s of the large run did not show on one machine.
 
 Not checked by those: B6 to B8, B10; S10, S11, S13, S17, S19; D5, D18, D21 to D30, D34, D36, D37, D42, D43; W6, W14, W15, W18; Q4, Q6, Q9, Q10; R1, R3, R5, R6, R10, R12 to R14; all of I and U; M, but as faults; most of F, E, K and O. Limits on memory were tried only at a node's start, and mostly did not bite.
+
+## At 50032ee7
+
+A new model ran 25 plays, with 880,369 requests, 3,760 faults and 33 disasters, and found no bug of the product. It added absences of 125 to 230 s, all relays failing together, failing reads, writes and renames, and rolling upgrades beside 0.9.0.
+With half the devices on 0.9.0, three rules were broken, only on those devices, by bugs that 0.10.0 has fixed there.
+
+Two flags were the checker's, and their rules were narrowed, each with a new falsification. The narrowing was read by somebody else.
+- A folder that is put back lists a refusal that a later retry had ended. It cannot know of that before its next `sync`, and drops it within 6 s of one.
+- A live query slept through an on-demand order, which had a row for 70 ms.
+
+CI now runs the checker and its 50 falsifications on three of these records. A live play could fail by chance, since no seed fixes its timing.

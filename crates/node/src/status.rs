@@ -381,8 +381,7 @@ pub enum AdminRequest {
     /// Answered by [`AdminReply::DeletionAges`].
     DeletionAges(SpaceId),
     /// Says that the nodes with these keys have not been replaced, although the cluster file may lack them. Answered by
-    /// [`AdminReply::Status`].
-    /// Answered by [`AdminReply::KeptOut`].
+    /// [`AdminReply::KeptOut`].
     NotReplaced(Vec<DeviceId>),
 }
 
