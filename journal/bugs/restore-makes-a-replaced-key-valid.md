@@ -24,7 +24,9 @@ Barring every leaver while spaces are closed would stop a removal in which the l
 A tester then added one node and removed another, which the file cannot tell from a replacement. The removed one never recovered. So `cluster open` tells the nodes which keys its folder does not have as replaced.
 
 The next tester ran `cluster open` from a second folder, which has no marks, and so vouched for the replaced key, even when it refused to open. Our first mend had such a folder infer the replacement from its own cluster file. That failed for a folder from before the replacement, and after any command that overwrites the file.
-Now a folder vouches only for what it has done itself, and the nodes answer with the keys that they still keep out. Those get an empty mark, so `open` refuses. 0.9.0's manual has the operator delete a mark to vouch for a key, so a missing mark counts as that where `node-N.toml` is there. The cases are in `pardoned_keys` and `stale_folders`.
+Now a folder vouches only for what it has done itself, and the nodes answer with the keys that they still keep out. Those get an empty mark, so `open` refuses. 0.9.0's manual has the operator delete a mark to vouch for a key, so a missing mark counts as that where `node-N.toml` is there.
+We took the folder's own inference out with that, to have one mechanism. That was wrong: the nodes may have an older file than the folder, or restart on one that `remove-node` has overwritten. Either may be the only one that knows, so both are asked. The cases are in `pardoned_keys`, `stale_folders` and `unaware_nodes`.
+A folder still vouches wrongly if its own draft for that node has lost to another change, and another folder has then replaced the node. That is from reading only.
 
 **Cost.** Whoever replaces the node once more has to stop it first, and may need `--accept-loss`. Two nodes that are restored beside a draft which replaces the third wait for `cluster open`.
 

@@ -223,6 +223,15 @@ impl ClusterMap {
         self.version > earlier.version && self.fork == earlier.fork && self.is_signed_by(&earlier.admin)
     }
 
+    /// The nodes of an `earlier` map that this one may have replaced. A successor has a higher number, and is new.
+    pub fn may_have_replaced<'a>(&self, earlier: &'a Self) -> Vec<&'a NodeInfo> {
+        let is_replaced = |old: &&NodeInfo| {
+            let may_succeed = |new: &NodeInfo| new.index > old.index && earlier.node(new.index).is_none();
+            self.node_with_id(&old.id).is_none() && self.nodes.iter().any(may_succeed)
+        };
+        if self.updates(earlier) { earlier.nodes.iter().filter(is_replaced).collect() } else { Vec::new() }
+    }
+
     /// The same map, for a cluster file that is written while another may be `in_force`.
     pub fn for_file(&self, in_force: Option<&Self>) -> Self {
         let earlier = in_force.filter(|map| map.version < self.version).map(Self::hash);

@@ -17,15 +17,11 @@ impl RetiredKeys {
     /// Those of a node that starts with this cluster `file`.
     pub fn at_start(ledger: &Ledger, file: &ClusterMap) -> Self {
         let (losses, map) = (&ledger.losses, ledger.layout.target());
-        if !losses.is_from_a_backup() && losses.closure().nodes().is_empty() || !file.updates(map) {
+        if !losses.is_from_a_backup() && losses.closure().nodes().is_empty() {
             return Self::default();
         }
-        // A successor has a higher number, and is new to this folder.
-        let is_replaced = |old: &&NodeInfo| {
-            let may_succeed = |new: &NodeInfo| new.index > old.index && map.node(new.index).is_none();
-            old.id != ledger.id && file.node_with_id(&old.id).is_none() && file.nodes.iter().any(may_succeed)
-        };
-        let replaced = Vec::from_iter(map.nodes.iter().filter(is_replaced));
+        let mut replaced = file.may_have_replaced(map);
+        replaced.retain(|old| old.id != ledger.id);
         for node in &replaced {
             tracing::warn!(
                 peer = node.index,

@@ -21,7 +21,7 @@ use super::drafting::Draft;
 use super::leavers;
 use super::proposing::{VoteWatch, pause_after, propose, take_turn};
 use super::request::Reshape;
-use super::retirement::{Retirement, unused_in_cluster};
+use super::retirement::{Retirement, mark_those_taken_out_elsewhere, unused_in_cluster};
 use super::safeguards::{ensure_fit, ensure_saving_goes_on, ensure_spare, once_sized, survey_if_spare};
 use super::watching::watch;
 use crate::exit::failure;
@@ -82,6 +82,7 @@ impl Command<'_> {
     /// choose. Returns the first survey, which has the nodes that leave, and that map.
     async fn get_chosen(&mut self) -> Result<(Survey, ClusterMap)> {
         let mut first = Survey::take(self.client, Depth::Nodes).await;
+        mark_those_taken_out_elsewhere(self.folder, &first)?;
         // Once the map is chosen there is nothing to refuse. The nodes wait for those that leave, if they need them.
         let is_chosen = first.newest().is_some_and(|newest| self.reshape.is_done_in(newest));
         if !self.accept_loss && !is_chosen {

@@ -11,6 +11,7 @@ use instep_model::{ClusterMap, NodeIndex, NodeInfo};
 use instep_net::{Client, ClusterFolder, read_cluster, write_cluster};
 use instep_node::{AdminReply, AdminRequest};
 
+use super::unfinished::remove;
 use crate::operate::node::last_cluster_file;
 use crate::operate::survey::{Survey, ask_each};
 
@@ -45,12 +46,10 @@ impl Retirement {
         }
     }
 
-    /// Takes the mark back from a node that stays after all.
+    /// Takes the mark back from a node that stays after all, and its last map, which would vouch for it.
     pub fn clear(folder: &ClusterFolder, index: NodeIndex) -> Result<()> {
-        match fs::remove_file(Self::mark(folder, index)) {
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
-            _ => Ok(()),
-        }
+        remove(&last_map_with(folder, index))?;
+        remove(&Self::mark(folder, index))
     }
 
     pub fn note(self, folder: &ClusterFolder, index: NodeIndex) -> Result<()> {
@@ -71,25 +70,45 @@ impl Retirement {
     }
 }
 
-/// Restored nodes send nothing to one that may have been replaced, so that cannot recover. This vouches for those that the
-/// folder knows better, and marks the others, which another copy of the folder has taken out.
-pub async fn settle_doubts(folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<()> {
-    let Some(map) = survey.in_force() else { return Ok(()) };
-    let last_map = |node: &NodeInfo| last_cluster_file(&folder.node_key(node.index));
-    let is_kept = |node: &&NodeInfo| match Retirement::of(folder, node.index) {
+fn last_map_with(folder: &ClusterFolder, index: NodeIndex) -> PathBuf {
+    last_cluster_file(&folder.node_key(index))
+}
+
+/// Whether the folder knows that a node has not been replaced.
+fn vouches_for(folder: &ClusterFolder, index: NodeIndex) -> bool {
+    match Retirement::of(folder, index) {
         Some(how) => how == Retirement::Removed,
         // Its replacement is only a draft, or the operator has deleted its mark.
-        None => last_map(node).exists(),
-    };
-    let kept = AdminRequest::NotReplaced(map.nodes.iter().filter(is_kept).map(|node| node.id).collect());
-    for (_, reply) in ask_each(client, survey.answering(), &kept).await {
+        None => last_map_with(folder, index).exists(),
+    }
+}
+
+/// Marks a node of the `map` that another copy of the folder may have replaced, unless this one knows how it has left.
+fn doubt(folder: &ClusterFolder, map: &ClusterMap, index: NodeIndex) -> Result<()> {
+    if Retirement::of(folder, index).is_none() && !vouches_for(folder, index) {
+        Retirement::Unstated.note(folder, index)?;
+        write_cluster(&last_map_with(folder, index), map)?;
+    }
+    Ok(())
+}
+
+/// Marks the nodes that a restore has brought back, and that the cluster file shows as replaced. Call it before that is written.
+pub fn mark_those_taken_out_elsewhere(folder: &ClusterFolder, survey: &Survey) -> Result<()> {
+    let is_recovering = |node: &NodeInfo| survey.answer(node.index).is_some_and(|answer| answer.status.has_loss);
+    let is_restored = !survey.closure().is_empty() || survey.answering().any(is_recovering);
+    let Some(map) = survey.in_force().filter(|_| is_restored) else { return Ok(()) };
+    read_cluster(&folder.cluster_file())?.may_have_replaced(map).iter().try_for_each(|it| doubt(folder, map, it.index))
+}
+
+/// Restored nodes send nothing to one that their own cluster files show as replaced, so that cannot recover. This vouches
+/// for those that the folder knows better, and marks the others.
+pub async fn settle_doubts(folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<()> {
+    mark_those_taken_out_elsewhere(folder, survey)?;
+    let Some(map) = survey.in_force() else { return Ok(()) };
+    let kept = map.nodes.iter().filter(|node| vouches_for(folder, node.index)).map(|node| node.id).collect();
+    for (_, reply) in ask_each(client, survey.answering(), &AdminRequest::NotReplaced(kept)).await {
         let Ok(AdminReply::KeptOut(keys)) = reply else { continue };
-        for node in keys.iter().filter_map(|key| map.node_with_id(key)) {
-            if Retirement::of(folder, node.index).is_none() {
-                Retirement::Unstated.note(folder, node.index)?;
-                write_cluster(&last_map(node), map)?;
-            }
-        }
+        keys.iter().filter_map(|key| map.node_with_id(key)).try_for_each(|node| doubt(folder, map, node.index))?;
     }
     Ok(())
 }
