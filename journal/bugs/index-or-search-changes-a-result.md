@@ -16,6 +16,7 @@ A model testing the clients then found that `12.50` and a SIM's 20 digits were n
 
 **Patching `unicode61` was the mistake.** The next model missed 14 of 20 words in Thai, Khmer, Chinese and Japanese, since a run of letters without a mark stayed one word. It also missed "open" in "🟢open", as SQLite's tables are of Unicode 6.1 and take all later symbols for letters. And Khmer, Burmese and Tibetan still lost their vowels.
 So the wrapper is gone, and `words.rs` splits the text itself, by Rust's tables. Every mark belongs to the letter before it. In a script without spaces each letter is a word, so FTS5's phrases find any run. A dictionary would find whole words only, but takes megabytes, and splits a query otherwise than the text around it.
+A tester of that found "京都" in the list `["東京", "都市"]`, so a gap between two such letters is a word too. It also found words glued to a keycap or to "ℹ️", which Unicode counts as a letter.
 The manual's recipe for typed text was a search for a phrase, and did not say so. It now takes the words in any order.
 
 **Test.** `a_search_finds_typed_words…`, `a_search_finds_a_number_as_it_was_written`, `an_index_changes_no_result`, `a_search_ignores_the_accents_of_every_script…` and `a_search_finds_the_words_in_lists_and_objects…`, and the cases `an_index_turns_the_lists_in_a_report_into_text` and `search_misses_the_word_after_a_line_break_in_a_list`.

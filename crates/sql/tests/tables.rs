@@ -592,6 +592,9 @@ fn a_search_finds_typed_words_that_no_space_sets_apart_and_in_any_order() {
         ("[钢筋]和水泥", "钢筋"),
         ("東京駅で[レール]を交換", "レール"),
         ("🟢[open]", "open"),
+        ("1\u{fe0f}\u{20e3}[lift] 1½ 10²", "lift"),
+        ("ℹ\u{fe0f}[note]", "note"),
+        ("[大阪、都市]", "大阪、都市"),
         ("✅\u{fe0f}[done]", "done"),
         ("\u{2068}[Anna]\u{2069}", "anna"),
         ("[Replace] the \"rail\" [clip]", " clip  - \"repl "),
@@ -605,7 +608,7 @@ fn a_search_finds_typed_words_that_no_space_sets_apart_and_in_any_order() {
     for (title, typed) in titles {
         assert_eq!(found(typed), json!([[title]]), "{typed}");
     }
-    for typed in ["轨钢", "open done", "", " "] {
+    for typed in ["轨钢", "阪都", "11", "102", "open done", "", " "] {
         assert_eq!(found(typed), json!([]), "{typed}");
     }
 }

@@ -12,7 +12,7 @@ use rusqlite::{
     ffi::{self, Fts5Tokenizer, fts5_api, fts5_tokenizer},
 };
 
-use super::words::{plain_form, words_in};
+use super::words::words_in;
 
 pub(crate) const NAME: &CStr = c"unaccented";
 const REQUIRED: &str = "FTS5 sets all of these methods";
@@ -67,11 +67,10 @@ unsafe extern "C" fn tokenize(
     }
     // SAFETY: the text has `len` bytes. Only a query's can be other than UTF-8, and its offsets are not used.
     let text = String::from_utf8_lossy(unsafe { slice::from_raw_parts(text.cast(), len as usize) });
-    for (start, word) in words_in(&text) {
-        let plain = plain_form(word);
-        let [len, start, end] = [plain.len(), start, start + word.len()].map(|it| it as c_int);
+    for (place, word) in words_in(&text) {
+        let [len, start, end] = [word.len(), place.start, place.end].map(|it| it as c_int);
         // SAFETY: the context is FTS5's own, and it copies the word.
-        let code = unsafe { take.expect(REQUIRED)(context, 0, plain.as_ptr().cast(), len, start, end) };
+        let code = unsafe { take.expect(REQUIRED)(context, 0, word.as_ptr().cast(), len, start, end) };
         if code != ffi::SQLITE_OK {
             return code;
         }

@@ -1,6 +1,9 @@
 //! What a search takes for a word, and which differences of spelling it ignores.
 
-use std::{iter, ops::RangeInclusive};
+use std::{
+    iter,
+    ops::{Range, RangeInclusive},
+};
 
 use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
@@ -26,7 +29,7 @@ const ACCENTS: [RangeInclusive<char>; 10] = [
 const FILLERS: [char; 2] = ['\u{ad}', '\u{640}'];
 
 /// No spaces set words apart here. So each letter is a word, with its marks, and a search is for a run of those.
-const UNSPACED: [RangeInclusive<char>; 10] = [
+const UNSPACED: [RangeInclusive<char>; 16] = [
     // Thai, Lao, Burmese, Khmer, and the Tai scripts.
     '\u{e00}'..='\u{eff}',
     '\u{1000}'..='\u{109f}',
@@ -38,9 +41,18 @@ const UNSPACED: [RangeInclusive<char>; 10] = [
     '\u{f900}'..='\u{faff}',
     '\u{ff66}'..='\u{ff9f}',
     '\u{20000}'..='\u{3ffff}',
-    // Letters in squares and circles, which are used as emoji.
+    // Raised and lowered digits, fractions, and letters that are used as emoji.
+    '\u{b2}'..='\u{b3}',
+    '\u{b9}'..='\u{be}',
+    '\u{2070}'..='\u{209f}',
+    '\u{2150}'..='\u{215f}',
+    '\u{2139}'..='\u{2139}',
+    '\u{2460}'..='\u{24ff}',
     '\u{1f100}'..='\u{1f1ff}',
 ];
+
+/// It makes an emoji of a digit, and so ends a word.
+const KEYCAP: char = '\u{20e3}';
 
 const PRIVATE: [RangeInclusive<char>; 2] = ['\u{e000}'..='\u{f8ff}', '\u{f0000}'..=char::MAX];
 
@@ -57,19 +69,31 @@ fn is_letter(character: char) -> bool {
     (character.is_alphanumeric() || is_in(&PRIVATE, character)) && !clings(character)
 }
 
-/// The words of a text, each with its offset.
-pub(super) fn words_in(text: &str) -> impl Iterator<Item = (usize, &str)> {
+/// The words of a text in their plain form, each with its place. A run of letters must not be found across a gap, so a gap
+/// between two that need no spaces is a word too.
+pub(super) fn words_in(text: &str) -> impl Iterator<Item = (Range<usize>, String)> {
+    let mut unspaced_end = None;
+    places_of_words(text).flat_map(move |place| {
+        let is_unspaced = text[place.start..].starts_with(|first| is_in(&UNSPACED, first));
+        let gap =
+            unspaced_end.filter(|end| is_unspaced && *end < place.start).map(|end| (end..place.start, " ".into()));
+        unspaced_end = is_unspaced.then_some(place.end);
+        gap.into_iter().chain([(place.clone(), plain_form(&text[place]))])
+    })
+}
+
+fn places_of_words(text: &str) -> impl Iterator<Item = Range<usize>> {
     let mut characters = text.char_indices().peekable();
     iter::from_fn(move || {
         let (start, first) = characters.find(|(_, character)| is_letter(*character))?;
         let joins = |next| is_letter(next) && !is_in(&UNSPACED, first) && !is_in(&UNSPACED, next);
-        while characters.next_if(|(_, next)| clings(*next) || joins(*next)).is_some() {}
-        Some((start, &text[start..characters.peek().map_or(text.len(), |(end, _)| *end)]))
+        while characters.next_if(|(_, next)| clings(*next) && *next != KEYCAP || joins(*next)).is_some() {}
+        Some(start..characters.peek().map_or(text.len(), |(end, _)| *end))
     })
 }
 
 /// A word in lower case and the usual width, without its accents. The way through upper case also joins "ß" with "ss".
-pub(super) fn plain_form(word: &str) -> String {
+fn plain_form(word: &str) -> String {
     let is_ignored = |it: &char| is_in(&ACCENTS, *it) && is_combining_mark(*it) || FILLERS.contains(it);
     let letters = word.nfkd().filter(|character| !is_ignored(character));
     letters.flat_map(char::to_uppercase).flat_map(char::to_lowercase).map(without_stroke).nfc().collect()
