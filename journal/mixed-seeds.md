@@ -57,3 +57,17 @@ At 6f90e925, 2 of 400 new mixed seeds fail. In both a tablet's refused list keep
 At 50032ee7, 8 of 1,500 fail, and all were traced. One is [about a refused change](seeds-of-0.10.0.md#a-sweep-at-6c2cdc4b). Seven have that symptom, but only five that cause.
 In 9600282 and 9601169 the object expired first, and the operator was told that its purge was `Gone`. So nothing was erased, and the tablet rightly keeps its write. The simulator had taken the verdict `Gone` on that write as a node's word that the purge was saved, although the cutoff explains it as well. It now infers a deletion only if no other can be meant.
 `erasure::an_erasure_that_comes_after_the_expiry…` failed under the old rule. A purge that a node calls saved, or shows, counts as before.
+
+## A variant with many restores
+
+Only one mixed seed in 25 restores the cluster while it plays. To look for [the wrong digest](record-check-of-0.10.0.md), a variant made every fourth fault a restore, and ended with three rounds of work, rest and expiry. It was not kept, since most of its failures are its own.
+About 800 seeds ran, and none had a tablet in step with a wrong digest.
+
+| symptom | cause |
+|---|---|
+| two seeds never come to rest | **The product:** [a reader could not bring back a create-only name](bugs/a-reader-cannot-bring-back-a-create-only-name.md) |
+| one takes 62.7 s | A new name waits for the head start, which counts from the last work that has come back. The check counts from the last fault |
+| ten keep erased data on a tablet | Five were traced, and are [the open bug](bugs/refused-creation-outlasts-its-erasure.md) |
+| 17 have a revoked tablet served, or a valid write refused | The simulator's operator opens the cluster before it has repeated the lost grants and revocations. With one that mostly waits, two were left, and in both a pending call had opened it early. The other 15 were matched by their symptoms |
+
+The last can happen in the mixed family too, though no sweep has shown it.

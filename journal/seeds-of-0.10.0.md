@@ -55,3 +55,7 @@ But the simulator takes all of a batch for saved once any of it is, except for w
 
 Now a device may also leave out a change once a node has answered its look-up with a signed cutoff that covers it. A verdict `Gone` alone still allows nothing. This only withholds an inference: a refused change that a node logs, shows or calls saved fails a seed as before.
 `retention::a_tablet_whose_flush_hangs_saves_the_rest…` now asserts that the expired change does not count as saved, which failed under the old rule.
+
+## A sweep at 50032ee7
+
+Of 4,000 plain seeds from 10000000 on, 10003506 and 10005414 failed in that way, and both pass with the new rule. Seed 1077 showed [a needless quarantine](bugs/a-refilling-node-is-taken-for-one-that-has-slept.md).

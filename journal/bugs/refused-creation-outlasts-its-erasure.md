@@ -10,6 +10,7 @@
 
 **Left.** The device's node may never have had the purge: it was down from before the erasure until after the expiry (seed 247), was refilled, or has gained the space. It then finds nothing, and the write stays listed.
 Five more seeds were traced at 50032ee7, and in each the node answers `Absent`. In 9600741, 9601063 and 9601177 it was cut off, and in 9600050 and 9601246 its disk was replaced.
+In 10001263 it had gained the space, and in five seeds of a variant with many restores the whole cluster had gone back to a backup.
 It need not be that nobody sends the purge. In 9600050 the node logs it, but behind the cutoff, since the membership goes first. A purge that is dead by then is not listed.
 
 **Tried, and undone.** Having a cutoff spare purges, in the one rule that says what is dead. A refill then left out a saved change, which only a comparison of digests found. Six other scenarios failed too, since asking whether a whole type is dead goes through that rule.
