@@ -52,3 +52,9 @@ None of these has been built. Each has a cost, and none is ruled out.
 | a node signs each frame of the feed, and devices store that | a signature every 60 ms for each space, a check and storage on each tablet, and a way through relays and stored runs, which make their frames anew. That is a redesign of the feed, and does nothing for readers on 0.9.0 |
 | a reader asks an owner now and then to sign the heads that it has gained | it needs no change of the feed, but a new request, whose load grows with the readers. It misses what came just before the loss, which is what a restore lacks most often |
 | the operator vouches for a reader's refused work | a new command, and an admin's judgement in the place of evidence |
+
+## An owner that restarts forgets the head start
+
+A model testing the fixes of restores restarted the nodes just after `cluster open`. A rival's put was saved at once, and the saved sign-off that a reader then brought was refused. **Open:** the case in `forgotten_head_starts` is expected to fail.
+
+Two fixes are left to try, and neither has been built, for lack of time to test it. The ledger could keep the opening until its wait has lapsed. Or a node could begin a wait at any start within two minutes of its epoch's time, which takes no new record but trusts two clocks.
