@@ -37,11 +37,18 @@ impl World {
     pub(crate) fn note_gone(&mut self, change: ChangeId, node: Host) {
         let batch = self.record.changes[&change].batch.and_then(|first| self.record.batches.get(&first));
         let batch = batch.into_iter().flatten().chain([&change]);
-        let mut deletions = BTreeSet::from_iter(batch.flat_map(|id| self.deletions_of(*id)));
-        let deletion =
-            deletions.pop_first().unwrap_or_else(|| panic!("{} calls the live {change:?} gone", self.name(node)));
-        if deletions.is_empty() {
-            self.note_saved(deletion, node);
+        let deletions = BTreeSet::from_iter(batch.flat_map(|id| self.deletions_of(*id)));
+        match Vec::from_iter(deletions)[..] {
+            [] => panic!("{} calls the live {change:?} gone", self.name(node)),
+            [deletion] => self.note_saved(deletion, node),
+            ref several => {
+                let is_sound = |it: &ChangeId| self.is_saved(*it) || self.has_two_copies(*it);
+                assert!(
+                    !self.options.check_each_step || several.iter().any(is_sound),
+                    "{} calls {change:?} gone before any of {several:?} is saved",
+                    self.name(node)
+                );
+            }
         }
     }
 
