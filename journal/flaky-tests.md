@@ -90,3 +90,8 @@ It now waits until the tablet has been connected for over a second, and then for
 
 Two more tests failed with stops of up to 4 s, and are unchanged: `a_members_long_offer_passes_strangers…` in `crates/server`, and `lanes::a_photo_goes_up_once…` in `crates/device`.
 Each has its nodes in its own process, and a freeze of all that for about 4 s makes links fall silent. Load alone has failed neither.
+
+## A removal that raced the start of other nodes
+
+`restoring::a_map_command_waits_behind_another…` started a removal and three nodes together. With the stops, a new node once took over 3 s to read the leaver, and the command rightly refused.
+The nodes now start once the command has said that it waits, which the test had never checked, and the repeat comes once they are ready.

@@ -1,7 +1,7 @@
 //! Restoring a cluster, and the commands that change its map.
 
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::process::{Command, Stdio};
 
 use instep_model::{Change, Heads, Kind, MemberEdit, NodeInfo, Root, SecretKey, SpaceId};
@@ -13,6 +13,7 @@ use rustix::fs::{Mode, OFlags};
 use serde_json::json;
 
 use crate::backups::{addresses, rebuild};
+use crate::zones_and_cuts::wait_for_status;
 use crate::{ACCESS, Running, Shell, once_recovered, signal, three_nodes};
 
 /// A thread ends the call that it is in before it stops.
@@ -219,9 +220,15 @@ fn a_map_command_waits_behind_another_and_its_repeat_proposes_no_rival() {
         );
     }
     assert!(!shell.path("c/node-5.key").exists());
-    let mut removal = shell.command("cluster remove-node c 1 --no-wait").spawn().unwrap();
+    let mut removal = shell.command("cluster remove-node c 1 --no-wait").stderr(Stdio::piped()).spawn().unwrap();
+    let mut notes = BufReader::new(removal.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(notes.any(|note| note.contains("has been proposed, and goes first")));
     let _later = [0, 3, 4].map(&start);
-    assert!(removal.wait().unwrap().success());
+    assert!(removal.wait().unwrap().success(), "{:?}", Vec::from_iter(notes));
+    // A removal is refused if a node that is starting takes long to read the leaver.
+    wait_for_status(&shell, "those that stay to be ready", |status| {
+        status["nodes"].as_array().unwrap().iter().all(|node| node["index"] == 1 || node["ready"] == true)
+    });
     shell.run("cluster remove-node c 1");
 
     let (_third, third) = reserve_port();
