@@ -26,3 +26,5 @@ Each got about 150 s of a core, and not the 3,000 seeds that the script allows. 
 - A repeat is called saved by its record alone.
 - A node without room goes on beside a single copy.
 - A retry offers what a discard has left of a batch.
+
+The script has since caught all twelve as they are now listed, and one that was added.

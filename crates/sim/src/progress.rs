@@ -66,6 +66,12 @@ impl World {
             .all(|(id, change)| change.author != tablet || self.has_expired(change.tree) || is_orphan(*id))
     }
 
+    /// Whether all that a tablet with a hung disk has left may follow what a restore has lost. To bring that back it has to write.
+    fn waits_for_its_disk(&self, tablet: Tablet) -> bool {
+        let mut own = self.record.owed().filter(|(_, it)| it.author == tablet && !self.has_expired(it.tree));
+        self.machines[tablet.host.0].disk_stalled && own.all(|(id, _)| self.record.may_lack_support(*id))
+    }
+
     fn is_in_step(&self, tablet: Tablet) -> bool {
         self.replica(tablet).status(tablet.space, self.clock(tablet)).is_ok_and(|status| status.in_step)
     }
@@ -106,6 +112,7 @@ impl World {
             return gone_on + self.check_progress();
         }
         bound.retain(|tablet| !(self.has_its_writes_saved(*tablet) && self.lacks_only_stranded_payloads(*tablet)));
+        bound.retain(|tablet| !self.waits_for_its_disk(*tablet));
         let stuck = Vec::from_iter(bound.iter().map(|tablet| (self.name(*tablet), tablet.space)));
         assert!(stuck.is_empty(), "could go on, and did not: {stuck:?}\n{}", self.describe());
         gone_on
