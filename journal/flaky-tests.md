@@ -95,3 +95,9 @@ Each has its nodes in its own process, and a freeze of all that for about 4 s ma
 
 `restoring::a_map_command_waits_behind_another…` started a removal and three nodes together. With the stops, a new node once took over 3 s to read the leaver, and the command rightly refused.
 The nodes now start once the command has said that it waits, which the test had never checked, and the repeat comes once they are ready.
+
+## Two owners that had gone on without the wrong one
+
+`late_cutoffs::beside_an_absent_owner_a_lift…` stops one node and writes with the other two. With the stops, those two saved nothing in 2 of 48 runs; without them, 96 passed.
+Its nodes went into two-owner mode after 1 s. Our reading is that the node which was to go had done so with another, beside a slow third, which is one of the waits in the guarantees.
+A wait for a healthy cluster before the stop left 1 of 160. With the usual minute before that mode as well, 320 of 320 passed. Other tests still start their nodes with that 1 s, and none has failed so.

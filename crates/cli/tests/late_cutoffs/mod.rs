@@ -13,6 +13,7 @@ use super::{
     backups::{addresses, enrol, put, rebuild, sync},
     retention::expire_the_note,
     three_nodes,
+    zones_and_cuts::{init, start},
 };
 
 fn admin(shell: &Shell) -> (Client, SpaceId) {
@@ -24,14 +25,16 @@ fn admin(shell: &Shell) -> (Client, SpaceId) {
 #[test]
 fn beside_an_absent_owner_a_lift_is_saved_and_is_confirmed_only_if_nothing_was_ever_due() {
     let shell = Shell::new();
-    let (start, _ports) = three_nodes(&shell);
-    let [_first, _second, third] = [0, 1, 2].map(&start);
+    // Two that had gone on without a slow node would rightly wait once one of them is away, so these are in no hurry to.
+    let _ports = init(&shell, &[""; 3]);
+    let [_first, _second, third] = [0, 1, 2].map(|node| start(&shell, node, ""));
     shell.run(&format!("space create north {ACCESS}"));
     let retain = |ty: &str, keep: &str| format!("space retain north --type {ty} --keep {keep} --yes {ACCESS}");
     shell.fails(2, &retain("order", "forever"), "never had retention");
     shell.run(&retain("note", "1s"));
     shell.run(&retain("photo", "30d"));
     std::thread::sleep(Duration::from_secs(1));
+    shell.run("cluster status c --wait 30");
 
     drop(third);
     shell.run(&retain("order", "forever"));
@@ -40,7 +43,7 @@ fn beside_an_absent_owner_a_lift_is_saved_and_is_confirmed_only_if_nothing_was_e
         shell.fails(1, &retain("note", "forever"), "may still expire");
     }
     assert_eq!(shell.json(&format!("space retain north {ACCESS}")), json!([]));
-    let _third = start(2);
+    let _third = start(&shell, 2, "");
     shell.run("cluster status c --wait 60");
     shell.run(&retain("note", "forever"));
 }
