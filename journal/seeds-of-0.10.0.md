@@ -64,3 +64,7 @@ Of 4,000 plain seeds from 10000000 on, 10003506 and 10005414 failed in that way,
 
 At 7e002ac0 and at 50032ee7, a tablet "could go on, and did not". **That was the simulator's.** The tablet's disk hangs after a restore of the cluster, and its unsaved edits follow changes that the restore has lost. It offers them, and is told `ParentMissing`.
 To bring the parents back, or to refuse the edits, it has to write. The guarantees say that its writes wait until the disk answers, and that it still offers its outbox. The check of progress now lets such edits wait while the disk hangs, and no others. They have to be decided at rest as before.
+
+## Seed 10011738
+
+At the same two commits, a fetch ends without an object that was saved. **That was the simulator's.** The space is deleted while the fetch waits, and the node then answers `Absent`. The check allowed that after a cutoff, and now also after the space's deletion, once that is saved or on two nodes.

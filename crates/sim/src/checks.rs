@@ -401,10 +401,11 @@ impl World {
             return;
         }
         let entry = self.replica(tablet).entry(tablet.space, object);
-        // A node may call it absent before the cutoff has reached the tablet, or anybody has been told that it is saved.
+        // A node may call it absent before its cutoff or its space's deletion has reached the tablet, or is called saved.
         let stands =
             |cutoff| self.is_saved(cutoff) || self.nodes.iter().filter(|it| self.has_record(cutoff, **it)).count() >= 2;
-        if entry.is_err() && (self.has_dropped(tablet, object) || self.record.cutoff_of(object).is_some_and(stands)) {
+        let deletions = [self.record.cutoff_of(object), self.record.deletions.get(&tablet.space).copied()];
+        if entry.is_err() && (self.has_dropped(tablet, object) || deletions.into_iter().flatten().any(stands)) {
             return;
         }
         let heads = entry.as_ref().map(|entry| if content { &*entry.held_heads } else { &*entry.heads });
