@@ -54,7 +54,7 @@ def retry_saves_a_part_of_a_damaged_batch(rig: Rig) -> Seen:
     return 0 < office.held("order") < 1000, f"another device has {office.held('order')} of the batch's 1000 orders"
 
 
-@case(30)
+@case(30, needs_room=True)
 def damage_to_an_old_commit_drops_new_writes_as_saved(rig: Rig) -> Seen:
     """The commit took a saved batch out of the outbox, and new writes have its numbers. The control flips no bit."""
     nodes = rig.start()

@@ -49,7 +49,7 @@ def forgotten_deletion_takes_a_space_when_all_nodes_restart_and_one_has_its_earl
     return members.code != 0, f"after an order was saved, the space gives: {members}"
 
 
-@case(60)
+@case(60, needs_room=True)
 def forgotten_cutoff_deletes_objects_after_their_rule_was_lifted(rig: Rig) -> Seen:
     link = _far_apart(rig)
     tablet = rig.device("tablet")

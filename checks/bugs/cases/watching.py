@@ -196,7 +196,7 @@ def healthy_cluster_stops_saving_when_one_node_is_stopped(rig: Rig) -> Seen:
     return took > 20, f"called healthy (spaces_degraded: {degraded:.0f}); a write was then saved {after(took)}"
 
 
-@case(40)
+@case(40, needs_room=True)
 def tablet_that_is_widening_is_listed_as_in_step_in_its_new_types(rig: Rig) -> Seen:
     """It has selected a type of 10 MB at 256 kbit/s. The control's link is fast."""
     rig.start()
