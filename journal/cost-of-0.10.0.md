@@ -23,3 +23,19 @@ That has the fixes for lost cutoffs, saved work after a restore, and starved wid
 
 **That is one pair, not three.** 0.9.0's later runs refused their cache, one of whose files had changed; we did not find out why. Only the runs of seed 9701 made their cache, so only those compare: 1.9% more time, and 3.2% more CPU. The return of 8.5 s is unexplained.
 The cache was meant to save machine time. Three pairs without it take about 18 core-hours.
+
+## At b69064da
+
+Three true pairs, as in the first table, with no cache. No run had a violation. The few fixes that came later are in the operator's commands and in what a node does on a full disk.
+
+| | 0.9.0 (ad17d811) | b69064da |
+|---|---|---|
+| getting in step, p99 in ms | 7,427, 5,854, 6,140 | 5,728, 5,913, 6,195 |
+| the slower of two tablets without a cursor | 6,942, 5,974, 5,822 | 5,240, 5,758, 6,071 |
+| saving, p50 in ms | 22, 19, 21 | 22, 23, 24 |
+| saving, p99 in ms | 1,294, 685, 251 | 229, 228, 241 |
+| the nodes' core-seconds | 218, 211, 224 | 213, **235**, **230** |
+| seconds that the machine waited for its host | 39, 30, 17 | 11, 10, 22 |
+
+Getting in step takes 1% longer in the two quieter pairs. **The nodes' CPU is 5.5% higher at the median,** and above 0.9.0's range in two runs; we did not look for the cause.
+0.9.0 had the noisier host, so its worse runs show no gain of ours. The return of 8.5 s did not come again.
