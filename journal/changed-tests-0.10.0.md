@@ -49,3 +49,6 @@ A fault test is replaced only by one as strict. Models that had written none of 
 | `an_erased_object_stays_in_a_spare_that_once_failed_to_open` | traces only the thread that opens the store, so that still just one call fails | read by one who did not write it: its check and its demand for that failure are the same |
 | `a_former_owner_that_was_away…` | keeps its copy with two owners cut off, and drops it with one | sound: the old form demanded the bug |
 | `abort_lets_open_pass…`, `fill_the_partners_disk`, two planted bugs of the membership and relays | follow the fixes in their set-up | not reviewed |
+| the simulator's check of progress (d5022fe6) | a tablet whose disk hangs may wait, if all that it owes may follow lost changes | accepted, by reading: bringing parents back takes a write, and all must still be decided at rest. A little wider than needed: after a restore it also excuses such an edit whose parents survived |
+| the simulator's check of a fetch (3a15ee49) | an object may be absent once its space's deletion is saved or on two nodes | sound, by reading: it is the rule for cutoffs, and an object that is shown is checked as before. Like that rule, it does not ask whether a restore has lost the deletion since |
+| a node's doubts after a change of map (7e002ac0; the product, and no test) | only a node that has missed a stage, or whose layout was unconfirmed, counts as having slept | sound, by reading: a start and a missed stage set what they did before. Only a party with a space that came as a copy differs. It has missed no stage and keeps its earlier doubts, and a lossy ledger or a suspected loss still names them. Its only test is seed 1077 |
