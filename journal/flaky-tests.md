@@ -101,3 +101,9 @@ The nodes now start once the command has said that it waits, which the test had 
 `late_cutoffs::beside_an_absent_owner_a_lift…` stops one node and writes with the other two. With the stops, those two saved nothing in 2 of 48 runs; without them, 96 passed.
 Its nodes went into two-owner mode after 1 s. Our reading is that the node which was to go had done so with another, beside a slow third, which is one of the waits in the guarantees.
 A wait for a healthy cluster before the stop left 1 of 160. With the usual minute before that mode as well, 320 of 320 passed. Other tests still start their nodes with that 1 s, and none has failed so.
+
+## A put that was taken for an offline one
+
+`puts::a_pending_object_takes_no_import…` once saw one of its 20 puts succeed on a busy machine. The test is unchanged, and can still fail so.
+A script got the same answer by freezing the nodes for 6 s, and the refusal with freezes of up to 4.6 s. The manual allows that: after 5 s without a node, a device counts as offline.
+The code suggests a second way, which we have not reproduced: the put's inquiry names its object, so a look-up may fetch the photo at a thrifty pace.
