@@ -48,6 +48,12 @@ A fault test is replaced only by one as strict. Models that had written none of 
 | the rule for expired cursors in `checks/record` | damage is a cause at any later time | the old rule was wrong. The new one was too wide, and now excuses one cursor for each damage |
 | `an_erased_object_stays_in_a_spare_that_once_failed_to_open` | traces only the thread that opens the store, so that still just one call fails | read by one who did not write it: its check and its demand for that failure are the same |
 | `a_former_owner_that_was_away…` | keeps its copy with two owners cut off, and drops it with one | sound: the old form demanded the bug |
+| `comes_back_from_a_folder` | drops the rival's cut connections | as strict: the old form passed only through a bug |
+| `a_cluster_without_groups…` | counts balancing maps apart | slightly **weaker:** with such maps it does not check the pin at the end |
+| `a_folder_from_after_a_nodes_removal…` | uses a space that the node owns | as strict |
+| `devices_are_listed_with_their_labels…` | waits for a listing without the tablet | partly **weaker:** rare heartbeats would pass too |
+| `a_map_command_waits_behind…` | orders the removal before the nodes' start | as strict, but no longer repeats it while they start |
+| `beside_an_absent_owner_a_lift…` | the default delay for two-owner mode | the same assertions. The cause was only inferred, so a stall of the product is not ruled out |
 | `abort_lets_open_pass…`, `fill_the_partners_disk`, two planted bugs of the membership and relays | follow the fixes in their set-up | not reviewed |
 | the simulator's check of progress (d5022fe6) | a tablet whose disk hangs may wait, if all that it owes may follow lost changes | accepted, by reading: bringing parents back takes a write, and all must still be decided at rest. A little wider than needed: after a restore it also excuses such an edit whose parents survived |
 | the simulator's check of a fetch (3a15ee49) | an object may be absent once its space's deletion is saved or on two nodes | sound, by reading: it is the rule for cutoffs, and an object that is shown is checked as before. Like that rule, it does not ask whether a restore has lost the deletion since |

@@ -53,3 +53,10 @@ Two flags were the checker's, and their rules were narrowed, each with a new fal
 - A live query slept through an on-demand order, which had a row for 70 ms.
 
 CI now runs the checker and its 50 falsifications on three of these records. A live play could fail by chance, since no seed fixes its timing.
+
+## At 3a15ee49
+
+Another new model ran six plays, with 138,424 requests, 438 faults and 18 disasters. They had changes of `keep`, wrong clocks, power cuts, full disks, lost cutoffs and interrupted commands. No rule was broken.
+Only the nodes' reserve for packing, the backup's spares and a put's wait for its dial can have changed since.
+
+No rule checked these promises, and many others only in part: all of I, N, M and U; B6 to B8, B10; S4 to S20, but for S14; D3, D5, D12, D18 to D30, D34, D36, D37, D42, D43; W6, W14, W15, W18; Q4, Q6, Q9, Q10; R1, R3, R5, R6, R10, R12 to R14; F, but for F2; E7, E9 to E12; K2, K3, K7 to K10, K13; O, but for O1, O9 and O18.

@@ -76,7 +76,7 @@ At the same two commits, a fetch ends without an object that was saved. **That w
 | 10012020, 10017960 | a tablet moves backwards | **[Open](bugs/expired-object-is-shown-without-its-last-edit.md)** |
 | 10014972 | a tablet keeps erased content | **[Open](bugs/erased-content-is-copied-after-damage-to-the-index.md)** |
 | 10021326 | the same | **[Open](bugs/dropped-content-file-comes-back-after-a-power-cut.md)** |
-| 10017174 | a backup's spare is damaged | **[Open](bugs/torn-spare-of-a-backup-comes-back.md)** |
+| 10017174 | a backup's spare is damaged | **[Fixed](bugs/torn-spare-of-a-backup-comes-back.md)** |
 | 10014141 | a node "has set apart a log that nobody harmed" | **The simulator's,** and not mended, so the seed still fails |
 
 In 10014141 the node's log is damaged at 21.9 s, and rightly set apart. That folder is gone by 30.9 s, and the node later counts as mended. At 60.3 s an older copy of its disk is put back, which has the folder before the node has started. The check takes it for a new one.

@@ -21,11 +21,12 @@ fn path(number: u64) -> String {
 pub(super) fn store(disk: &dyn Disk, number: u64, blocks: &[Block]) -> Result<()> {
     if blocks.is_empty() {
         // A run that was killed may have used the same number.
-        return Ok(disk.remove(&path(number))?);
+        disk.remove(&path(number))?;
+    } else {
+        let file = disk.create(&path(number))?;
+        file.write_at(0, &sealed::seal(&blocks))?;
+        file.sync()?;
     }
-    let file = disk.create(&path(number))?;
-    file.write_at(0, &sealed::seal(&blocks))?;
-    file.sync()?;
     Ok(disk.sync_dir(FOLDER)?)
 }
 

@@ -81,7 +81,12 @@ fn seeds_that_once_failed_keep_every_promise() {
     run_log_seed(36_978, false);
 }
 
-// Each of these four plays a seed that meets a known issue. If one passes, its course may only have changed.
+#[test]
+fn a_backup_is_sound_after_a_killed_run_and_a_power_cut() {
+    run_seed(10_017_174, false);
+}
+
+// Each of these three plays a seed that meets a known issue. If one passes, its course may only have changed.
 
 #[test]
 #[should_panic(expected = "tablet2 moved backwards")]
@@ -99,12 +104,6 @@ fn a_device_whose_index_is_damaged_keeps_no_erased_content() {
 #[should_panic(expected = "tablet0 keeps in store/content/")]
 fn a_device_that_lost_power_while_wiping_keeps_no_erased_content() {
     run_seed(10_021_326, false);
-}
-
-#[test]
-#[should_panic(expected = "spares/00000002 is damaged")]
-fn a_backup_is_sound_after_a_killed_run_and_a_power_cut() {
-    run_seed(10_017_174, false);
 }
 
 #[test]
