@@ -21,4 +21,7 @@ At first that file came on top of the 12 MiB, and two cases on tight disks no lo
 
 **Cost.** Up to 1% of the disk and 80 MiB more, on a disk of over 600 MB with under 8 GiB free.
 
+**A third time.** A case failed once on a busy machine, where its filler seems to have been slow enough to take the first reserve too. The room for a long batch was in that one, and is now in the second, at no cost in room.
+The first guess, that the second went too early, was wrong. The case `…once_the_first_reserve_is_taken` failed every time before the fix.
+
 **Left.** A program that takes all room the moment that it is freed. And an owner with more unsaved than its peers' quarter still waits.

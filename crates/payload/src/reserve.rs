@@ -131,16 +131,11 @@ impl Reserve {
 }
 
 impl crate::Files {
-    /// Makes the reserve `extra_bytes` longer than usual, if it is there and that leaves enough room. It is slow.
-    pub fn extend_reserve(&self, extra_bytes: u64) {
-        // Nothing depends on it.
-        _ = self.reserves.first.extend(&*self.disk, extra_bytes);
-    }
-
-    /// Makes the second reserve at least `bytes` long, if it is there and that leaves enough room. It is slow.
-    pub fn extend_packing_reserve(&self, bytes: u64) {
+    /// Makes the second reserve at least `bytes` long, and `more_bytes` on top, if it is there and that leaves enough room.
+    /// It is slow.
+    pub fn extend_packing_reserve(&self, bytes: u64, more_bytes: u64) {
         let (reserve, disk) = (&self.reserves.packing, &*self.disk);
-        let extra_bytes = bytes.saturating_sub(reserve.bytes).next_multiple_of(BLOCK_BYTES as u64);
+        let extra_bytes = bytes.saturating_sub(reserve.bytes).next_multiple_of(BLOCK_BYTES as u64) + more_bytes;
         // Nothing depends on it.
         _ = reserve.extend(disk, extra_bytes);
     }

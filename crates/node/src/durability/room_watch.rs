@@ -89,8 +89,7 @@ impl RoomWatch {
             } else if room.free_bytes < AMPLE_BYTES && !has_met_quota {
                 files.keep_reserve();
                 // A log is packed in whole batches, and that takes twice their length.
-                files.extend_reserve(2 * batch_bytes);
-                files.extend_packing_reserve(pack_bytes);
+                files.extend_packing_reserve(pack_bytes, 2 * batch_bytes);
             }
             Look { room: disk.room(), synced, at: now, released_bytes }
         });
