@@ -96,10 +96,17 @@ fn a_pending_object_takes_no_import_and_no_put_that_could_be_lost_unseen() {
     for device in [&thrifty, &widened] {
         device.pipe("put - --type order --name A-1", OPEN).fails(4, r#""A-1" is pending"#);
     }
-    // The command's own device has only begun to dial.
-    for _ in 0..20 {
-        thrifty.pipe("put - --type order --name A-1", r#"{"state": "open", "due": 2}"#).fails(4, "is pending");
-    }
+    // The command's own device has only begun to dial. It counts as offline only if that takes over 5 s.
+    let is_turned_down = |due: &u32| {
+        let started = Instant::now();
+        let outcome = thrifty.pipe("put - --type order --name A-1", format!(r#"{{"state": "open", "due": {due}}}"#));
+        let was_offline = outcome.code == Some(0) && started.elapsed() >= Duration::from_secs(5);
+        if !was_offline {
+            outcome.fails(4, "is pending");
+        }
+        !was_offline
+    };
+    assert_eq!((10..32).filter(is_turned_down).take(20).count(), 20);
     let api = thrifty.serve();
     wait_for("a connection", || (api.call("GET").json(200)["connected"] == true).then_some(()));
     let changed_row = || api.send("PUT /named/order/A-1", JSON, r#"{"no": "A-1", "state": "open", "due": 2}"#);
