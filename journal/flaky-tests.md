@@ -104,6 +104,6 @@ A wait for a healthy cluster before the stop left 1 of 160. With the usual minut
 
 ## A put that was taken for an offline one
 
-`puts::a_pending_object_takes_no_import…` once saw one of its 20 puts succeed on a busy machine. The test is unchanged, and can still fail so.
+`puts::a_pending_object_takes_no_import…` once saw one of its 20 puts succeed on a busy machine. It now takes up to two such puts if each has waited 5 s, and still demands 20 refusals. Nobody else has checked that, and the cause of that failure is not proven.
 A script got the same answer by freezing the nodes for 6 s, and the refusal with freezes of up to 4.6 s. The manual allows that: after 5 s without a node, a device counts as offline.
 The code suggests a second way, which we have not reproduced: the put's inquiry names its object, so a look-up may fetch the photo at a thrifty pace.

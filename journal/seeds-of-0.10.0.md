@@ -80,3 +80,13 @@ At the same two commits, a fetch ends without an object that was saved. **That w
 | 10014141 | a node "has set apart a log that nobody harmed" | **The simulator's,** and not mended, so the seed still fails |
 
 In 10014141 the node's log is damaged at 21.9 s, and rightly set apart. That folder is gone by 30.9 s, and the node later counts as mended. At 60.3 s an older copy of its disk is put back, which has the folder before the node has started. The check takes it for a new one.
+
+## All new seeds, from 50032ee7 to 3a15ee49
+
+The aim was 50,000 plain ones. Each takes about 2.5 core-seconds, and the machine had other work.
+
+| family | ran | failed |
+|---|---|---|
+| plain | 21,000 | 13: three of the backup's spare, three that move backwards at an expiry, two with erased content, and five by errors of the simulator, of which 10014141 is left |
+| `--mixed` | 1,500 | 4, with the symptom of the refused list's known issue. One was traced |
+| `--logs`, `--zones`, `--maps` | 750, 500, 500 | none |
