@@ -5,6 +5,7 @@ mod allocator;
 mod everyday;
 mod exit;
 mod link;
+mod local_folder;
 mod logging;
 mod operate;
 mod output;

@@ -24,7 +24,7 @@ use crate::{
 #[command(after_help = "Example:\n  instep verify tablet")]
 pub struct Verify {
     /// A device's folder, a node's data folder, or a backup
-    #[arg(env = "INSTEP_DEVICE")]
+    #[arg(env = "INSTEP_DEVICE", value_parser = crate::local_folder::parser())]
     dir: PathBuf,
     /// Drop whatever cannot be trusted, so that the next start fetches it again
     #[arg(long)]

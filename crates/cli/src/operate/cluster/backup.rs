@@ -26,6 +26,7 @@ pub struct Backup {
     #[command(flatten)]
     folder: Folder,
     /// The backup's folder: empty at first, and the same for each later run
+    #[arg(value_parser = crate::local_folder::parser())]
     dest: PathBuf,
     /// For how long the backup keeps what has been deleted, or replaced by a full run
     #[arg(long, value_name = "DAYS", default_value_t = 7)]

@@ -34,7 +34,7 @@ pub struct Restore {
     #[command(flatten)]
     folder: Folder,
     /// Backups, and data folders of stopped nodes. They are only read
-    #[arg(value_name = "SOURCE", required = true)]
+    #[arg(value_name = "SOURCE", required = true, value_parser = crate::local_folder::parser())]
     sources: Vec<PathBuf>,
     /// Restore only this space, given by its name or id; repeatable
     #[arg(long = "space", value_name = "SPACE")]
