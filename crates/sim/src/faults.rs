@@ -227,7 +227,7 @@ impl World {
     }
 
     /// A node whose damage is mended has lost no data, so that another may.
-    pub(crate) fn note_mends(&mut self) {
+    pub fn note_mends(&mut self) {
         let Some(node) = self.record.lossy_node.filter(|node| self.machines[node.0].is_corrupted()) else { return };
         if instep_node::verify(self.disk(node).snapshot().shared())
             .is_ok_and(|it| it.problems.is_empty() && it.notes.is_empty())

@@ -56,8 +56,8 @@ pub(crate) enum Kind {
     Command,
 }
 
-/// What has been done to the bytes on a disk.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// What has been done to the bytes on a disk, from the least to the worst.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Corruption {
     None,
     /// One was flipped, which is not of a large payload. Reads may fail.

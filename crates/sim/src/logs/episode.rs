@@ -197,11 +197,11 @@ impl<'a> Episode<'a> {
                 self.run.world.delete_index(victim);
                 self.start_victim();
             }
-            Move::BackUp => drop(self.run.backups.insert(victim, self.run.world.disk(victim).snapshot())),
+            Move::BackUp => drop(self.run.backups.insert(victim, self.run.world.copy_disk(victim))),
             Move::Restore => {
                 let Some(backup) = self.run.backups.get(&victim) else { return };
                 let has_flag = self.run.world.random.random_ratio(1, 4);
-                self.run.world.restore(victim, backup, has_flag);
+                self.run.world.put_back(victim, backup, has_flag);
                 // The backup may have holes.
                 self.run.world.note_corruption(victim);
                 self.start_victim();

@@ -32,7 +32,7 @@ use self::strikes::FAULTS;
 pub use self::{maps::run_map_seed, mixed::run_mixed_seed, zones::run_zone_seed};
 pub(crate) use self::{strikes::Fault, work::TYPES};
 use crate::{
-    Holes, Host, Link, Options, Tablet, World,
+    DiskCopy, Holes, Host, Link, Options, Tablet, World,
     machine::{Kind, TRUE_CLOCK_MS},
     ms,
 };
@@ -77,7 +77,7 @@ pub(crate) struct Run {
     /// How many times longer the pauses are, so that a long link gets something done between faults.
     stretch: u32,
     undos: Vec<(Now, Undo)>,
-    pub(crate) backups: BTreeMap<Host, SimDisk>,
+    pub(crate) backups: BTreeMap<Host, DiskCopy>,
     /// The unsaved writes that were durable when those were taken.
     owed_in_backups: Vec<ChangeId>,
     cluster_backup: Vec<SimDisk>,

@@ -14,7 +14,7 @@ const KINDS: [&str; 3] = ["ledger-", "store/index-", "store/log/"];
 impl Run {
     /// The node is excused nothing: it has to find the loss before it answers.
     pub(super) fn take_file_back(&mut self, node: Host) {
-        let mut backups = Vec::from_iter(self.backups.get(&node).map(SimDisk::snapshot));
+        let mut backups = Vec::from_iter(self.backups.get(&node).map(|copy| copy.disk.snapshot()));
         backups.push(self.world.disk(node).snapshot());
         // A copy brings files that the others have to agree with.
         if self.chance(70) {
@@ -55,6 +55,9 @@ impl Run {
         // A log that has lost its middle is set apart.
         self.world.machines[node.0].has_bad_sectors |= kind == KINDS[2];
         self.world.restore(node, &disk, false);
+        if let Some(oldest) = self.backups.get(&node).filter(|_| age == 0) {
+            self.world.inherit_corruption(node, oldest);
+        }
         self.world.start(node);
         // The node had been wiped, and not started since. It must refuse a log without a format, and is wiped again.
         let has_format = disk.files().iter().any(|(path, _)| path.ends_with("format"));

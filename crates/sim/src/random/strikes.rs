@@ -295,11 +295,11 @@ impl Run {
                 let Some(backup) = self.backups.get(&host) else {
                     let hosts = nodes.into_iter().chain(self.tablets.iter().map(|tablet| tablet.host));
                     self.owed_in_backups = self.world.record.owed().map(|(id, _)| *id).collect();
-                    return self.backups.extend(hosts.map(|host| (host, self.world.disk(host).snapshot())));
+                    return self.backups.extend(hosts.map(|host| (host, self.world.copy_disk(host))));
                 };
                 let has_flag = self.world.random.random_ratio(1, 4);
                 let owed = Vec::from_iter(self.world.record.owed().map(|(id, _)| *id));
-                self.world.restore(host, backup, has_flag);
+                self.world.put_back(host, backup, has_flag);
                 for id in owed.into_iter().filter(|id| self.owed_in_backups.contains(id)) {
                     self.world.record.changes.entry(id).and_modify(|change| change.required = true);
                 }

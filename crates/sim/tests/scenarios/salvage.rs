@@ -1,10 +1,13 @@
 //! Logs that are damaged beyond parity, on more owners than the promises allow. What any disk can read must survive.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    panic::{AssertUnwindSafe, catch_unwind},
+};
 
 use instep_model::{ChangeId, SpaceId};
 use instep_replica::Target;
-use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
+use instep_sim::{Crash, DiskCopy, Host, Options, Tablet, World, ms, secs};
 use rand::{
     Rng, SeedableRng,
     rngs::StdRng,
@@ -247,4 +250,44 @@ fn what_any_owner_can_read_outlasts_random_faults() {
         println!("seed {seed}");
         shuffled(seed);
     }
+}
+
+/// A copy of `node`'s disk with a damaged log, which the node has since replaced by a sound one.
+fn mended_after_a_copy(copy_once_set_apart: bool) -> (World, Host, DiskCopy) {
+    let (mut world, _, [node, ..], writer) = fragile(1);
+    saved_changes(&mut world, writer);
+    world.crash(node, Crash::Kill);
+    world.spoil_last_record(node);
+    if copy_once_set_apart {
+        world.start(node);
+        world.wait_until("the log is set apart", secs(30), |world| world.has_set_apart(node));
+    }
+    let copy = world.copy_disk(node);
+    world.wipe(node);
+    world.settle();
+    world.note_mends();
+    (world, node, copy)
+}
+
+#[test]
+fn a_mended_node_may_set_apart_a_damaged_log_that_comes_back_from_a_copy() {
+    for copy_once_set_apart in [false, true] {
+        let (mut world, node, copy) = mended_after_a_copy(copy_once_set_apart);
+        world.put_back(node, &copy, false);
+        world.start(node);
+        world.wait_until("the log is set apart", secs(30), |world| world.has_set_apart(node));
+        world.settle();
+    }
+}
+
+#[test]
+fn a_log_that_is_set_apart_after_a_sound_copy_came_back_fails_the_check() {
+    let (mut world, node, _) = mended_after_a_copy(false);
+    let sound = world.copy_disk(node);
+    world.put_back(node, &sound, false);
+    let store = instep_store::Store::open(world.disk(node).shared(), instep_store::Config::node(0)).unwrap();
+    store.set_apart(&Default::default()).unwrap();
+    drop(store);
+    let failure = catch_unwind(AssertUnwindSafe(|| world.start(node))).unwrap_err();
+    assert!(failure.downcast_ref::<String>().unwrap().ends_with("has set apart a log that nobody harmed"));
 }
