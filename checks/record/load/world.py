@@ -124,7 +124,7 @@ class World:
         is_calm: bool = False,
     ) -> bool:
         """The role `none` revokes."""
-        words = ["grant", self.spaces[space], device.id, "--reinstate", "--role", role]
+        words = ["grant", self.spaces[space], device.id, "--reinstate", "--widen", "--role", role]
         if role == "none":
             words = ["revoke", self.spaces[space], device.id]
         if role == "writer":

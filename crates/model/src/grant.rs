@@ -136,6 +136,11 @@ impl Grant {
             (role, ..) => Self::Role(role),
         }
     }
+
+    /// Whether it gives all that the `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        other.within(self).within(other) == other.within(other)
+    }
 }
 
 /// As the options of `space grant` have it.

@@ -39,7 +39,7 @@ pub use ids::{ChangeId, DeviceId, Digest, ParseIdError, PayloadHash, Prefix, Spa
 pub use json::{Json, Number};
 pub use keys::{SECRET_MARK, SecretKey, Signature, verify_changes};
 pub use mark::{Mark, Operation, OperationId, Operations};
-pub use members::{MemberEdit, Members};
+pub use members::{Ban, MemberEdit, Members};
 pub use name::{InvalidName, Name};
 pub use order::{Replayable, parents_first, replay_order};
 pub use origin::Origin;

@@ -3,6 +3,7 @@
 //! An edit replaces only the edits that its author has seen, and names them. Of those that nothing replaces, the least
 //! role counts. So a revocation outranks even a grant that a restored cluster has lost, and gets back later.
 
+mod bans;
 mod copies;
 
 use std::{
@@ -11,6 +12,7 @@ use std::{
     ops::Bound,
 };
 
+pub use bans::Ban;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -78,7 +80,7 @@ pub enum MemberEdit {
         /// The space's name.
         name: String,
     },
-    /// What releases up to 0.6.0 stored for [`MemberEdit::Replace`].
+    /// What releases up to 0.6.0 stored for [`MemberEdit::Replace`]. Its highest generations are [bans](Ban).
     Set {
         /// The highest decides, and on a tie the lesser role.
         generation: u64,
@@ -135,6 +137,9 @@ struct Member {
 
 impl Member {
     fn role(&self) -> Option<Role> {
+        if self.is_banned() {
+            return None;
+        }
         let set = (rank(&self.set) > rank(&self.replaced_set)).then_some(self.set.1);
         self.standing.iter().map(|(_, role)| *role).chain(set).min().flatten()
     }
@@ -255,6 +260,8 @@ impl Members {
                 self.created_ms = self.created_ms.into_iter().chain(time_ms).min();
             }
             Some(MemberEdit::Set { generation, role, devices }) => {
+                let is_ban = change.author == self.admin && role.is_none();
+                let generation = if is_ban { generation } else { generation.min(bans::FIRST_GENERATION - 1) };
                 for device in devices {
                     let member = self.name_member(device, role);
                     member.set = max_by_key(member.set, (generation, role), rank);
@@ -447,7 +454,7 @@ impl Members {
 
     /// Whether `device` now has all that the `grant` gives.
     pub fn holds(&self, device: &DeviceId, grant: &Grant) -> bool {
-        self.grant(device).is_some_and(|present| grant.within(&present).within(grant) == grant.within(grant))
+        self.grant(device).is_some_and(|present| present.covers(grant))
     }
 
     /// What people call `device`, after the time at which it got that label.

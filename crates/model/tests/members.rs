@@ -1,7 +1,8 @@
 //! Which role counts when a membership's edits have not seen each other.
 
 use instep_model::{
-    Change, DeviceId, Grant, Heads, Kind, MemberEdit, Members, Right, Role, SecretKey, SpaceId, TypeName, TypeRights,
+    Ban, Change, DeviceId, Grant, Heads, Kind, MemberEdit, Members, Right, Role, SecretKey, SpaceId, TypeName,
+    TypeRights,
 };
 use proptest::prelude::*;
 
@@ -128,4 +129,31 @@ fn the_longest_grant_by_type_stays_inline_for_many_devices() {
     let rights = TypeRights { types, ..TypeRights::default() };
     assert!(rights.fits());
     assert_eq!(after(&grant_types(&[], &devices, &rights)).iter().count(), devices.len());
+}
+
+#[test]
+fn no_edit_by_a_spaces_admin_undoes_a_ban_or_makes_one() {
+    let foreman = SecretKey::from_seed([3; 32]);
+    let by_foreman = |edit: MemberEdit| {
+        let tree = after([]).tree();
+        Change::sign(&foreman, tree, Heads::one(tree.as_change()), 9, Kind::Opaque, edit.payload()).unwrap()
+    };
+    let grant = |history: &[Change]| by_foreman(after(history).edits(&[TABLET], Some(Role::Writer)).remove(0));
+    let edit_of = |ban: Ban| ban.edits(&[TABLET]).next().unwrap();
+    let ban = Ban::at(100);
+    let mut history = vec![sign(&edit_of(ban), 0), by_foreman(edit_of(ban.lifted()))];
+    history.push(by_foreman(MemberEdit::Set { generation: u64::MAX, role: Some(Role::Admin), devices: vec![TABLET] }));
+    history.push(grant(&history));
+    assert_eq!(after(&history).role(&TABLET), None);
+    assert_eq!(after(&history).excerpt(&[TABLET]).ban(&TABLET), Some(ban));
+
+    // The grant that was made under the ban does not come alive.
+    history.push(sign(&edit_of(ban.lifted()), 1));
+    assert_eq!(after(&history).role(&TABLET), None);
+    history.extend([grant(&history), by_foreman(edit_of(Ban::at(200)))]);
+    assert_eq!(after(&history).role(&TABLET), Some(Role::Writer));
+
+    history.push(sign(&edit_of(Ban::at(5).after([ban.lifted()])), 2));
+    assert!(after(&history).is_banned(&TABLET), "a clock that is behind does no harm");
+    assert_eq!(after(&history), after(history.iter().rev()));
 }

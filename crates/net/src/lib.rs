@@ -26,7 +26,7 @@ mod stopwatch;
 mod tls;
 mod turnstile;
 
-pub use client::{Client, ClientError, Edited, FoundObject, Periods, Session, clock_ms};
+pub use client::{Client, ClientError, Consent, Edited, FoundObject, Periods, Session, clock_ms};
 pub use dial::{ByteStream, Dialer, Dialing, ProxyDialer, Rerouted, Stream, TcpDialer, Way, check_bbr, tune};
 pub use error::LinkError;
 pub use files::{

@@ -86,7 +86,8 @@ impl TestCluster {
 
     /// Gives devices a role, and returns once it is saved.
     pub fn grant(&self, space: SpaceId, devices: &[DeviceId], role: Role) {
-        block_on(self.client().reinstate(space, devices, &instep_model::Grant::Role(role)))
+        let consent = instep_net::Consent { reinstate: true, widen: true };
+        block_on(self.client().grant(space, devices, &instep_model::Grant::Role(role), consent))
             .expect("the grant is saved");
     }
 

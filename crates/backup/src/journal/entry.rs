@@ -1,13 +1,15 @@
 //! What the journal says. An entry keeps the intent, since the signed edits may lose their parents.
 
-use instep_model::{ChangeId, DeviceId, Grant, RetentionRule, Role, Root, SpaceId, TreeId, TypeName, TypeRights};
+use std::collections::BTreeMap;
+
+use instep_model::{Ban, ChangeId, DeviceId, Grant, RetentionRule, Role, Root, SpaceId, TreeId, TypeName, TypeRights};
 use instep_wire::Position;
 use serde::{Deserialize, Serialize};
 
 /// What one command has done in one space.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
-    /// The space. It is all zeros in an [`Entry::revoking_everywhere`].
+    /// The space. It is all zeros in an entry for all spaces.
     pub space: SpaceId,
     /// Its name, by which it is made again if no backup has it.
     pub name: String,
@@ -51,7 +53,17 @@ impl Entry {
         self.logs.iter().any(|it| it.node == end.node && it.boot == end.boot && it.offset >= end.offset)
     }
 
-    /// Revokes `devices` in every space that has no later entry for them, whether or not the cluster has that space yet.
+    /// The entries for these bans and lifts. They hold in every space, whether or not the cluster has that space yet.
+    pub fn of_bans(bans: &BTreeMap<DeviceId, Ban>, time_ms: u64) -> Vec<Self> {
+        let mut by_ban = BTreeMap::<Ban, Vec<DeviceId>>::new();
+        for (device, ban) in bans {
+            by_ban.entry(*ban).or_default().push(*device);
+        }
+        let entry = |(ban, devices)| Self::new(ALL_SPACES, "", time_ms, Intent::Ban { devices, ban }, Vec::new());
+        by_ban.into_iter().map(entry).collect()
+    }
+
+    /// What releases up to 0.10.0 wrote for a ban. It revokes `devices` in every space that has no later entry for them.
     pub fn revoking_everywhere(devices: Vec<DeviceId>, time_ms: u64) -> Self {
         Self::new(ALL_SPACES, "", time_ms, Intent::limit(devices, None), Vec::new())
     }
@@ -73,6 +85,13 @@ pub enum Intent {
         /// Whether it ends a revocation. It is `None` in the entries of 0.9.0, which all did.
         #[serde(default)]
         reinstates: Option<bool>,
+    },
+    /// These devices have this ban in every space, unless they have a greater one.
+    Ban {
+        /// The devices.
+        devices: Vec<DeviceId>,
+        /// The ban, which may be lifted.
+        ban: Ban,
     },
     /// The space is deleted.
     DeleteSpace,
@@ -126,8 +145,8 @@ impl Intent {
         role.map(|role| rights.clone().map_or(Grant::Role(role), Grant::Types))
     }
 
-    /// Whether it is an [`Intent::Limit`].
+    /// Whether it is about devices' rights.
     pub fn is_limit(&self) -> bool {
-        matches!(self, Self::Limit { .. })
+        matches!(self, Self::Limit { .. } | Self::Ban { .. })
     }
 }

@@ -62,6 +62,12 @@ impl Journal {
         all.into_keys().collect()
     }
 
+    /// The last grant of each device for which that is not one of these `edits`.
+    pub fn lacking_grants(&self, space: SpaceId, edits: &BTreeSet<ChangeId>) -> BTreeMap<DeviceId, Grant> {
+        let lost = |limits: Limits<'_>| limits.grant.filter(|filed| filed.is_lost(edits))?.entry.intent.grant();
+        self.limits(space).into_iter().filter_map(|(device, limits)| Some((device, lost(limits)?))).collect()
+    }
+
     pub(super) fn lacking_limits(
         &self,
         space: SpaceId,
@@ -101,7 +107,9 @@ impl Journal {
             let outdated = limits.grant.filter(|filed| may_be_outdated(filed)).map(|filed| filed.entry.intent.grant());
             unrecorded.extend(outdated.map(|grant| (Intent::limit(vec![device], grant.as_ref()), Vec::new())));
         }
-        for device in members.lowered() {
+        // One entry for all spaces covers a ban.
+        let is_only_banned = |device: &DeviceId| members.ban(device).is_some() && !members.has_granted(device);
+        for device in members.lowered().filter(|device| !is_only_banned(device)) {
             all.entry(device).or_default();
         }
         let mut groups = BTreeMap::<_, Vec<_>>::new();

@@ -1,8 +1,9 @@
 //! A cluster's revocations, deletions and rules of retention, as its folder has them. A backup or a disk may be too old to
 //! have them, and they are then signed afresh.
 //!
-//! This file works out which deletions and rules count, and `limits` does that for roles.
+//! This file works out which deletions and rules count, and `limits` and `bans` do that for roles.
 
+mod bans;
 mod entry;
 mod files;
 mod limits;
@@ -106,8 +107,7 @@ impl Journal {
 
     /// The number of the last file that bears on a space.
     pub fn last_file_of(&self, space: SpaceId) -> Option<u64> {
-        let revokes_any =
-            |filed: &&Filed| matches!(&filed.entry.intent, Intent::Limit { devices, .. } if !devices.is_empty());
+        let revokes_any = |filed: &&Filed| matches!(&filed.entry.intent, Intent::Limit { devices, .. } | Intent::Ban { devices, .. } if !devices.is_empty());
         let for_all_spaces = self.of(ALL_SPACES).iter().rfind(revokes_any);
         self.of(space).last().into_iter().chain(for_all_spaces).map(|filed| filed.file).max()
     }
@@ -235,7 +235,8 @@ impl Journal {
             Intent::DeleteSpace => !members.is_deleted(),
             _ => filed.is_lost(edits),
         };
-        let mut gaps = self.lacking_limits(space, members, edits, reach);
+        let mut gaps = self.lacking_bans(members);
+        gaps.extend(self.lacking_limits(space, members, edits, reach));
         let lost = self.retention(space).chain(self.deletion(space)).filter(is_lost);
         gaps.extend(lost.map(|filed| filed.gap(filed.entry.intent.clone())));
         gaps

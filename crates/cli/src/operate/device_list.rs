@@ -7,7 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use instep_api::as_utf8;
-use instep_model::{ClusterMap, DeviceId, Members, SECRET_MARK, SecretKey, limits::LABEL_BYTES};
+use instep_model::{
+    ClusterMap, DeviceId, Grant, Members, Role, SECRET_MARK, SecretKey, TypeRights, limits::LABEL_BYTES,
+};
 
 use crate::exit::bad_input;
 use crate::transfer::{is_secret_input, open_input};
@@ -35,15 +37,25 @@ pub struct DeviceList {
     /// In order, and each once.
     pub devices: Vec<DeviceId>,
     pub labels: Vec<(DeviceId, String)>,
+    /// Those that come from a file, each with the grant that its line shows, if that is a line of `space members`.
+    pub listed: BTreeMap<DeviceId, Option<Grant>>,
+}
+
+/// One line of a list.
+#[derive(Debug, PartialEq)]
+struct Line {
+    device: DeviceId,
+    /// It may be empty.
+    label: String,
+    shown: Option<Grant>,
 }
 
 impl Devices {
     pub fn read(&self, map: &ClusterMap) -> Result<DeviceList> {
-        let named = read(&self.devices, self.from.as_deref());
-        let named = named.map_err(|error| bad_input(format!("nothing was changed: {error:#}")))?;
-        ensure!(!named.contains_key(&map.admin), bad_input("the cluster's admin key always has every right"));
-        let devices = named.keys().copied().collect();
-        Ok(DeviceList { devices, labels: named.into_iter().filter(|(_, label)| !label.is_empty()).collect() })
+        let list = read(&self.devices, self.from.as_deref());
+        let list = list.map_err(|error| bad_input(format!("nothing was changed: {error:#}")))?;
+        ensure!(!list.devices.contains(&map.admin), bad_input("the cluster's admin key always has every right"));
+        Ok(list)
     }
 }
 
@@ -55,9 +67,9 @@ pub fn name_some(devices: &[DeviceId]) -> String {
     named
 }
 
-/// The devices of the arguments and of the list file, each with its label or an empty one.
-fn read(arguments: &[String], list: Option<&Path>) -> Result<BTreeMap<DeviceId, String>> {
-    let mut devices = BTreeMap::new();
+/// The devices of the arguments and of the list file.
+fn read(arguments: &[String], list: Option<&Path>) -> Result<DeviceList> {
+    let (mut devices, mut listed) = (BTreeMap::new(), BTreeMap::new());
     for (number, argument) in (1..).zip(arguments) {
         devices.insert(parse_id(argument, "").map_err(|why| anyhow!("DEVICE {number} {why}"))?, String::new());
     }
@@ -66,9 +78,18 @@ fn read(arguments: &[String], list: Option<&Path>) -> Result<BTreeMap<DeviceId, 
         ensure!(!path.is_dir(), "{} is a folder, not a list of ids", path.display());
         let mut bytes = Vec::new();
         as_utf8(open_input(path)?).take(LIST_BYTES as u64 + 1).read_to_end(&mut bytes)?;
-        devices.extend(parse_list(&bytes).with_context(|| path.display().to_string())?);
+        for Line { device, label, shown } in parse_list(&bytes).with_context(|| path.display().to_string())? {
+            devices.insert(device, label);
+            let earlier: &mut Option<Grant> = listed.entry(device).or_default();
+            *earlier = earlier.take().into_iter().chain(shown).reduce(|one, other| one.within(&other));
+        }
     }
-    Ok(devices)
+    let ids = devices.keys().copied().collect();
+    Ok(DeviceList {
+        devices: ids,
+        labels: devices.into_iter().filter(|(_, label)| !label.is_empty()).collect(),
+        listed,
+    })
 }
 
 /// The devices of which [`ensure_public`] has to know.
@@ -86,7 +107,7 @@ pub fn ensure_public(devices: &[DeviceId], map: &ClusterMap, members: &Members) 
     Ok(())
 }
 
-fn parse_list(bytes: &[u8]) -> Result<Vec<(DeviceId, String)>> {
+fn parse_list(bytes: &[u8]) -> Result<Vec<Line>> {
     ensure!(bytes.len() <= LIST_BYTES, "it is too long for a list of ids");
     // A note may be in any encoding. Anywhere else, a byte that is not UTF-8 spoils its line.
     let text = String::from_utf8_lossy(bytes).replace("\r\n", "\n");
@@ -98,33 +119,64 @@ fn parse_list(bytes: &[u8]) -> Result<Vec<(DeviceId, String)>> {
             let advice = " (put `#` before titles and notes; `cut` takes one column of a table)";
             let (id, label) = entry.split_once(is_padding).unwrap_or((entry, ""));
             let label = label.trim_matches(is_padding);
-            let label = if is_listed_member(entry) { "" } else { label };
+            let shown = shown_grant(entry);
+            let label = if shown.is_some() { "" } else { label };
             // Labels are public too, and a second id would be passed over, even a mistyped one.
-            let has_key = label.split(|c: char| !c.is_ascii_hexdigit()).any(|digits| digits.len() > LABEL_DIGITS);
-            let id = if has_key || label.contains(SECRET_MARK) { entry } else { id };
-            let id = parse_id(id, advice).map_err(|why| anyhow!("line {number} {why}"))?;
+            let id = if may_hold_a_key(label) { entry } else { id };
+            let device = parse_id(id, advice).map_err(|why| anyhow!("line {number} {why}"))?;
             ensure!(
-                label.len() <= LABEL_BYTES
-                    && !label.contains(|c: char| c.is_control() || c == char::REPLACEMENT_CHARACTER),
+                is_fit_label(label),
                 "line {number} has no fit label: that is UTF-8 text of up to {LABEL_BYTES} bytes, with no tab"
             );
-            devices.push((id, label.into()));
+            devices.push(Line { device, label: label.into(), shown });
         }
     }
     ensure!(!devices.is_empty(), "it names no device");
     Ok(devices)
 }
 
-/// Whether it is a line of `space members`, in which the id is followed by a role and not by a label.
-fn is_listed_member(entry: &str) -> bool {
-    let words = Vec::from_iter(entry.split(' '));
-    matches!(
-        words[..],
-        [_, "reader" | "writer" | "admin"]
-            | [_, "writer", "of", "no", "type"]
-            | [_, "writer", "--types" | "--create-only", _]
-            | [_, "writer", "--types", _, "--create-only", _]
-    ) && !words[0].contains(is_padding)
+fn may_hold_a_key(label: &str) -> bool {
+    let has_id = label.split(|c: char| !c.is_ascii_hexdigit()).any(|digits| digits.len() > LABEL_DIGITS);
+    has_id || label.contains(SECRET_MARK)
+}
+
+fn is_fit_label(label: &str) -> bool {
+    label.len() <= LABEL_BYTES && !label.contains(|c: char| c.is_control() || c == char::REPLACEMENT_CHARACTER)
+}
+
+/// Fails unless a `label` from the command line is one that a list could give.
+pub fn ensure_fit_label(label: &str) -> Result<()> {
+    ensure!(
+        !may_hold_a_key(label),
+        bad_input("that label has a secret or an id in it, and all members can read labels")
+    );
+    ensure!(
+        !label.trim().is_empty() && is_fit_label(label),
+        bad_input(format!("a label is text of 1 to {LABEL_BYTES} bytes, on one line and with no tab"))
+    );
+    Ok(())
+}
+
+/// The grant in a line of `space members`, in which the id is followed by that and not by a label.
+fn shown_grant(entry: &str) -> Option<Grant> {
+    let (id, shown) = entry.split_once(' ')?;
+    let names = |list: &str| list.split(',').filter_map(|name| name.parse().ok()).collect();
+    let by_type =
+        |types, create_only| Grant::Types(TypeRights { types: names(types), create_only: names(create_only) });
+    let grant = match shown {
+        "reader" => Grant::Role(Role::Reader),
+        "writer" => Grant::Role(Role::Writer),
+        "admin" => Grant::Role(Role::Admin),
+        "writer of no type" => Grant::Types(TypeRights::default()),
+        _ => match shown.strip_prefix("writer --types ") {
+            Some(lists) => match lists.split_once(" --create-only ") {
+                Some((types, create_only)) => by_type(types, create_only),
+                None => by_type(lists, ""),
+            },
+            None => by_type("", shown.strip_prefix("writer --create-only ")?),
+        },
+    };
+    (!id.contains(is_padding)).then_some(grant)
 }
 
 /// Spreadsheets add quotes and separators for empty cells, and joined files keep their byte order marks.
@@ -153,14 +205,19 @@ fn parse_id(text: &str, advice: &str) -> Result<DeviceId, String> {
         .map_err(|_| format!("is not one device id of 64 hex digits: {:?}{more}{advice}", format!("{text:.16}")))
 }
 
+#[cfg(test)]
+fn labels_in(list: &[u8]) -> Result<Vec<(DeviceId, String)>> {
+    Ok(parse_list(list)?.into_iter().map(|line| (line.device, line.label)).collect())
+}
+
 #[test]
 fn a_note_ends_with_its_line_however_lines_end() {
     let devices = [1, 2, 3].map(|byte| DeviceId([byte; 32]));
     for end in ["\n", "\r", "\r\n", "\r\r\n", "\x0b", "\x0c", "\u{85}", "\u{2028}", "\u{2029}"] {
         let text = format!("# lost{end}{}", devices.map(|id| format!("{id} # van")).join(end));
-        assert_eq!(parse_list(text.as_bytes()).unwrap(), devices.map(|id| (id, String::new())), "{end:?}");
+        assert_eq!(labels_in(text.as_bytes()).unwrap(), devices.map(|id| (id, String::new())), "{end:?}");
     }
-    let cause = parse_list(format!("{} # van\rben\r", devices[0]).as_bytes()).unwrap_err().to_string();
+    let cause = labels_in(format!("{} # van\rben\r", devices[0]).as_bytes()).unwrap_err().to_string();
     assert!(cause.starts_with("line 2 is not one device id"), "{cause}");
 }
 
@@ -168,10 +225,10 @@ fn a_note_ends_with_its_line_however_lines_end() {
 fn a_list_of_members_gives_no_labels() {
     let id = DeviceId([1; 32]);
     for rest in ["reader", "admin # Van 3", "writer of no type", "writer --types a,b --create-only c # Van 3"] {
-        assert_eq!(parse_list(format!("{id} {rest}").as_bytes()).unwrap(), [(id, String::new())]);
+        assert_eq!(labels_in(format!("{id} {rest}").as_bytes()).unwrap(), [(id, String::new())]);
     }
     for rest in [" admin office", ",admin", ",meter reader"] {
-        assert_eq!(parse_list(format!("{id}{rest}").as_bytes()).unwrap(), [(id, rest[1..].into())]);
+        assert_eq!(labels_in(format!("{id}{rest}").as_bytes()).unwrap(), [(id, rest[1..].into())]);
     }
 }
 
@@ -179,10 +236,10 @@ fn a_list_of_members_gives_no_labels() {
 fn a_label_follows_its_id_and_is_never_a_key() {
     let id = DeviceId([1; 32]);
     for line in [format!("{id} Van 3, Åsa"), format!("\"{id}\",\"Van 3, Åsa\""), format!("{id}\tVan 3, Åsa # new")] {
-        assert_eq!(parse_list(line.as_bytes()).unwrap(), [(id, "Van 3, Åsa".into())]);
+        assert_eq!(labels_in(line.as_bytes()).unwrap(), [(id, "Van 3, Åsa".into())]);
     }
     for (rest, label) in [(" Van #3", "Van #3"), (",Van#3 # new", "Van#3"), (" #3", ""), ("#lost", "")] {
-        assert_eq!(parse_list(format!("#id,label #1\n{id}{rest}").as_bytes()).unwrap(), [(id, label.into())]);
+        assert_eq!(labels_in(format!("#id,label #1\n{id}{rest}").as_bytes()).unwrap(), [(id, label.into())]);
     }
     for label in [
         id.to_string(),
@@ -191,6 +248,6 @@ fn a_label_follows_its_id_and_is_never_a_key() {
         "a\x1b[2J".into(),
         "x".repeat(LABEL_BYTES + 1),
     ] {
-        assert!(parse_list(format!("{id} {label}").as_bytes()).is_err(), "{label}");
+        assert!(labels_in(format!("{id} {label}").as_bytes()).is_err(), "{label}");
     }
 }

@@ -1,11 +1,13 @@
 //! The operator's commands: `cluster`, `node`, `space` and `demo`.
 
+mod bans;
 mod cluster;
 mod connections;
 mod demo;
 mod device_list;
 mod erase;
 mod former_admins;
+mod grants;
 mod journal;
 mod node;
 mod process;

@@ -1,27 +1,24 @@
-//! `instep space`: creating and deleting spaces, and enrolling devices in them.
+//! `instep space`: its commands, and creating, listing and deleting spaces.
 
-use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::{Args, Subcommand, ValueEnum};
+use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
 use instep_api::Code;
-use instep_backup::{Intent, Journal};
-use instep_model::{
-    ChangeId, DeviceId, Grant, Members, NodeIndex, OWNERS, Role, SECRET_MARK, SpaceId, TypeName, TypeRights,
-};
-use instep_net::{Client, ClientError, Edited, read_cluster, read_key};
+use instep_backup::Intent;
+use instep_model::{DeviceId, Grant, Members, NodeIndex, OWNERS, SECRET_MARK, SpaceId};
+use instep_net::{Client, ClientError, read_cluster, read_key};
 use serde_json::json;
 
 use super::cluster::space_move;
-use super::device_list::{self, DeviceList, Devices, name_some};
-use super::former_admins;
+use super::device_list::name_some;
 use super::journal::JournalFolder;
 use super::journal::deletions::Deleting;
 use super::survey::{Depth, SpaceSummary, Survey, read_admin_key};
+use super::{bans, grants};
 use crate::everyday::SHORTEST_SPACE_PREFIX;
 use crate::exit::{bad_input, failure};
 use crate::output::{Format, count, note, plain};
@@ -44,31 +41,18 @@ pub enum Command {
     #[command(
         after_help = "Example:\n  instep space grant north --from tablets.txt --role writer --cluster cluster.toml --admin admin.key"
     )]
-    Grant {
-        #[command(flatten)]
-        whom: Whom,
-        /// What they may do; it replaces any role that they had
-        #[arg(long)]
-        role: RoleName,
-        /// Let a writer write only these types, and those of --create-only. It still receives all
-        #[arg(long, value_name = "TYPE,...", value_delimiter = ',')]
-        types: Vec<TypeName>,
-        /// Let a writer create objects of these types, but not change or delete any, not even its own
-        #[arg(long, value_name = "TYPE,...", value_delimiter = ',')]
-        create_only: Vec<TypeName>,
-        /// Also let in those that have been revoked. Without it, a grant that names one changes nothing
-        #[arg(long)]
-        reinstate: bool,
-        #[command(flatten)]
-        access: Access,
-    },
+    Grant(grants::Granting),
+    /// Give devices names for people, and leave their rights as they are
+    #[command(after_help = "All members of the space can read the labels.\n\n\
+                      Example:\n  instep space label north \"$TABLET\" --as \"Van 3\" --cluster cluster.toml --admin admin.key")]
+    Label(grants::Labelling),
     /// Take devices out of a space, and return once that is saved
     #[command(
         after_help = "Example:\n  instep space revoke north \"$LOST_TABLET\" --cluster cluster.toml --admin admin.key"
     )]
     Revoke {
         #[command(flatten)]
-        whom: Whom,
+        whom: grants::Whom,
         #[command(flatten)]
         access: Access,
     },
@@ -141,24 +125,6 @@ pub struct Access {
     timeout: u32,
 }
 
-#[derive(Args)]
-pub struct Whom {
-    /// The space's name, or its whole id
-    space: String,
-    #[command(flatten)]
-    devices: Devices,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-pub enum RoleName {
-    /// Receives the space
-    Reader,
-    /// Also writes objects
-    Writer,
-    /// Also grants and revokes
-    Admin,
-}
-
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Create { name, access, format } => {
@@ -166,14 +132,14 @@ pub async fn run(command: Command) -> Result<()> {
             let client = access.client()?;
             read_admin_key(&access.admin, &client.map()).context("only the cluster's admin creates spaces")?;
             let id = client.create_space(&name).await?;
+            let inherited = bans::inherit(&client, &access.journal(&client), id).await;
+            inherited
+                .context("the space exists, but may not keep out what `cluster revoke` has revoked; run this again")?;
             format.print(&json!({"id": id, "name": name}), id)
         }
-        Command::Grant { whom, role, types, create_only, reinstate, access } => {
-            let rights =
-                TypeRights { types: types.into_iter().collect(), create_only: create_only.into_iter().collect() };
-            set_grant(&access, whom, Some(&grant_of(role, rights)?), reinstate).await
-        }
-        Command::Revoke { whom, access } => set_grant(&access, whom, None, false).await,
+        Command::Grant(granting) => granting.run().await,
+        Command::Label(labelling) => labelling.run().await,
+        Command::Revoke { whom, access } => grants::revoke(&access, whom).await,
         Command::Delete { space, yes, access } => delete_space(&access, &space, yes).await,
         Command::Erase(erase) => erase.run().await,
         Command::Retain(retain) => super::retain::run(retain).await,
@@ -200,7 +166,7 @@ impl Access {
     }
 }
 
-fn parse_name(name: &str) -> Result<String> {
+pub(super) fn parse_name(name: &str) -> Result<String> {
     ensure!((1..=NAME_BYTES_MAX).contains(&name.len()), "a name has 1 to {NAME_BYTES_MAX} bytes");
     ensure!(!name.contains(char::is_control), "a name has no control characters");
     ensure!(name.trim() == name, "a name does not begin or end with a space");
@@ -241,154 +207,18 @@ pub(super) fn in_space(space: &str) -> impl Fn(ClientError) -> anyhow::Error {
             "nothing was changed: space {space:?} has revoked {}; leave those out, or give --reinstate to let them in again",
             name_some(&devices)
         )),
+        ClientError::Banned(devices) => bad_input(format!(
+            "nothing was changed: `cluster revoke` has revoked {}, and only `instep cluster reinstate` undoes that; \
+             leave those out",
+            name_some(&devices)
+        )),
+        ClientError::Limited(devices) => bad_input(format!(
+            "nothing was changed: that would widen the rights of {} in space {space:?}; leave those out, or give --widen. \
+             `instep space label` sets labels alone",
+            name_some(&devices)
+        )),
         _ => anyhow::Error::new(error).context(format!("space {space:?}")),
     }
-}
-
-fn grant_of(role: RoleName, rights: TypeRights) -> Result<Grant> {
-    let role = match role {
-        RoleName::Reader => Role::Reader,
-        RoleName::Writer => Role::Writer,
-        RoleName::Admin => Role::Admin,
-    };
-    if rights == TypeRights::default() {
-        return Ok(Grant::Role(role));
-    }
-    ensure!(role == Role::Writer, bad_input("--types and --create-only go with --role writer"));
-    ensure!(
-        rights.types.union(&rights.create_only).all(|ty| ty.as_str() != "all"),
-        bad_input("`all` does not stand for every type: to grant every type, leave out --types and --create-only")
-    );
-    if let Some(ty) = rights.types.intersection(&rights.create_only).next() {
-        return Err(bad_input(format!("the type {ty:?} is in both --types and --create-only")));
-    }
-    for ty in rights.types.union(&rights.create_only).filter(|ty| ty.as_str().trim() != ty.as_str()) {
-        note(format_args!("warning: the spaces in {ty:?} are taken as part of the type's name"));
-    }
-    ensure!(rights.fits(), bad_input(format!("the names of a grant's types may take {} bytes", TypeRights::BYTES)));
-    Ok(Grant::Types(rights))
-}
-
-async fn set_grant(access: &Access, whom: Whom, grant: Option<&Grant>, reinstate: bool) -> Result<()> {
-    let client = &access.client()?;
-    let map = client.map();
-    let DeviceList { devices, labels } = whom.devices.read(&map)?;
-    let space = space_id(client, &whom.space);
-    let asked = device_list::to_look_up(&devices);
-    let mut members = client.members_among(space, &asked).await;
-    // Devices will bring back a space that the backups lack, with the members that they last saw.
-    if matches!(members, Err(ClientError::NoSuchSpace))
-        && grant.is_none()
-        && parse_name(&whom.space).is_ok()
-        && !whom.space.contains(SECRET_MARK)
-        && is_closed(client, space).await
-    {
-        note(format_args!("the backup has no space {:?}, so it is created; check that the name is right", whom.space));
-        client.create_checked_space(&whom.space).await?;
-        members = client.members_among(space, &asked).await;
-    }
-    let members = members.map_err(in_space(&whom.space))?;
-    device_list::ensure_public(&devices, &map, &members)?;
-    let folder = access.journal(client);
-    if grant.is_none() {
-        ensure_known(client, &folder, space, &devices, &members).await?;
-    }
-    // A revocation goes ahead even if the journal cannot be read.
-    let journal = if grant.is_some() { folder.read()? } else { Journal::default() };
-    let key = client.id();
-    if key != members.cluster_admin() && devices.contains(&key) && grant.map(Grant::role) != Some(Role::Admin) {
-        former_admins::prepare_to_resign(client, &folder, space, &former_admins::among(&members, &devices)).await;
-    }
-    let edited = match grant {
-        Some(grant) if reinstate => client.reinstate(space, &devices, grant).await,
-        Some(grant) => grant_unless_revoked(client, &journal, space, &devices, grant).await,
-        None => client.set_grant(space, &devices, None).await,
-    };
-    let Edited { before, changes } = edited.map_err(in_space(&whom.space))?;
-    // A first grant limits nothing, and undoes no earlier entry.
-    let journalled = journal.limited(space);
-    let is_limited = |device: &DeviceId| grant.is_none() || before.has_named(device) || journalled.contains(device);
-    let limited = Vec::from_iter(devices.iter().copied().filter(is_limited));
-    if !limited.is_empty() {
-        let intent = match grant {
-            Some(grant) if reinstate => Intent::reinstate(limited, grant),
-            _ => Intent::limit(limited, grant),
-        };
-        folder.record(space, before.name().unwrap_or_default(), intent, changes)?;
-    }
-    if grant.is_some() && !labels.is_empty() {
-        client.set_labels(space, &labels).await.context("the grant is saved, but not the labels; run this again")?;
-    }
-    let admins = former_admins::among(&before, &devices);
-    let may_end_an_admin = match grant.map(Grant::role) {
-        None => !admins.is_empty(),
-        Some(Role::Admin) => false,
-        // A list of former admins alone is the repeat of a demotion.
-        Some(_) => devices.iter().any(|device| before.role(device) == Some(Role::Admin)) || admins == devices,
-    };
-    if may_end_an_admin {
-        former_admins::settle(client, &folder, space, &admins).await?;
-    }
-    let unchanged = devices.iter().filter(|device| before.grant(device).as_ref() == grant).count();
-    let (done, already) =
-        if grant.is_some() { ("granted", "already had that role") } else { ("revoked", "were not members") };
-    note(format_args!("{done}: {}; {already}: {unchanged}", devices.len() - unchanged));
-    Ok(())
-}
-
-/// A space that was restored may lack a revocation that the journal has.
-async fn grant_unless_revoked(
-    client: &Client,
-    journal: &Journal,
-    space: SpaceId,
-    devices: &[DeviceId],
-    grant: &Grant,
-) -> Result<Edited, ClientError> {
-    let revoked_beside = |edits: &BTreeSet<ChangeId>| {
-        let revoked = journal.lacking_revocations(space, edits);
-        Vec::from_iter(devices.iter().copied().filter(|device| revoked.contains(device)))
-    };
-    // Reading all edits takes long in a space with many members.
-    if !revoked_beside(&BTreeSet::new()).is_empty() {
-        let revoked = revoked_beside(&client.members_and_edits(space).await?.1);
-        if !revoked.is_empty() {
-            return Err(ClientError::Revoked(revoked));
-        }
-    }
-    client.set_grant(space, devices, Some(grant)).await
-}
-
-/// Fails if the space has never had one of `devices`, since revoking a mistyped id would leave the real device in.
-/// Their revocation is stored all the same: a grant that timed out may yet be saved, and nothing else outranks it.
-/// A restored space may have lost the grant, so until it is opened, a note has to do.
-async fn ensure_known(
-    client: &Client,
-    folder: &JournalFolder,
-    space: SpaceId,
-    devices: &[DeviceId],
-    members: &Members,
-) -> Result<()> {
-    let strangers = Vec::from_iter(devices.iter().filter(|device| !members.has_granted(device)).copied());
-    if strangers.is_empty() {
-        return Ok(());
-    }
-    let named = name_some(&strangers);
-    if !is_closed(client, space).await {
-        let edited = client.set_role(space, &strangers, None).await.context("no member was revoked")?;
-        folder.record(space, members.name().unwrap_or_default(), Intent::limit(strangers, None), edited.changes)?;
-        let cause = format!(
-            "no member was revoked: the space has never had {named}; `instep space members` shows the ids. A grant to \
-             those that is still on its way will not let them in"
-        );
-        return Err(failure(Code::NotFound, cause));
-    }
-    note(format_args!("the backup has no grant for {named}; check that no id is mistyped"));
-    Ok(())
-}
-
-/// Only the cluster's admin can ask, and get into a space that is.
-async fn is_closed(client: &Client, space: SpaceId) -> bool {
-    client.id() == client.map().admin && Survey::take(client, Depth::Nodes).await.closure().closes(&space)
 }
 
 async fn delete_space(access: &Access, given: &str, yes: bool) -> Result<()> {

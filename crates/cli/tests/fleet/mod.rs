@@ -144,7 +144,7 @@ fn a_device_is_revoked_in_every_space_and_stays_so_after_a_restore() {
     let done = shell.run(&format!("cluster revoke c {stolen}"));
     assert_eq!(done, "revoked 1 device in 3 spaces; spaces that had any as a member: 2\n");
     shell.fails(5, "sync --device stolen", "");
-    shell.fails(2, &format!("space grant west {stolen} --role reader {ACCESS}"), "--reinstate");
+    shell.fails(2, &format!("space grant west {stolen} --role reader {ACCESS}"), "cluster reinstate");
     nodes.pop();
     shell.fails(1, &format!("cluster revoke c {kept}"), "Run this again");
     drop(nodes);
@@ -154,4 +154,87 @@ fn a_device_is_revoked_in_every_space_and_stays_so_after_a_restore() {
     for space in ["north", "south"] {
         assert_eq!(shell.run(&format!("space members {space} {ACCESS}")), format!("{kept} writer\n"));
     }
+}
+
+#[test]
+fn no_grant_widens_a_devices_rights_by_a_slip() {
+    let cluster = TestCluster::start(3);
+    let shell = Shell::beside(&cluster);
+    let [tablet, viewer] = ["tablet", "viewer"].map(|name| init_device(&shell, name));
+    let space = |line: &str| format!("space {line} {ACCESS}");
+    for name in ["north", "south"] {
+        shell.run(&space(&format!("create {name}")));
+    }
+    shell.run(&space(&format!("grant north {tablet} --role writer --types order --create-only signoff")));
+    shell.run(&space(&format!("grant north {viewer} --role reader")));
+    let before = shell.run(&space("members north"));
+    fs::write(shell.path("members"), &before).unwrap();
+    fs::write(shell.path("tablet.txt"), format!("{tablet} Van 3")).unwrap();
+    fs::write(shell.path("viewer.txt"), format!("{viewer} Office")).unwrap();
+    for slip in [
+        format!("north {tablet} --role writer"),
+        format!("north {tablet} --role admin"),
+        format!("north {tablet} --role writer --reinstate"),
+        format!("north {tablet} --role writer --types order,signoff"),
+        "north --from tablet.txt --role writer".into(),
+        "north --from viewer.txt --role writer".into(),
+        "north --from members --role writer".into(),
+        "south --from members --role writer".into(),
+    ] {
+        shell.fails(2, &space(&format!("grant {slip}")), "--widen");
+    }
+    assert_eq!([shell.run(&space("members north")), shell.run(&space("members south"))], [before, String::new()]);
+
+    shell.run(&space("label north --from tablet.txt"));
+    shell.run(&space(&format!("label north {viewer} --as Office")));
+    shell.fails(2, &space("label north --from members"), "no label follows");
+    shell.fails(3, &space("label south --from tablet.txt"), "never had");
+    shell.run(&space(&format!("grant north {tablet} --role writer --create-only signoff")));
+    let members = shell.run(&space("members north"));
+    assert!(members.contains("writer --create-only signoff # Van 3") && members.contains("reader # Office"));
+
+    shell.run(&space(&format!("revoke north {tablet} {viewer}")));
+    shell.fails(2, &space(&format!("grant north {tablet} --role writer --reinstate")), "--widen");
+    shell.fails(2, &space("grant north --from viewer.txt --role writer --reinstate"), "--widen");
+    shell.run(&space(&format!("grant north {tablet} --role writer --create-only signoff --reinstate")));
+    shell.run(&space("grant north --from tablet.txt --role writer --widen"));
+    assert_eq!(shell.run(&space("members north")), format!("{tablet} writer # Van 3\n"));
+}
+
+#[test]
+fn only_a_command_for_the_whole_cluster_undoes_its_revocation() {
+    let cluster = TestCluster::start(3);
+    let shell = Shell::beside(&cluster);
+    let [stolen, foreman] = ["stolen", "foreman"].map(|name| init_device(&shell, name));
+    fs::create_dir(shell.path("other")).unwrap();
+    for file in ["cluster.toml", "admin.key"] {
+        fs::copy(shell.path("c").join(file), shell.path("other").join(file)).unwrap();
+    }
+    let with = |key: &str, line: &str| format!("space {line} --cluster other/cluster.toml --admin {key}");
+    shell.run(&format!("space create north {ACCESS}"));
+    shell.run(&format!("space grant north {stolen} --role writer {ACCESS}"));
+    shell.fails(3, &format!("cluster reinstate c {stolen}"), "has named");
+    shell.run(&format!("cluster revoke c {stolen}"));
+    shell.run(&with("other/admin.key", "create later"));
+    let readmit = |space: &str| format!("grant {space} {stolen} --role writer --reinstate");
+    for space in ["north", "later"] {
+        shell.run(&format!("space grant {space} {foreman} --role admin {ACCESS}"));
+        shell.fails(2, &format!("space {} {ACCESS}", readmit(space)), "cluster reinstate");
+        for key in ["other/admin.key", "foreman/device.key"] {
+            shell.fails(2, &with(key, &readmit(space)), "cluster reinstate");
+        }
+    }
+
+    // The first folder's journal still has the ban, and learns of its end.
+    shell.run(&format!("cluster reinstate other {stolen}"));
+    shell.fails(2, &with("foreman/device.key", &format!("grant north {stolen} --role writer")), "--reinstate");
+    shell.run(&with("foreman/device.key", &readmit("north")));
+    shell.run("cluster status c --wait 30");
+    shell.run("cluster repair c");
+    shell.run(&format!("space create last {ACCESS}"));
+    shell.run(&format!("space grant last {stolen} --role writer {ACCESS}"));
+    assert!(shell.run(&format!("space members north {ACCESS}")).contains(&stolen));
+
+    shell.run(&format!("cluster revoke c {stolen}"));
+    shell.fails(2, &with("foreman/device.key", &readmit("north")), "cluster reinstate");
 }

@@ -66,9 +66,12 @@ fn a_device_that_was_revoked_everywhere_stays_out_of_a_space_that_is_restored_la
     shell.run("cluster restore c b --yes");
     shell.run(&format!("space create west {ACCESS}"));
     let grant = format!("space grant west {stolen} --role reader {ACCESS}");
+    shell.fails(2, &format!("{grant} --reinstate"), "cluster reinstate");
+    assert_eq!(members(&shell, "south"), "");
+    once_recovered(&shell, "c");
+    shell.run(&format!("cluster reinstate c {stolen}"));
     shell.fails(2, &grant, "--reinstate");
     shell.run(&format!("{grant} --reinstate"));
-    once_recovered(&shell, "c");
     shell.run("cluster open c");
     assert_eq!(members(&shell, "south"), "");
     assert_eq!(members(&shell, "west"), format!("{stolen} reader\n"));
@@ -241,8 +244,11 @@ fn a_repair_takes_up_what_was_done_from_another_folder() {
     shell.run("cluster backup c b");
     in_shell(&shell, "cp -a c second");
     shell.run(&format!("cluster revoke c {stolen}"));
+    // Unlike the command, the library gives a new space no bans.
+    let key = read_key(&shell.path("second/admin.key")).unwrap();
+    block_on(Client::new(key, read_cluster(&shell.path("second/cluster.toml")).unwrap()).create_space("west")).unwrap();
     let grant = format!("grant west {stolen} --role writer");
-    for line in ["retain north --type reading --keep forever", "delete south --yes", "create west", &grant] {
+    for line in ["retain north --type reading --keep forever", "delete south --yes", &grant] {
         shell.run(&format!("space {line} --cluster second/cluster.toml --admin second/admin.key"));
     }
     shell.run("cluster status second --wait 30");

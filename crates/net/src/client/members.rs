@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use instep_model::limits::{INLINE_PAYLOAD_BYTES, LABEL_BYTES, PARENTS};
 use instep_model::{
-    Change, ChangeId, DeviceId, Extension, Grant, Heads, InvalidChange, Kind, MemberEdit, Members, Payload, Role, Root,
+    Change, ChangeId, DeviceId, Extension, Grant, Heads, InvalidChange, Kind, MemberEdit, Members, Payload, Root,
     Selection, Since, SpaceId, TypeName,
 };
 use instep_wire::limits::ASKED_MEMBERS;
@@ -70,57 +70,12 @@ impl Client {
     /// [`Client::members`], and the ids of those edits.
     pub async fn members_and_edits(&self, space: SpaceId) -> Result<(Members, BTreeSet<ChangeId>), ClientError> {
         let admin = self.map().admin;
-        self.ask_an_owner(space, |session| pull_membership(session, space, admin)).await
+        self.ask_an_owner(space, |session| pull_membership(session, space, admin, |_, _| {})).await
     }
 
     /// [`Client::members`], of which only these `devices` are looked at. It takes no longer in a space with many.
     pub async fn members_among(&self, space: SpaceId, devices: &[DeviceId]) -> Result<Members, ClientError> {
         Ok(self.membership(space, devices).await?.0)
-    }
-
-    /// [`Client::set_grant`] for a role in every type.
-    pub async fn set_role(
-        &self,
-        space: SpaceId,
-        devices: &[DeviceId],
-        role: Option<Role>,
-    ) -> Result<Edited, ClientError> {
-        self.set_grant(space, devices, role.map(Grant::Role).as_ref()).await
-    }
-
-    /// Gives `devices` a grant, or revokes them with `None`, and returns once that is saved.
-    /// A revocation lasts: a grant that names a revoked device fails, and changes nothing.
-    pub async fn set_grant(
-        &self,
-        space: SpaceId,
-        devices: &[DeviceId],
-        grant: Option<&Grant>,
-    ) -> Result<Edited, ClientError> {
-        let (members, heads) = self.membership(space, devices).await?;
-        let is_revoked = |device: &&DeviceId| members.has_named(device) && members.role(device).is_none();
-        let revoked = Vec::from_iter(devices.iter().filter(is_revoked).copied());
-        if grant.is_some() && !revoked.is_empty() {
-            return Err(ClientError::Revoked(revoked));
-        }
-        self.edit(space, members, heads, devices, grant).await
-    }
-
-    /// A grant by [`Client::set_grant`] that also lets revoked devices in again.
-    pub async fn reinstate(&self, space: SpaceId, devices: &[DeviceId], grant: &Grant) -> Result<Edited, ClientError> {
-        let (members, heads) = self.membership(space, devices).await?;
-        self.edit(space, members, heads, devices, Some(grant)).await
-    }
-
-    /// Limits `devices` to a grant, or to none, and returns the edits once they are saved. Those replace no others, so the least
-    /// role counts, whatever edits the cluster has or gets back. A device that no other edit names gets this grant.
-    pub async fn cap(
-        &self,
-        space: SpaceId,
-        devices: &[DeviceId],
-        grant: Option<&Grant>,
-    ) -> Result<Vec<ChangeId>, ClientError> {
-        let (_, heads) = self.membership(space, &[]).await?;
-        Ok(self.edit(space, Members::new(space, self.map().admin), heads, devices, grant).await?.changes)
     }
 
     /// Signs [copies](Members::copy) of lost `edits`, applies them to `members`, and returns them once they are saved.
@@ -151,7 +106,7 @@ impl Client {
         self.save_edits(space, heads, Kind::Extension, edits.collect()).await.map(drop)
     }
 
-    async fn edit(
+    pub(super) async fn edit(
         &self,
         space: SpaceId,
         members: Members,
@@ -266,10 +221,12 @@ async fn ask_about(
     }
 }
 
-async fn pull_membership(
+/// Reads and checks all edits. It shows each to `watch`, with the members as they are after it.
+pub(super) async fn pull_membership(
     mut session: Session,
     space: SpaceId,
     admin: DeviceId,
+    mut watch: impl FnMut(&Members, &Change),
 ) -> Result<(Members, BTreeSet<ChangeId>), ClientError> {
     let (mut members, mut heads) = (Members::new(space, admin), Heads::default());
     let (channel, ty, tree) = (CHANNEL, TypeName::members(), members.tree());
@@ -294,6 +251,7 @@ async fn pull_membership(
                     if seen.insert(change.id()) {
                         members.apply(&change);
                         heads.advance(&change);
+                        watch(&members, &change);
                     }
                 }
                 if answered > 0 {

@@ -1,6 +1,7 @@
 //! A client with no store: it gets signed changes saved, and manages spaces and their members.
 
 mod erase;
+mod grants;
 mod members;
 mod offer;
 mod owners;
@@ -12,6 +13,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 pub use erase::FoundObject;
+pub use grants::Consent;
 use instep_model::{ChangeId, ClusterMap, DeviceId, InvalidChange, NodeIndex, NodeInfo, OWNERS, SecretKey, SpaceId};
 use instep_wire::{Malformed, Refusal};
 pub use members::{Edited, clock_ms};
@@ -62,6 +64,12 @@ pub enum ClientError {
     /// A grant names devices that have been revoked, so it has changed nothing.
     #[error("{} of the devices have been revoked, which only a reinstatement undoes", .0.len())]
     Revoked(Vec<DeviceId>),
+    /// A grant names devices that are banned from the whole cluster, so it has changed nothing.
+    #[error("{} of the devices have been revoked from the whole cluster, which no grant undoes", .0.len())]
+    Banned(Vec<DeviceId>),
+    /// A grant would widen the rights of these devices, so it has changed nothing.
+    #[error("{} of the devices have limits, which only a grant that may widen them lifts", .0.len())]
+    Limited(Vec<DeviceId>),
     /// A deletion covers this change.
     #[error("a deletion covers the change {0}")]
     Gone(ChangeId),

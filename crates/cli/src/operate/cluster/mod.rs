@@ -13,6 +13,7 @@ mod open;
 mod proposing;
 mod rebalance;
 mod rebuild;
+mod reinstate;
 mod repair;
 mod request;
 mod reshape;
@@ -73,7 +74,10 @@ pub enum Command {
     Devices(devices::List),
     /// Take devices out of every space, and return once that is saved; safe to interrupt and repeat
     #[command(after_help = "Example:\n  instep cluster revoke prod \"$STOLEN_TABLET\"")]
-    Revoke(revoke::Revoke),
+    Revoke(revoke::Everywhere),
+    /// Undo `cluster revoke`, so that `space grant --reinstate` can let those devices in again; safe to interrupt and repeat
+    #[command(after_help = "Example:\n  instep cluster reinstate prod \"$FOUND_TABLET\"")]
+    Reinstate(revoke::Everywhere),
     /// Add what the running cluster has saved since the last run to a backup; safe to interrupt and repeat
     #[command(after_help = "Example:\n  instep cluster backup prod /mnt/backup/prod")]
     Backup(backup::Backup),
@@ -198,6 +202,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Status(show) => return status::run(show).await,
         Command::Devices(list) => return devices::run(list).await,
         Command::Revoke(revoke) => return revoke::run(revoke).await,
+        Command::Reinstate(reinstate) => return reinstate::run(reinstate).await,
         Command::Expire(expire) => return expire::run(expire).await,
         Command::Backup(backup) => return backup::run(backup).await,
         Command::Restore(restore) => return restore::run(restore).await,

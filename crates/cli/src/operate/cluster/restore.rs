@@ -297,7 +297,7 @@ async fn describe(
     let mut grants = BTreeMap::from_iter(members.iter().map(|(device, _)| (device, members.grant(&device))));
     let restored = Membership { members, edits };
     for gap in comparison.gaps(&restored, Reach::Closed).await? {
-        let Intent::Limit { devices, .. } = &gap.intent else {
+        let (Intent::Limit { devices, .. } | Intent::Ban { devices, .. }) = &gap.intent else {
             lines.push(format!("repeats from the journal {}", journal::describe(&gap.intent)));
             continue;
         };

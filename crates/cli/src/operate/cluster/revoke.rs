@@ -1,4 +1,4 @@
-//! `instep cluster revoke`: takes devices out of every space.
+//! `instep cluster revoke`: bans devices from every space.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,8 +8,8 @@ use clap::Args;
 use futures_util::{Stream, StreamExt, stream};
 use instep_api::Code;
 use instep_backup::{Entry, Intent};
-use instep_model::{DeviceId, Members, SpaceId};
-use instep_net::{Client, ClientError, Edited, clock_ms};
+use instep_model::{Ban, DeviceId, Members, SpaceId};
+use instep_net::{Client, ClientError, ClusterFolder, Edited, clock_ms};
 
 use super::{Folder, admin_client};
 use crate::exit::failure;
@@ -26,7 +26,7 @@ const FAILURES_NAMED: usize = 10;
 const WAIT_FOR_STUCK: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
-pub struct Revoke {
+pub struct Everywhere {
     #[command(flatten)]
     folder: Folder,
     #[command(flatten)]
@@ -36,39 +36,64 @@ pub struct Revoke {
     timeout: u32,
 }
 
-pub async fn run(Revoke { folder, devices, timeout }: Revoke) -> Result<()> {
-    let folder = folder.files();
-    let mut client = admin_client(&folder)?;
-    client.patience = Duration::from_secs(timeout.into());
-    let devices = devices.read(&client.map())?.devices;
-    let survey = Survey::take(&client, Depth::Spaces).await;
-    let newest = survey.require_newest()?;
-    client.go_by(survey.in_force().unwrap_or(newest));
-    client.avoided = survey.silent_in(&client.map());
+/// The spaces that a command for the whole cluster has to reach.
+pub(super) struct Scope {
+    pub folder: ClusterFolder,
+    pub client: Client,
+    /// In order.
+    pub devices: Vec<DeviceId>,
+    pub survey: Survey,
+    pub saving: Vec<SpaceSummary>,
+    /// These cannot save. Full disks still take an edit of the members, so it is tried, but last.
+    pub stuck: Vec<SpaceSummary>,
+    pub deleted: Vec<SpaceSummary>,
+    /// What is out of reach.
+    pub failures: Vec<String>,
+}
+
+impl Everywhere {
+    pub(super) async fn scope(self) -> Result<Scope> {
+        let folder = self.folder.files();
+        let mut client = admin_client(&folder)?;
+        client.patience = Duration::from_secs(self.timeout.into());
+        let devices = self.devices.read(&client.map())?.devices;
+        let survey = Survey::take(&client, Depth::Spaces).await;
+        let newest = survey.require_newest()?;
+        client.go_by(survey.in_force().unwrap_or(newest));
+        client.avoided = survey.silent_in(&client.map());
+        let mut failures = Vec::from_iter(survey.unheard_co_owners());
+        let (mut saving, mut stuck, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
+        for space in survey.spaces() {
+            if space.deleted {
+                deleted.push(space);
+            } else if !space.can_be_checked() {
+                failures.push(format!("{}: too few of its owners serve it", space.label()));
+            } else if space.can_save {
+                saving.push(space);
+            } else {
+                stuck.push(space);
+            }
+        }
+        Ok(Scope { folder, client, devices, survey, saving, stuck, deleted, failures })
+    }
+}
+
+pub async fn run(arguments: Everywhere) -> Result<()> {
+    let Scope { folder, client, devices, survey, mut saving, stuck, deleted, failures } = arguments.scope().await?;
+    // A journal that cannot be read or written must not leave the devices in.
+    let journal = JournalFolder::At(folder.0);
+    let earlier = journal.read().unwrap_or_default().bans();
     let mut revocation = Revocation {
         client,
+        ban: Ban::at(clock_ms()).after(devices.iter().filter_map(|device| earlier.get(device).copied())),
         strangers: devices.iter().copied().collect(),
         devices,
-        failures: Vec::from_iter(survey.unheard_co_owners()),
+        failures,
         revoked_in: 0,
         with_members: 0,
         with_admins: Vec::new(),
         admins: BTreeSet::new(),
     };
-    let (mut saving, mut stuck, mut deleted) = (Vec::new(), Vec::new(), Vec::new());
-    for space in survey.spaces() {
-        if space.deleted {
-            deleted.push(space);
-        } else if !space.can_be_checked() {
-            revocation.failures.push(format!("{}: too few of its owners serve it", space.label()));
-        } else if space.can_save {
-            saving.push(space);
-        } else {
-            // Full disks still take a revocation, so it is tried, but last.
-            stuck.push(space);
-        }
-    }
-
     if saving.is_empty() && stuck.is_empty() && !revocation.failures.is_empty() {
         return revocation.report();
     }
@@ -76,9 +101,8 @@ pub async fn run(Revoke { folder, devices, timeout }: Revoke) -> Result<()> {
     let in_use = revocation.check_ids(&survey, &saving, &stuck, &deleted).await?;
     // Elsewhere they are revoked too: a grant may be on its way, or come back after a restore, or an old list may be granted again.
     saving.sort_by_key(|space| !in_use.contains(&space.id));
-    // A journal that cannot be written must not leave the devices in.
-    let journal = JournalFolder::At(folder.0);
-    let mut recorded = journal.record_all(&[Entry::revoking_everywhere(revocation.devices.clone(), clock_ms())]);
+    let bans = revocation.devices.iter().map(|device| (*device, revocation.ban)).collect();
+    let mut recorded = journal.record_all(&Entry::of_bans(&bans, clock_ms()));
     for spaces in [saving, stuck] {
         let entries = revocation.revoke_in(&spaces).await;
         recorded = recorded.and(journal.record_all(&entries));
@@ -90,6 +114,7 @@ pub async fn run(Revoke { folder, devices, timeout }: Revoke) -> Result<()> {
 
 struct Revocation {
     client: Client,
+    ban: Ban,
     devices: Vec<DeviceId>,
     /// Those of them for which no space has shown a grant yet.
     strangers: BTreeSet<DeviceId>,
@@ -142,6 +167,7 @@ impl Revocation {
             match answer {
                 Ok(members) => {
                     device_list::ensure_public(&self.devices, &map, &members)?;
+                    self.ban = self.ban.after(self.devices.iter().filter_map(|device| members.ban(device)));
                     self.strangers.retain(|device| !members.has_granted(device));
                     if has_any(&members, &self.devices) {
                         in_use.insert(space.id);
@@ -170,10 +196,10 @@ impl Revocation {
         unread.is_empty()
     }
 
-    /// Gives an entry for the journal for each space in which that is saved.
+    /// Gives an entry for the journal for each space that any of the devices has been in. It outlasts the ban.
     async fn revoke_in(&mut self, spaces: &[SpaceSummary]) -> Vec<Entry> {
-        let (client, devices) = (&self.client, &self.devices);
-        let revoke = async |space| client.set_role(space, devices, None).await;
+        let (client, devices, ban) = (&self.client, &self.devices, self.ban);
+        let revoke = async |space| client.ban(space, devices, ban).await;
         let mut outcomes = in_each(spaces, &revoke);
         let mut entries = Vec::new();
         while let Some((space, outcome)) = outcomes.next().await {
@@ -186,8 +212,11 @@ impl Revocation {
                         self.with_admins.push(space.clone());
                     }
                     self.with_members += u64::from(has_any(&before, devices));
-                    let (name, intent) = (before.name().unwrap_or_default(), Intent::limit(devices.clone(), None));
-                    entries.push(Entry::new(space.id, name, clock_ms(), intent, changes));
+                    let granted = Vec::from_iter(devices.iter().copied().filter(|device| before.has_granted(device)));
+                    if !granted.is_empty() {
+                        let (name, intent) = (before.name().unwrap_or_default(), Intent::limit(granted, None));
+                        entries.push(Entry::new(space.id, name, clock_ms(), intent, changes));
+                    }
                 }
                 Err(ClientError::Deleted(_)) => {}
                 Err(error) => self.failures.push(format!("{}: {error}", space.label())),
@@ -207,18 +236,19 @@ impl Revocation {
         }
     }
 
-    fn report(mut self) -> Result<()> {
+    fn report(self) -> Result<()> {
         let (devices, spaces) = (count(self.devices.len() as u64, "device"), count(self.revoked_in, "space"));
         let done = format!("revoked {devices} in {spaces}; spaces that had any as a member: {}", self.with_members);
-        let failed = self.failures.len();
-        self.failures.truncate(FAILURES_NAMED);
-        ensure!(
-            failed == 0,
-            "{done}. Run this again, since that is not all (failures: {failed}):\n  {}",
-            self.failures.join("\n  ")
-        );
+        ensure_complete(&done, &self.failures)?;
         print(done)
     }
+}
+
+/// Fails if there are any `failures`, and says what has been `done` all the same.
+pub(super) fn ensure_complete(done: &str, failures: &[String]) -> Result<()> {
+    let (failed, named) = (failures.len(), failures[..failures.len().min(FAILURES_NAMED)].join("\n  "));
+    ensure!(failed == 0, "{done}. Run this again, since that is not all (failures: {failed}):\n  {named}");
+    Ok(())
 }
 
 fn has_any(members: &Members, devices: &[DeviceId]) -> bool {
@@ -226,7 +256,7 @@ fn has_any(members: &Members, devices: &[DeviceId]) -> bool {
 }
 
 /// Does `work` in many spaces at once.
-fn in_each<'a, T>(
+pub(super) fn in_each<'a, T>(
     spaces: &'a [SpaceSummary],
     work: &'a impl AsyncFn(SpaceId) -> T,
 ) -> impl Stream<Item = (&'a SpaceSummary, T)> + Unpin {

@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
 use instep_backup::{Entry, Gap, Intent, Journal, Reach};
-use instep_model::{ChangeId, Members, SpaceId};
+use instep_model::{Ban, ChangeId, DeviceId, Members, SpaceId};
 use instep_net::{Client, ClientError, ClusterFolder, clock_ms};
 use serde::{Deserialize, Serialize};
 
 use super::dating::{DeletionTimes, logs_of_owners};
 use super::{Comparison, SPACES_AT_ONCE, describe, read};
+use crate::operate::bans;
 use crate::operate::cluster::notes;
 use crate::operate::survey::{SpaceSummary, Survey};
 
@@ -57,6 +58,8 @@ impl Findings {
 struct Visit {
     gaps: Vec<Gap>,
     copies: Vec<Entry>,
+    /// Its bans and lifts that the journal lacks.
+    bans: Vec<(DeviceId, Ban)>,
     /// The files of the cutoffs that it has lost.
     outlived: Vec<u64>,
     /// The state in which its members and the journal agree, if they do.
@@ -114,15 +117,19 @@ impl<'a> Audit<'a> {
         Ok(self.mend_once().await?.0)
     }
 
-    /// Also says whether its copies were kept. Any new entry drops them, even one of its own repeats.
+    /// Also says whether that was all. Any new entry drops its copies, even one of its own repeats, and a ban that it has
+    /// copied may be lacking in other spaces.
     async fn mend_once(&self) -> Result<(Findings, bool)> {
         let (findings, visits) = self.visit_all(async |space| self.mend_space(space).await).await;
         let (mut copies, mut outlived, mut agreed) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let mut new_bans = BTreeMap::new();
         for (space, visit) in visits {
+            bans::merge(&mut new_bans, visit.bans);
             copies.extend(visit.copies);
             outlived.extend(visit.outlived);
             agreed.extend(visit.agreed.map(|state| (space, state)));
         }
+        copies.extend(Entry::of_bans(&new_bans, clock_ms()));
         copies.extend(self.copies_of_deletions().await);
         let is_copied = self.journal.record_copies(&self.folder.0, &copies)?;
         Journal::remove(&self.folder.0, &outlived)?;
@@ -135,7 +142,7 @@ impl<'a> Audit<'a> {
         if agreed != self.agreed && self.journal.latest_ms().is_some() {
             notes::write(&self.folder.0.join(AGREED_FILE), &agreed)?;
         }
-        Ok((findings, is_copied))
+        Ok((findings, is_copied && new_bans.is_empty()))
     }
 
     /// Signs afresh what a space has lost.
@@ -178,9 +185,10 @@ impl<'a> Audit<'a> {
             visit.outlived = self.journal.outlived_cutoffs(space, &members, |_| true);
             let lacking = self.journal.lacking(space, &members, &edits, Reach::Open).into_iter();
             visit.gaps.extend(lacking.filter(|gap| !matches!(gap.intent, Intent::CutOff { .. })));
+            visit.bans = self.journal.unrecorded_bans(&members);
             visit.copies = self.copies_of_edits(space, &members, &edits, &visit.gaps).await?;
         }
-        if visit.gaps.is_empty() && visit.copies.is_empty() && visit.outlived.is_empty() {
+        if visit.gaps.is_empty() && visit.copies.is_empty() && visit.bans.is_empty() && visit.outlived.is_empty() {
             visit.agreed = Some(state);
         }
         Ok(visit)

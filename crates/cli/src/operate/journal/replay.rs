@@ -50,6 +50,10 @@ pub fn describe(intent: &Intent) -> String {
                 Some(grant) => format!("the limit of {devices} to {grant}"),
             }
         }
+        Intent::Ban { devices, ban } => {
+            let deed = if ban.is_lifted { "reinstatement" } else { "revocation" };
+            format!("the {deed} of {} for the whole cluster", count(devices.len() as u64, "device"))
+        }
         Intent::DeleteSpace => "the deletion of the space".into(),
         Intent::Retain { ty, rule: None } => format!("the rule that keeps {ty:?} for ever"),
         Intent::Retain { ty, rule: Some(rule) } => format!("the rule that keeps {ty:?} for {}", span(rule.keep_ms)),
@@ -130,7 +134,7 @@ impl Comparison<'_> {
                 Intent::DeleteSpace => note(format_args!("from the journal: deleted {name:?} again")),
                 _ => note(format_args!("from the journal: repeated {} in {name:?}", describe(&intent))),
             }
-            // A deletion shows in the cluster by its effect, and all else only by the ids of its edits.
+            // A deletion or a ban shows in the cluster by its effect, and all else only by the ids of its edits.
             if matches!(intent, Intent::Limit { .. } | Intent::Retain { .. }) {
                 let entry = Entry::new(space, name, time_ms, intent, changes);
                 JournalFolder::At(folder.0.clone()).record_all(&[entry])?;
@@ -150,6 +154,10 @@ impl Comparison<'_> {
         let Self { client, journal, space, .. } = self;
         let edit = match intent {
             Intent::Limit { devices, .. } => return client.cap(space, devices, intent.grant().as_ref()).await,
+            Intent::Ban { devices, ban } => {
+                let bans = devices.iter().map(|device| (*device, *ban)).collect();
+                return client.copy_bans(space, &bans).await.map(|()| Vec::new());
+            }
             Intent::DeleteSpace => return Ok(vec![client.delete_space(space).await?]),
             Intent::Erase(roots) => return client.erase(space, roots).await.map(|()| Vec::new()),
             Intent::Retain { ty, rule } => members.retention(ty).edit_to(ty, *rule, &journal.edits_of_rule(space, ty)),
