@@ -1,5 +1,7 @@
 """A photo is brought back twice, while its order stays."""
 
+import re
+
 from cases.exports import _delete_all, _export, _has_lost_its_photo, _import, _live
 from cases.seals import _expire, _retain
 from catalogue import Seen, case
@@ -88,8 +90,8 @@ def an_import_replaces_another_erased_photo_that_an_app_has_named(rig: Rig) -> S
 
 
 @case(20)
-def an_order_loses_a_photo_that_expires_and_is_brought_back_again(rig: Rig) -> Seen:
-    """In the control the photo is only deleted."""
+def an_order_silently_loses_a_photo_that_expires_and_is_brought_back_again(rig: Rig) -> Seen:
+    """The operator mends what the import lists. In the control the photo is only deleted."""
     rig.start()
     office = rig.device("office")
     need(_retain(rig, "4s", "photo").code == 0, "the rule is set")
@@ -108,5 +110,9 @@ def an_order_loses_a_photo_that_expires_and_is_brought_back_again(rig: Rig) -> S
         office.ok("DELETE", f"{office.base}/objects/{_live(office, 'photo')[0]['id']}")
     else:
         until(has_expired, "the photos expire", 60, 1)
+    imported = rig.attempt("import", rig.folder / "all", "--objects", "--device", office.data)
+    listed = re.findall(r"(\w{64}) names \w{64}, which is gone, .* now (\w{64})", imported.error)
+    for order, photo in listed if imported.code == 1 else []:
+        office.edit(order, {"photo": photo})
     _import(rig, office, "all")
     return _has_lost_its_photo(office)

@@ -57,6 +57,10 @@ pub struct Export {
     /// Write each object's name in this field of its record, for `import --name-field`
     #[arg(long, value_name = "FIELD", conflicts_with = "folder")]
     name_field: Option<String>,
+    /// Also write the records of named objects that have been edited since their last put. If those are imported, the
+    /// edits count as their source's, whose next put undoes them
+    #[arg(long, conflicts_with = "folder")]
+    merge_edits: bool,
 }
 
 impl Action for Export {
@@ -81,7 +85,7 @@ impl Action for Export {
         }
         let (report, text) = match (&self.folder, &self.records) {
             (Some(folder), _) => to_folder(&wanted, folder, self.objects)?,
-            (None, Some(file)) => to_records(&wanted, file, self.name_field.as_deref())?,
+            (None, Some(file)) => to_records(&wanted, file, self.name_field.as_deref(), self.merge_edits)?,
             (None, None) => unreachable!("the parser requires a folder or records"),
         };
         let left_out = unselected_objects(&status);
@@ -152,8 +156,9 @@ fn to_folder(wanted: &Holdings, folder: &Path, all_by_id: bool) -> Result<Summar
         let descent = content.descent.filter(|descent| with_origin.get(&descent.origin) == Some(&1));
         let about =
             || About { ty: content.ty.to_string(), name: content.name.clone(), row: content.row.clone(), descent };
-        // A value that is no JSON object cannot stand for the row.
-        let needs_row = content.name.is_some() && !json.is_some_and(|json| json.trim_start().starts_with('{'));
+        // A value that has edits, or is no JSON object, cannot stand for the row.
+        let is_object = json.is_some_and(|json| json.trim_start().starts_with('{'));
+        let needs_row = content.name.is_some() && (content.row.is_some() || !is_object);
         let about = (all_by_id || needs_row).then(|| serde_json::to_string(&about())).transpose()?;
         let texts = [about.as_deref(), json.map(str::trim), content.name.as_deref()];
         for (extension, text) in [id_paths::ABOUT, id_paths::JSON, id_paths::NAME].into_iter().zip(texts) {
@@ -211,7 +216,16 @@ fn has_name(json: &str, name: &str) -> bool {
     matches!(json.parse(), Ok(Json::Object(fields)) if fields.values().any(is_name))
 }
 
-fn to_records(wanted: &Holdings, file: &Path, name_field: Option<&str>) -> Result<Summary> {
+/// A record cannot say which of its fields are edits, so a copy that is made from it would lose them at the next put.
+fn edited_since_its_put(name: &str) -> anyhow::Error {
+    let message = format!(
+        "{name:?} has been edited since its last put, and a copy from a record would lose those edits at its next put; \
+         `instep export FOLDER --objects` keeps them apart, and --merge-edits writes the record anyway"
+    );
+    failure(Code::Invalid, message)
+}
+
+fn to_records(wanted: &Holdings, file: &Path, name_field: Option<&str>, merge_edits: bool) -> Result<Summary> {
     let (mut records, mut without_name) = (0, 0);
     write_output(wanted.space, file, |out| {
         wanted.each("exporting", |content| {
@@ -219,6 +233,9 @@ fn to_records(wanted: &Holdings, file: &Path, name_field: Option<&str>) -> Resul
                 let message = format!("{} holds bytes, which a record cannot; `instep export FOLDER` can", content.id);
                 return Err(failure(Code::Invalid, message));
             };
+            if let Some(name) = content.name.as_ref().filter(|_| content.row.is_some() && !merge_edits) {
+                return Err(edited_since_its_put(name));
+            }
             let json = match (content.name.as_deref(), name_field) {
                 (Some(name), Some(field)) => {
                     &with_name(json, field, name).with_context(|| format!("cannot export {name:?}"))?

@@ -136,8 +136,10 @@ pub fn import(space: &Space, folder: &Path, ty: Option<&TypeName>, mode: Mode) -
     }
     if let Some(plan) = plan {
         drop(bar);
-        let Outcome { new_ids, made, kept } = plan.carry_out().context(stopped)?;
+        let outcome = plan.carry_out().context(stopped)?;
+        let Outcome { ref new_ids, made, kept, .. } = outcome;
         text += &format!("; and {}, beside {} that the space still had", count(made, "other object"), HumanCount(kept));
+        outcome.ensure_no_dead_links(&text)?;
         report["imported"] = (new + made).into();
         report["ids"] = json!(new_ids);
     }

@@ -24,13 +24,13 @@ use super::{
     exported::Exported,
     holdings::Holdings,
     import_files::share_among_threads,
-    relinking::{NewIds, Relinker, with_new_ids},
+    relinking::{NewIds, Relinker, Stray, with_new_ids},
 };
 use crate::{
     everyday::Space,
     exit::{code_of, failure},
     link::{Payload, Request},
-    output::{note, object_bar},
+    output::{count, note, object_bar},
 };
 
 /// What the files of one object have in common, whichever export they are from.
@@ -94,6 +94,14 @@ fn is_live(space: &Space, id: TreeId) -> Result<bool> {
     }
 }
 
+/// Unlike [`is_live`], it needs no content: an object that the device skips counts as live.
+fn is_dead(space: &Space, id: TreeId) -> Result<bool> {
+    match space.client.call::<Object>(space.get(&format!("/objects/{id}"))) {
+        Err(error) if matches!(code_of(&error), Some(Code::NotFound | Code::Erased)) => Ok(true),
+        object => Ok(object?.deleted),
+    }
+}
+
 /// What an import is to do.
 pub struct Plan<'a> {
     space: &'a Space,
@@ -110,6 +118,24 @@ pub struct Outcome {
     pub made: u64,
     /// and how many the space has under their old ids.
     pub kept: u64,
+    /// The objects that name a dead one where the export names one that has been brought back.
+    pub dead_links: Vec<(TreeId, Stray)>,
+}
+
+impl Outcome {
+    /// Lists the dead links, and fails if there are any. `done` says what has been imported all the same.
+    pub fn ensure_no_dead_links(&self, done: &str) -> Result<()> {
+        for (object, Stray { found, lacking }) in &self.dead_links {
+            let lacking = Vec::from_iter(lacking.iter().map(TreeId::to_string)).join(" or ");
+            note(format_args!("{object} names {found}, which is gone, where the export names what is now {lacking}"));
+        }
+        ensure!(
+            self.dead_links.is_empty(),
+            "{done}, but {} could not be mended, since an app may have written that id; edit the objects above",
+            count(self.dead_links.len() as u64, "link")
+        );
+        Ok(())
+    }
 }
 
 impl<'a> Plan<'a> {
@@ -165,15 +191,17 @@ impl<'a> Plan<'a> {
         }
         let mut all = new_ids.clone();
         all.extend(self.wanted.iter().flat_map(|it| it.dead_ids.iter().filter_map(|dead| Some((*dead, it.live?)))));
-        share_among_threads(&self.wanted, |some| {
+        let dead_links = share_among_threads(&self.wanted, |some| {
+            let mut dead_links = Vec::new();
             for wanted in some {
-                wanted.relink(space, &new_ids, &all).with_context(|| wanted.files.at())?;
+                dead_links.extend(wanted.relink(space, &new_ids, &all).with_context(|| wanted.files.at())?);
             }
-            Ok(())
+            Ok(dead_links)
         })?;
+        let dead_links = dead_links.into_iter().flatten().collect();
         let kept = self.wanted.iter().filter(|it| it.live.is_some_and(|id| self.kept.contains(&id))).count() as u64;
         new_ids.extend(self.wanted.iter().map(|it| (it.files.id, it.files.id)).filter(|(id, _)| made.contains(id)));
-        Ok(Outcome { new_ids, made: self.wanted.len() as u64 - kept, kept })
+        Ok(Outcome { new_ids, made: self.wanted.len() as u64 - kept, kept, dead_links })
     }
 
     /// The places of the objects to make, each after those whose new ids it needs. That fails only for a cycle of objects
@@ -272,23 +300,31 @@ impl<'a> Wanted<'a> {
         }
     }
 
-    fn relink(&self, space: &Space, exported: &NewIds, all: &NewIds) -> Result<()> {
-        let Some(id) = self.live else { return Ok(()) };
+    /// Gives the dead links that it cannot mend.
+    fn relink(&self, space: &Space, exported: &NewIds, all: &NewIds) -> Result<Vec<(TreeId, Stray)>> {
+        let Some(id) = self.live else { return Ok(Vec::new()) };
         let has_own_id = self.old_ids.contains(&id);
         // Only a named object can have been brought back under its own id.
         if has_own_id && self.files.name.is_none() || !self.files.links.iter().any(|link| exported.contains_key(link)) {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let now: Object = space.client.call(space.get(&format!("/objects/{id}")))?;
-        let Some(text) = self.files.json()?.filter(|_| !now.deleted) else { return Ok(()) };
-        let value = now.value.0.parse()?;
-        let relinked = Relinker { exported, all, has_own_id }.relinked(&value, &value_of(&text)?);
-        let Some(patch) = patch_between(&value, &relinked).map(|patch| JsonText(patch.to_string())) else {
-            return Ok(());
-        };
-        let edit =
-            BatchWrite { object: Some(id), parents: Some(now.held_heads), patch: Some(patch), ..BatchWrite::default() };
-        space.client.write_json::<BatchWritten>(post(space, "/batch"), &Batch { writes: vec![edit] }).map(drop)
+        let Some(text) = self.files.json()?.filter(|_| !now.deleted) else { return Ok(Vec::new()) };
+        let (value, exported_value) = (now.value.0.parse()?, value_of(&text)?);
+        let relinker = Relinker { exported, all, has_own_id };
+        let relinked = relinker.relinked(&value, &exported_value);
+        if let Some(patch) = patch_between(&value, &relinked).map(|patch| JsonText(patch.to_string())) {
+            let parents = Some(now.held_heads);
+            let edit = BatchWrite { object: Some(id), parents, patch: Some(patch), ..BatchWrite::default() };
+            space.client.write_json::<BatchWritten>(post(space, "/batch"), &Batch { writes: vec![edit] })?;
+        }
+        let mut dead_links = Vec::new();
+        for stray in relinker.strays(&relinked, &exported_value) {
+            if is_dead(space, stray.found)? {
+                dead_links.push((id, stray));
+            }
+        }
+        Ok(dead_links)
     }
 }
 

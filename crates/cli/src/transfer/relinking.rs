@@ -1,12 +1,15 @@
 //! Replacing the ids in JSON by those of the objects that stand for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use instep_device::TreeId;
 use instep_model::Json;
 
 /// What has taken the place of each id.
 pub type NewIds = BTreeMap<TreeId, TreeId>;
+
+/// How many of the objects are named that a [`Stray`] may have stood for.
+const MOST_CANDIDATES: usize = 5;
 
 fn is_no_digit(letter: char) -> bool {
     !letter.is_ascii_hexdigit()
@@ -41,6 +44,14 @@ pub struct Relinker<'a> {
     pub has_own_id: bool,
 }
 
+/// An id that stands where the export has that of an object which has been brought back.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Stray {
+    pub found: TreeId,
+    /// The ids of such objects that its field lacks.
+    pub lacking: Vec<TreeId>,
+}
+
 impl Relinker<'_> {
     /// What the value `now` is to become.
     pub fn relinked(&self, now: &Json, exported: &Json) -> Json {
@@ -61,25 +72,81 @@ impl Relinker<'_> {
         Json::Object(relinked)
     }
 
+    /// The ids in a `relinked` value that an earlier import may have written, and that could not be replaced. An app may as
+    /// well have written them, so only those of dead objects matter.
+    pub fn strays(&self, relinked: &Json, exported: &Json) -> Vec<Stray> {
+        let (Json::Object(fields), Json::Object(exported)) = (relinked, exported) else {
+            return self.strays_in(&relinked.to_string(), &exported.to_string());
+        };
+        let names = |fields: &BTreeMap<String, Json>| Vec::from_iter(fields.keys().map(String::as_str)).join(" ");
+        let mut strays = self.strays_in(&names(fields), &names(exported));
+        for (name, old_value) in exported {
+            if let Some(value) = fields.get(&with_new_ids(name, self.exported)) {
+                strays.extend(self.strays(value, old_value));
+            }
+        }
+        strays
+    }
+
+    fn strays_in(&self, now: &str, exported: &str) -> Vec<Stray> {
+        let (now, exported) = (BTreeSet::from_iter(ids_in(now)), BTreeSet::from_iter(ids_in(exported)));
+        let wanted = BTreeSet::from_iter(exported.iter().filter_map(|old| self.exported.get(old)).copied());
+        let lacking = &wanted - &now;
+        let stray = |found: TreeId| {
+            let lacking = match self.all.get(&found) {
+                Some(successor) => Vec::from_iter(lacking.get(successor).copied()),
+                None => Vec::from_iter(lacking.iter().copied().take(MOST_CANDIDATES)),
+            };
+            (!lacking.is_empty()).then_some(Stray { found, lacking })
+        };
+        now.difference(&exported).copied().filter(|id| !wanted.contains(id)).filter_map(stray).collect()
+    }
+
     fn text(&self, now: &str, exported: &str) -> Option<String> {
         let wanted = with_new_ids(exported, self.exported);
         (with_new_ids(now, self.all) == wanted && !(self.has_own_id && now == exported)).then_some(wanted)
     }
 }
 
-#[test]
-fn only_what_is_as_exported_is_relinked() {
-    let [old, dead, new] = [1, 2, 3].map(|byte| TreeId([byte; 32]));
-    let json = |text: &str| {
-        let text = text.replace("OLD", &old.to_string()).replace("DEAD", &dead.to_string());
-        text.replace("NEW", &new.to_string()).parse::<Json>().unwrap()
-    };
-    let (exported, all) = (&[(old, new)].into(), &[(old, new), (dead, new)].into());
-    let was = json(r#"{"a": "OLD", "b": ["OLD"], "c": {"OLD": 1}, "d": "see OLD", "e": "DEAD"}"#);
-    let now = json(r#"{"a": "OLD", "b": ["DEAD"], "c": {"DEAD": 2}, "d": "not OLD", "e": "DEAD", "f": "OLD"}"#);
-    for (has_own_id, a) in [(false, "NEW"), (true, "OLD")] {
-        let expected = r#"{"a": "A", "b": ["NEW"], "c": {"NEW": 2}, "d": "not OLD", "e": "DEAD", "f": "OLD"}"#;
-        let expected = json(&expected.replace("\"A\"", &format!("{a:?}")));
-        assert_eq!(Relinker { exported, all, has_own_id }.relinked(&now, &was), expected);
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OLD: TreeId = TreeId([1; 32]);
+    const DEAD: TreeId = TreeId([2; 32]);
+    const NEW: TreeId = TreeId([3; 32]);
+    const GONE: TreeId = TreeId([4; 32]);
+
+    fn json(text: &str) -> Json {
+        let ids = [("OLD", OLD), ("DEAD", DEAD), ("NEW", NEW), ("GONE", GONE)];
+        ids.iter().fold(text.to_owned(), |text, (word, id)| text.replace(word, &id.to_string())).parse().unwrap()
+    }
+
+    #[test]
+    fn only_what_is_as_exported_is_relinked() {
+        let (exported, all) = (&[(OLD, NEW)].into(), &[(OLD, NEW), (DEAD, NEW)].into());
+        let was = json(r#"{"a": "OLD", "b": ["OLD"], "c": {"OLD": 1}, "d": "see OLD", "e": "DEAD"}"#);
+        let now = json(r#"{"a": "OLD", "b": ["DEAD"], "c": {"DEAD": 2}, "d": "not OLD", "e": "DEAD", "f": "OLD"}"#);
+        for (has_own_id, a) in [(false, "NEW"), (true, "OLD")] {
+            let expected = r#"{"a": "A", "b": ["NEW"], "c": {"NEW": 2}, "d": "not OLD", "e": "DEAD", "f": "OLD"}"#;
+            let expected = json(&expected.replace("\"A\"", &format!("{a:?}")));
+            assert_eq!(Relinker { exported, all, has_own_id }.relinked(&now, &was), expected);
+        }
+    }
+
+    #[test]
+    fn an_id_is_a_stray_only_where_the_field_lacks_one_that_has_been_brought_back() {
+        let (exported, all) = (&[(OLD, NEW)].into(), &[(OLD, NEW), (DEAD, NEW)].into());
+        for (was, now, found) in [
+            (r#"{"a": "OLD"}"#, r#"{"a": "GONE"}"#, Some(GONE)),
+            (r#"{"a": {"OLD": 1}}"#, r#"{"a": {"GONE": 1}}"#, Some(GONE)),
+            (r#"{"a": ["OLD"]}"#, r#"{"a": ["DEAD", "added"]}"#, Some(DEAD)),
+            (r#"{"a": ["OLD"]}"#, r#"{"a": ["NEW", "GONE"]}"#, None),
+            (r#"{"a": "OLD"}"#, r#"{"b": "GONE"}"#, None),
+            (r#"{"a": ["OLD", "GONE"]}"#, r#"{"a": ["GONE"]}"#, None),
+        ] {
+            let strays = Relinker { exported, all, has_own_id: false }.strays(&json(now), &json(was));
+            assert_eq!(strays, Vec::from_iter(found.map(|found| Stray { found, lacking: vec![NEW] })), "{now}");
+        }
     }
 }

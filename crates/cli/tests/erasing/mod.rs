@@ -244,7 +244,9 @@ fn all_kinds_of_object_of_a_deleted_space_come_back_by_way_of_a_separate_cluster
     sync(&shell, "ben");
     enrol(&shell, "office", "again");
     let [scan, bare, form, list, file] = [scan, bare, form, list, file].map(|old| ids[old].as_str().unwrap());
-    assert_eq!(shell.json("export back --type scan --device office")["exported"], 9);
+    assert_eq!(shell.json("export back --type scan --device office")["exported"], 10);
+    // Its new ids are an edit, so its row is written too.
+    assert!(shell.path(&format!("back/scan/{form}.about")).exists());
     for (path, content) in [
         (scan.into(), photo.clone()),
         (format!("{scan}.json"), json!({"caption": "Clip", "form": form}).to_string()),
