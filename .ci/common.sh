@@ -57,7 +57,7 @@ install_wheel() (
 build_earlier_releases() {
   local release
   releases=$target/steps/earlier
-  for release in 0.8.0:ccdbf577 0.9.0:ad17d811; do
+  for release in 0.8.0:ccdbf577 0.9.0:ad17d811 0.10.0:ad5eec24; do
     [ ! -x "$releases/instep-${release%:*}" ] || continue
     git archive --prefix "${release#*:}/" "${release#*:}" | tar -xC "$work"
     (cd "$work/${release#*:}" && CARGO_TARGET_DIR=$releases CARGO_INCREMENTAL=0 nice cargo build --quiet -p instep)

@@ -8,3 +8,9 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `fleet::a_device_is_revoked_in_every_space…`, `journal::a_device_that_was_revoked_everywhere…` in the command's tests | By design `--reinstate` no longer undoes `cluster revoke`. They now expect that refusal, and the second lifts the ban first | |
 | `journal::a_repair_takes_up_what_was_done_from_another_folder` | `space create` now copies bans, so the grant that repair was to undo is refused. The library makes that space instead, and the assertions are the same | |
 | the grants of `checks/record` | They change a device's types at random, so they give `--widen` | |
+| `mixed_releases`, `half_upgraded`, `riding_puts` | Releases are mixed with 0.10.0 in place of 0.9.0, which is refused. The cases of stored data run from both | |
+| `old_tablets_cutoffs` | Removed: all three cases need a tablet of 0.9.0 on a new node | |
+| four cases in `backups`, `last_copies`, `stale_entries` and `upgraded_journals` | The whole cluster runs 0.9.0 for the trigger, and is then upgraded at once | |
+| `late_cutoffs::beside_an_absent_owner_a_lift…` | The lift is now confirmed. It failed only because the absent owner might have run 0.9.0. `deleting` still has an owner that is away with a cutoff | |
+| `moved_jobs/…copied_as_records`, `second_imports/…that_expires…` | The operator does as the failed command says, and the result is judged as before | |
+| `erasing::all_kinds_of_object…` | A plain export now has one more file, the row of the edited named object | |

@@ -1,4 +1,4 @@
-"""A disaster in the middle of the upgrade from 0.9.0."""
+"""A disaster in the middle of the upgrade from 0.10.0."""
 
 import time
 
@@ -7,12 +7,12 @@ from rig import Rig
 
 
 @case(30)
-def a_restore_beside_one_node_of_0_9_0_leaves_out_all_grants_since_an_expiry(rig: Rig) -> Seen:
+def a_restore_beside_one_node_of_0_10_0_leaves_out_all_grants_since_an_expiry(rig: Rig) -> Seen:
     """Two nodes are upgraded, objects expire, and a tablet is enrolled and saves. After a backup, those two lose their
     disks. There are many spaces, since the restore goes to one owner of each.
 
     In the control, the third node is upgraded before the restore."""
-    new, rig.program = rig.program, rig.program.with_name("instep-0.9.0")
+    new, rig.program = rig.program, rig.program.with_name("instep-0.10.0")
     last, *upgraded = rig.start()
     spaces = rig.spaces(20)
     for node in upgraded:
@@ -51,12 +51,12 @@ def a_restore_beside_one_node_of_0_9_0_leaves_out_all_grants_since_an_expiry(rig
 
 
 @case(90)
-def a_tablet_cannot_bring_back_saved_work_through_a_node_of_0_9_0(rig: Rig) -> Seen:
+def a_tablet_cannot_bring_back_saved_work_through_a_node_of_0_10_0(rig: Rig) -> Seen:
     """With one node upgraded and after a backup, objects expire, and a visitor is enrolled and saves. A tablet in each
     space holds all that when the nodes' folders are put back.
 
     In the control, nothing is upgraded."""
-    new, rig.program = rig.program, rig.program.with_name("instep-0.9.0")
+    new, rig.program = rig.program, rig.program.with_name("instep-0.10.0")
     first, *_ = rig.start()
     spaces = rig.spaces(16)
     if not rig.is_control:

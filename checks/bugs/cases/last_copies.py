@@ -5,6 +5,7 @@ import time
 import tomllib
 from collections.abc import Callable
 
+from cases.upgrading import begin_with, switch
 from catalogue import Seen, case
 from disks import files_with
 from processes import Node
@@ -80,10 +81,8 @@ def former_owner_that_reaches_the_owners_before_its_peers_drops_the_only_copy(ri
 
 @case(70)
 def former_owner_drops_the_only_copy_once_it_is_upgraded(rig: Rig) -> Seen:
-    """It runs 0.9.0 until after `open`."""
-    former = rig.init(12)[0]
-    former.program = rig.program.with_name("instep-0.9.0")
+    """The cluster runs 0.9.0 until after `open`."""
+    _, new = begin_with(rig, "0.9.0")
     owners, photo = _move_off_a_stopped_node(rig)
     _start_until_it_has_the_map(rig)
-    former.program = rig.program
-    return _returns_after_a_loss(rig, owners, photo, former.restart)
+    return _returns_after_a_loss(rig, owners, photo, lambda: switch(rig, new))

@@ -1,6 +1,6 @@
-"""The upgrade from 0.9.0: both releases side by side, and the present one on all that 0.9.0 has stored.
+"""Upgrades: the present release beside the previous one, and on all that earlier ones have stored.
 
-In the controls 0.9.0 plays both parts, so nothing is asked here that 0.9.0 did not do."""
+In the controls the earlier release plays both parts, so nothing is asked here that it did not do."""
 
 import functools
 import json
@@ -17,6 +17,9 @@ from processes import Device, Json, Node
 from rig import Rig
 from waits import NEVER, Repeating, need, say, until, waited
 
+PREVIOUS = "0.10.0"
+# Its files open, but its programs are refused.
+TOO_OLD = "0.9.0"
 NO_PHOTOS = ["order", "asset", "reading", "ping"]
 ERASED, DELETED, ABSENT = "erased", "deleted", "absent"
 
@@ -70,17 +73,18 @@ def _objects(device: Device) -> dict[str, Json]:
 
 
 def _histories(device: Device, kind: str = "") -> list[Json]:
-    """Each kept object with its value and changes. Conflicts are left out, since 0.9.0 overlooks some."""
+    """Each kept object with its value and changes. Conflicts are left out, since earlier releases overlook some."""
     ids = sorted(key for key, it in _objects(device).items() if kind in ("", it["type"]) and not it.get("erased"))
     objects = [_ask(device, "GET", f"objects/{it}") | _ask(device, "GET", f"objects/{it}/changes") for it in ids]
     return [it | {"conflicts": None} for it in objects]
 
 
 class Site:
-    """A cluster that begins on 0.9.0, with a record of all that has been confirmed there."""
+    """A cluster that begins on an earlier release, with a record of all that has been confirmed there."""
 
-    def __init__(self, rig: Rig) -> None:
-        self.rig, self.old = rig, rig.program.with_name("instep-0.9.0")
+    def __init__(self, rig: Rig, release: str) -> None:
+        self.rig, self.old = rig, rig.program.with_name(f"instep-{release}")
+        self.can_mix = release == PREVIOUS
         self.new = self.old if rig.is_control else rig.program
         # By object: its value, or ERASED, DELETED or ABSENT.
         self.values: dict[str, object] = {}
@@ -166,8 +170,19 @@ class Site:
         node.start()
         self.await_health()
 
+    def upgrade_all(self) -> None:
+        """All nodes stop before any starts again. Node 1 is killed."""
+        nodes = self.rig.running()
+        for node in nodes:
+            node.kill() if node.index == 1 else node.stop()
+        for node in nodes:
+            node.program = self.rig.program = self.new
+            self.run("verify", node.data)
+            node.start()
+        self.await_health()
+
     def rebuild(self, *sources: Path) -> None:
-        """All nodes are lost, and the rig's release takes the steps of 0.9.0's manual."""
+        """All nodes are lost, and the rig's release takes the steps of the earlier one's manual."""
         addresses = [node.address for node in self.rig.nodes[:3]]
         for node in self.rig.nodes:
             node.wipe()
@@ -213,10 +228,10 @@ class Site:
         _check(are_equal, f"the digests differ: {[f'{name} {it:.8}' for name, it in digests().items()]}")
 
     def check_all(self, *tablets: Device) -> str:
-        """Checks these tablets, and a further device of each release."""
+        """Checks these tablets, and a further device of each release that the nodes talk to."""
         _sync(*tablets, *tablets)
         devices = list(tablets)
-        for name, program in (("old-office", self.old), ("new-office", self.new)):
+        for name, program in (("one-office", self.old if self.can_mix else self.new), ("new-office", self.new)):
             self.rig.program = program
             devices.append(self.join(name))
             self.check_settings()
@@ -315,15 +330,27 @@ def _put_apart(site: Site, name: str, one: Device, other: Device) -> None:
     site.values[asset] = _ask(one, "GET", f"objects/{asset}")["value"]
 
 
-def _at_a_site(story: Callable[[Site], str]) -> Story:
+def _at_a_site(story: Callable[[Site], str], release: str = PREVIOUS) -> Story:
     @functools.wraps(story)
     def play(rig: Rig) -> Seen:
         try:
-            return False, story(Site(rig))
+            return False, story(Site(rig, release))
         except Broken as broken:
             return True, str(broken)
 
     return play
+
+
+def _from_each_release(seconds: int) -> Callable[[Callable[[Site], str]], None]:
+    """Makes a case for each of them."""
+
+    def register(story: Callable[[Site], str]) -> None:
+        for release in (TOO_OLD, PREVIOUS):
+            play = _at_a_site(story, release)
+            play.__name__ += f"_from_{release.replace('.', '_')}"
+            case(seconds)(play)
+
+    return register
 
 
 def _operate(site: Site, name: str) -> None:
@@ -402,9 +429,8 @@ def _all_that_it_shows(tablet: Device, cursor: str) -> Json:
     }
 
 
-@case(20)
-@_at_a_site
-def folders_of_0_9_0_do_not_open_whole(site: Site) -> str:
+@_from_each_release(20)
+def folders_do_not_open_whole(site: Site) -> str:
     """All nodes are upgraded at once. So is a tablet with tables, a cursor, and saved, refused and unsaved writes."""
     rig, crew, mate = site.rig, Crew(site, "tablet"), Crew(site, "mate")
     tablet, later = crew.tablet, Crew(site, "later", crew.tablet)
@@ -435,13 +461,7 @@ def folders_of_0_9_0_do_not_open_whole(site: Site) -> str:
     site.await_health()
     until(lambda: len({node.digest(rig.space) for node in rig.nodes}) == 1, "the nodes agree")
     digest = rig.nodes[0].digest(rig.space)
-    for node in rig.nodes:
-        node.kill() if node.index == 1 else node.stop()
-    for node in rig.nodes:
-        node.program = rig.program = site.new
-        site.run("verify", node.data)
-        node.start()
-    site.await_health()
+    site.upgrade_all()
     for node in rig.nodes:
         _check_same(digest, node.digest(rig.space), f"the digest of {node.name}")
 
@@ -489,12 +509,12 @@ def _check_restored(site: Site, tablet: Device, *sources: Path) -> None:
     _check_kept(before, _histories(reader), "the restored objects")
 
 
-@case(30)
-@_at_a_site
-def a_backup_and_a_journal_of_0_9_0_are_not_restored_whole(site: Site) -> str:
-    """Afterwards a tablet of 0.9.0 finds the new cluster, and goes on working."""
+@_from_each_release(30)
+def a_backup_and_a_journal_are_not_restored_whole(site: Site) -> str:
+    """Afterwards the tablet finds the new cluster, and goes on working."""
     crew = _back_up_thrice(site)
     _check_restored(site, crew.tablet, site.backup)
+    crew.tablet.program = site.old if site.can_mix else site.new
     crew.tablet.start()
     # It brings back its demotion, which would outrank a grant that had not seen it.
     _sync(crew.tablet)
@@ -505,12 +525,14 @@ def a_backup_and_a_journal_of_0_9_0_are_not_restored_whole(site: Site) -> str:
     return site.check_all(crew.tablet)
 
 
-@case(40)
-@_at_a_site
-def a_backup_that_0_9_0_began_is_not_restored_whole_after_further_runs(site: Site) -> str:
+@_from_each_release(40)
+def a_backup_is_not_restored_whole_after_further_runs(site: Site) -> str:
     """The present release adds a run at each stage of the upgrade. The last takes out all that was deleted."""
     crew = _back_up_thrice(site)
     site.rig.program = site.new
+    if not site.can_mix:
+        site.upgrade_all()
+        crew.upgrade()
     site.cluster("backup", site.backup)
     site.grant(crew.tablet, "writer")
     _sync(crew.tablet)
@@ -525,9 +547,8 @@ def a_backup_that_0_9_0_began_is_not_restored_whole_after_further_runs(site: Sit
     return site.check_all(crew.tablet)
 
 
-@case(30)
-@_at_a_site
-def a_nodes_folder_of_0_9_0_is_not_restored_whole(site: Site) -> str:
+@_from_each_release(30)
+def a_nodes_folder_is_not_restored_whole(site: Site) -> str:
     """It is named beside the backup, and has later writes."""
     crew = _back_up_thrice(site)
     site.grant(crew.tablet, "writer")
@@ -541,9 +562,8 @@ def a_nodes_folder_of_0_9_0_is_not_restored_whole(site: Site) -> str:
     return site.check_all()
 
 
-@case(10)
-@_at_a_site
-def a_table_of_0_9_0_hides_a_conflict_that_its_object_lists(site: Site) -> str:
+@_from_each_release(10)
+def a_table_hides_a_conflict_that_its_object_lists(site: Site) -> str:
     """The office starts and edits a name. A tablet that has seen neither puts its own first row."""
     office, tablet = site.join("office"), site.join("tablet")
     _ask(tablet, "PUT", "/v1/pace", {"pace": "paused"})
@@ -617,7 +637,7 @@ def commands_fail_on_a_device_that_the_other_release_serves(site: Site) -> str:
 
 @case(10)
 @_at_a_site
-def an_offline_put_that_0_9_0_took_fails_while_a_photo_waits(site: Site) -> str:
+def an_offline_put_fails_while_a_photo_waits(site: Site) -> str:
     """A thrifty tablet holds all puts of a name, and lacks only the photo that the office has added."""
     site.rig.program = site.new
     office, tablet = site.join("office"), site.join("tablet")
@@ -634,10 +654,9 @@ def an_offline_put_that_0_9_0_took_fails_while_a_photo_waits(site: Site) -> str:
     return "the put is taken offline, and counts"
 
 
-@case(15)
-@_at_a_site
+@_from_each_release(15)
 def the_upgrade_demotes_a_writer_that_was_enrolled_anew_after_a_restore(site: Site) -> str:
-    """A tablet is enrolled and made a reader after the backup. 0.9.0 restores, and enrols it anew as a writer.
+    """A tablet is enrolled and made a reader after the backup. The earlier release restores, and enrols it anew.
 
     That is a first grant, so the journal's last word on the tablet stays the lost limit."""
     site.cluster("backup", site.backup)
@@ -650,9 +669,35 @@ def the_upgrade_demotes_a_writer_that_was_enrolled_anew_after_a_restore(site: Si
     site.save(tablet, "order")
 
     site.rig.program = site.new
+    if not site.can_mix:
+        site.upgrade_all()
+        tablet.program = site.new
+        tablet.restart()
     site.cluster("repair", "--after", "10m")
     site.check_settings()
     for node in site.rig.running():
         site.upgrade(node)
     site.save(tablet, "order")
     return site.check_all(tablet)
+
+
+@case(20)
+def a_release_that_is_too_old_is_served_or_not_told_apart(rig: Rig) -> Seen:
+    """Two nodes are upgraded, and one node and a tablet are not. The tablet saves once it is upgraded too."""
+    site = Site(rig, PREVIOUS if rig.is_control else TOO_OLD)
+    tablet, (*upgraded, last) = site.join("tablet"), rig.nodes
+    for node in upgraded:
+        node.stop()
+    for node in upgraded:
+        node.program = rig.program = site.new
+        node.start()
+    if rig.is_control:
+        return tablet.time_to_save("order", {}, 30) == NEVER, "the previous release saves"
+    is_saved = tablet.time_to_save("order", {}, 8) < NEVER
+    status = rig.attempt("cluster", "status", rig.cluster)
+    is_named = "too old" in status.out + status.error and all(node.has_logged("too old") for node in upgraded)
+    last.program = tablet.program = site.new
+    last.restart()
+    tablet.restart()
+    until(tablet.is_saved, "the upgraded tablet saves", 60)
+    return is_saved or not is_named, f"the old tablet has saved: {is_saved}; the status and logs say why: {is_named}"

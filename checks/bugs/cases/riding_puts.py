@@ -61,6 +61,5 @@ def a_new_put_skips_the_head_start_if_its_tablet_brings_back_other_work(rig: Rig
 
 
 @case(40)
-def a_saved_sign_off_of_a_tablet_of_0_9_0_is_lost_to_such_a_put(rig: Rig) -> Seen:
-    """That tablet has no proof of its saves."""
-    return _restore_beside_rivals(rig, rig.program.with_name("instep-0.9.0"))
+def a_saved_sign_off_of_a_tablet_of_0_10_0_is_lost_to_such_a_put(rig: Rig) -> Seen:
+    return _restore_beside_rivals(rig, rig.program.with_name("instep-0.10.0"))

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from cases.audits import _second_folder
 from cases.suspected import _roll_back, _snapshot, _start_on_images
+from cases.upgrading import switch
 from catalogue import Seen, case
 from processes import Device
 from rig import Rig
@@ -160,10 +161,8 @@ def a_restore_makes_an_admin_of_a_tablet_that_had_been_no_member_since_before_th
     need(not _roles(rig), "the tablet is no member")
 
     if not rig.is_control:
-        for node in rig.running():
-            node.program = rig.program = new
-            node.restart()
-            need(rig.is_healthy(60), "the cluster is healthy")
+        switch(rig, new)
+        need(rig.is_healthy(60), "the cluster is healthy")
     rig.instep("cluster", "repair", rig.cluster)
     rig.instep("cluster", "backup", rig.cluster, backup, "--full")
     _rebuild_and_restore(rig, backup)

@@ -3,6 +3,7 @@
 import shutil
 
 from cases.backups import _back_up, _rebuild, _restore, _role
+from cases.upgrading import switch
 from catalogue import Seen, case
 from rig import Rig
 from waits import need
@@ -12,14 +13,12 @@ from waits import need
 def an_upgraded_folder_without_its_journal_lets_a_revoked_tablet_in(rig: Rig) -> Seen:
     """0.9.0 has revoked a device. The copy has the files and no subfolder. In the control 0.9.0 has revoked none."""
     new, rig.program = rig.program, rig.program.with_name("instep-0.9.0")
-    nodes = rig.start()
+    rig.start()
     earlier, stolen = rig.enrol("earlier"), rig.enrol("stolen")
     if not rig.is_control:
         rig.revoke("yard", earlier)
-    for node in nodes:
-        node.program = rig.program = new
-        node.restart()
-        rig.ready()
+    switch(rig, new)
+    rig.ready()
     rig.instep("cluster", "repair", rig.cluster)
     _back_up(rig, "--full")
     rig.revoke("yard", stolen)

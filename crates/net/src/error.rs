@@ -23,7 +23,7 @@ pub enum LinkError {
     /// should go by this one.
     #[error("it holds the key of another node, of map version {}", .0.version)]
     OtherNode(Box<instep_model::ClusterMap>),
-    /// The two ends have no version of the protocol in common.
+    /// One end runs a release that is too old for the other.
     #[error(transparent)]
     Version(crate::Mismatch),
     /// Connecting took too long.

@@ -1,34 +1,37 @@
 //! Agreeing on a protocol and its version. The caller lists the versions that it speaks of one protocol as TLS application
 //! protocols, and the node takes the newest that it speaks too. If there is none, the node's alert says which end is behind.
+//!
+//! Releases share a version for as long as they can. So one that is too old within a version is refused by its [`Hello`].
 
 use std::io;
 use std::ops::RangeInclusive;
 
-use instep_wire::Protocol;
+use instep_wire::{Hello, Protocol, limits::HELLO_BYTES};
 use rustls::AlertDescription;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::LinkError;
+use crate::{LinkError, SharedStream, frame};
 
 /// A node answers in both.
 pub(crate) const PROTOCOLS: [Protocol; 2] = [Protocol::Device, Protocol::Node];
 /// How far ahead a node may be, and still be known for one.
 const LATER_VERSIONS: u16 = 32;
+/// The major and minor number of the oldest release that this one talks to, which is the one before it.
+const OLDEST_PEER: (u64, u64) = (0, 10);
 
-/// The other end has no version of the protocol in common with this one.
+/// The other end runs a release that cannot talk to this one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Mismatch {
-    /// It speaks only earlier ones.
+    /// It is too old for this one.
     #[error("it runs an older instep, which is too old to talk to instep {}: upgrade it", env!("CARGO_PKG_VERSION"))]
     Older,
-    /// It speaks only later ones.
+    /// This one is too old for it.
     #[error("it runs a newer instep, for which this one is too old: upgrade this one from {}", env!("CARGO_PKG_VERSION"))]
     Newer,
 }
 
 fn prefix(protocol: Protocol) -> &'static str {
     match protocol {
-        // Releases up to 0.8.0 believe a node's "too old" only if it then takes a later version of this name.
         Protocol::Device => "instep/",
         Protocol::Node => "instep-node/",
     }
@@ -70,8 +73,7 @@ pub(crate) fn mismatch<'a>(offered: impl Iterator<Item = &'a [u8]>) -> Option<Mi
     Some(if is_newer { Mismatch::Newer } else { Mismatch::Older })
 }
 
-/// Answers a caller's hello with a fatal alert. A newer caller gets the one that 0.5.0 gives it too. An older one gets
-/// "protocol version", whose name is all that 0.5.0 shows its user.
+/// Answers a caller's TLS hello with a fatal alert, which says which end is behind.
 pub(crate) async fn refuse(mut stream: impl AsyncWrite + Unpin, caller: Mismatch) -> LinkError {
     let alert = match caller {
         Mismatch::Older => AlertDescription::ProtocolVersion,
@@ -92,4 +94,19 @@ pub(crate) fn explain(error: io::Error) -> LinkError {
         Some(rustls::Error::AlertReceived(AlertDescription::ProtocolVersion)) => LinkError::Version(Mismatch::Newer),
         _ => LinkError::Handshake(error),
     }
+}
+
+/// Reads the other end's first frame. It fails if that end is too old, so that no later frame of it is ever read.
+pub(crate) async fn read(stream: &mut SharedStream) -> Result<Hello, LinkError> {
+    let hello: Option<Hello> = instep_wire::read(&frame::read(stream, HELLO_BYTES).await?).ok().flatten();
+    let hello = hello.ok_or_else(|| LinkError::Handshake(io::Error::other("the other end began with no hello")))?;
+    if major_and_minor(&hello.release).is_some_and(|release| release < OLDEST_PEER) {
+        return Err(LinkError::Version(Mismatch::Older));
+    }
+    Ok(hello)
+}
+
+fn major_and_minor(release: &str) -> Option<(u64, u64)> {
+    let mut numbers = release.split('.');
+    Some((numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?))
 }

@@ -13,13 +13,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_model::DeviceId;
-use instep_wire::limits::{ARRIVING_EVERY, HELLO_BYTES};
+use instep_wire::limits::ARRIVING_EVERY;
 use instep_wire::{Frame, Hello, Protocol};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use crate::{Dialer, Endpoint, LinkError, SharedStream, Turnstile, frame};
+use crate::{Dialer, Endpoint, LinkError, SharedStream, Turnstile, frame, hello};
 
 /// A backstop. The state machines pace themselves by [`LinkEvent::Flushed`], and stay far below it.
 const QUEUED_BYTES_MAX: usize = 256 << 20;
@@ -158,7 +158,7 @@ impl Connection {
     pub async fn hello(&mut self) -> Result<&Hello, LinkError> {
         let hello = match self.hello.take() {
             Some(hello) => hello,
-            None => read_hello(&mut self.stream).await?,
+            None => hello::read(&mut self.stream).await?,
         };
         Ok(self.hello.insert(hello))
     }
@@ -212,7 +212,7 @@ impl Connection {
         let reading = async {
             let hello = match self.hello {
                 Some(hello) => hello,
-                None => read_hello(&mut reader).await?,
+                None => hello::read(&mut reader).await?,
             };
             report(LinkEvent::Hello(hello)).await;
             read_frames(reader, &given, self.frame_bytes_max, &report, &room).await
@@ -264,11 +264,6 @@ async fn stopped(stop: oneshot::Receiver<LinkError>) -> LinkError {
             LinkError::ClosedLocally
         }
     }
-}
-
-async fn read_hello(stream: &mut SharedStream) -> Result<Hello, LinkError> {
-    let hello = instep_wire::read(&frame::read(stream, HELLO_BYTES).await?).ok().flatten();
-    hello.ok_or_else(|| LinkError::Handshake(std::io::Error::other("the other end began with no hello")))
 }
 
 /// Progress is counted in the bytes `given` to TLS, since one record of that takes seconds on a thin link.

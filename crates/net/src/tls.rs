@@ -87,7 +87,7 @@ impl Endpoint {
         Self { connector: Arc::new(client).into(), server: Arc::new(server), traffic, approach, hello: None }
     }
 
-    /// A clone that sends this frame in place of its [`Hello`], for tests that play a later release.
+    /// A clone that sends this frame in place of its [`Hello`], for tests that play another release.
     pub fn with_hello(&self, frame: bytes::Bytes) -> Self {
         Self { hello: Some(frame), ..self.clone() }
     }
@@ -121,6 +121,8 @@ impl Endpoint {
             self.connect_with(&Arc::new(config).into(), dialer, address, peer, is_answered).await
         };
         match self.connect_with(&self.connector, dialer, address, peer, is_answered).await {
+            // A node tells a peer nothing before it knows its release. A device saves that round trip.
+            Ok(connection) if connection.protocol == Protocol::Node => in_time(self.exchange_hellos(connection)).await,
             Ok(connection) => in_time(self.say_hello(connection)).await,
             // Any TLS server may have sent that alert. Only a node takes some version, and has the key.
             Err(LinkError::Version(mismatch)) => Err(match again_offering(hello::names_of_any_release()).await {
@@ -193,9 +195,16 @@ impl Endpoint {
                 return Err(hello::refuse(begun.io, mismatch).await);
             }
             let stream = begun.into_stream(self.server.clone()).await.map_err(LinkError::Handshake)?;
-            self.say_hello(established(stream.into())?).await
+            // The caller's hello follows the end of its handshake at once.
+            self.exchange_hellos(established(stream.into())?).await
         })
         .await
+    }
+
+    async fn exchange_hellos(&self, connection: Connection) -> Result<Connection, LinkError> {
+        let mut connection = self.say_hello(connection).await?;
+        connection.hello().await?;
+        Ok(connection)
     }
 
     async fn say_hello(&self, mut connection: Connection) -> Result<Connection, LinkError> {
@@ -314,12 +323,16 @@ mod tests {
         client.alpn_protocols = caller.map_or(client.alpn_protocols, names);
         server.alpn_protocols = node.map_or(server.alpn_protocols, names);
         let (near, far) = tokio::io::duplex(8192);
-        let connecting =
-            TlsConnector::from(Arc::new(client)).connect(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED).into(), near);
+        let connecting = async {
+            let name = std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED).into();
+            let near = Metered::new(Box::new(near), Arc::default());
+            let stream = TlsConnector::from(Arc::new(client)).connect(name, near).await.map_err(hello::explain)?;
+            endpoint.say_hello(established(stream.into())?).await
+        };
         let accepting = async {
             match node {
                 None => endpoint.accept(Box::new(far)).await.map(drop),
-                // As 0.5.0 answers.
+                // As any TLS server answers.
                 Some(_) => tokio_rustls::TlsAcceptor::from(Arc::new(server))
                     .accept(far)
                     .await
@@ -328,7 +341,7 @@ mod tests {
             }
         };
         let (called, answered) = tokio::join!(connecting, accepting);
-        [called.map(drop).map_err(hello::explain), answered]
+        [called.map(drop), answered]
     }
 
     #[tokio::test]

@@ -7,7 +7,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use instep_net::{Connection, Dialer, Dialing, Endpoint, Link, LinkError, LinkEvent, Stream, generate_key};
+use instep_model::SecretKey;
+use instep_net::{Connection, Dialer, Dialing, Endpoint, Link, LinkError, LinkEvent, Mismatch, Stream, generate_key};
+use instep_wire::{Hello, Protocol};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream, ReadBuf};
 use tokio::sync::mpsc;
 
@@ -239,4 +241,37 @@ async fn a_caller_makes_no_write_that_could_raise_sigpipe() {
     let (mut near, mut far, frames) = (near.unwrap(), far.unwrap(), [Bytes::from_iter((0..100_000).map(|n| n as u8))]);
     let (sent, received) = tokio::join!(near.send(&frames), far.receive());
     assert!(sent.is_ok() && received.unwrap() == frames[0]);
+}
+
+/// An endpoint that gives itself out as `release`.
+fn of_release(release: &str, protocol: Protocol, key: &SecretKey) -> Endpoint {
+    let hello = Hello { release: release.into(), ..Hello::of(protocol) };
+    Endpoint::dialling_in(protocol, key).with_hello(instep_wire::encode(&hello))
+}
+
+#[tokio::test]
+async fn either_end_refuses_a_release_before_the_previous_one_and_reads_none_of_its_frames() {
+    let key = generate_key();
+    let releases = [("0.9.0", true), ("0.9.12", true), ("0.10.0", false), ("0.100.0", false), ("1.0.0-rc.1", false)];
+    for protocol in [Protocol::Device, Protocol::Node] {
+        for (release, is_refused) in releases {
+            let (own, other) = (Endpoint::dialling_in(protocol, &key), of_release(release, protocol, &key));
+            for is_caller in [false, true] {
+                let (dialer, far) = pipe();
+                let (caller, node) = if is_caller { (&own, &other) } else { (&other, &own) };
+                let (near, far) = tokio::join!(caller.connect(&dialer, "node:1", key.id()), node.accept(far));
+                let (own_end, mut other_end) = if is_caller { (near, far) } else { (far, near) };
+                if let Ok(other_end) = &mut other_end {
+                    // It fails if this end has hung up already.
+                    _ = other_end.send(&[Bytes::from_static(b"offer")]).await;
+                }
+                let frame = async { own_end?.receive().await }.await;
+                let what = format!("{protocol:?}, {release}, caller: {is_caller}: {frame:?}");
+                match is_refused {
+                    true => assert!(matches!(frame, Err(LinkError::Version(Mismatch::Older))), "{what}"),
+                    false => assert!(frame.is_ok_and(|frame| frame == "offer"), "{what}"),
+                }
+            }
+        }
+    }
 }

@@ -22,7 +22,6 @@ pub(crate) async fn keep_asking(client: Client, inboxes: Inboxes) {
         let survey = Survey::take_of(&client, told.await.unwrap_or_default()).await;
         let mut words = Vec::new();
         for (node, answer) in survey.nodes.into_values() {
-            // A node of 0.9.0 refuses, and the copy then stays.
             if let Ok(Answer { status, spaces }) = answer
                 && let Ok(AdminReply::PastLosses(past_losses)) = ask(&client, &node, &AdminRequest::PastLosses).await
             {

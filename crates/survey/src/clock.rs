@@ -75,19 +75,13 @@ impl ClusterClock {
         let questions = map.nodes.iter().map(|node| ask(client, node, &AdminRequest::Clock));
         let mut replies = FuturesUnordered::from_iter(questions);
         let mut starts_ms = Vec::new();
-        let mut answers = 0;
         while let Some(reply) = replies.next().await {
-            answers += usize::from(reply.is_ok());
             let Ok(AdminReply::Clock(time_ms)) = reply else { continue };
             starts_ms.push(time_ms.saturating_sub(own.elapsed_ms()));
             let close = starts_ms.iter().filter(|start_ms| start_ms.abs_diff(own.start_ms) <= CLOSE_MS);
             if 2 * close.count() > map.nodes.len() {
                 break;
             }
-        }
-        // Nodes of 0.9.0 do not tell the time. Until two are upgraded, this machine's clock stands in for theirs.
-        while starts_ms.len() < answers.min(2) {
-            starts_ms.push(own.start_ms);
         }
         (own, starts_ms)
     }

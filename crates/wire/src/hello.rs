@@ -70,7 +70,7 @@ impl Capabilities {
 pub struct Hello {
     /// What the sender can do.
     pub capabilities: Capabilities,
-    /// The release of instep that it runs. That is for people: programs go by the capabilities.
+    /// The release of instep that it runs. One that is too old is refused by that. For all else, programs go by the capabilities.
     pub release: String,
 }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashSet};
-use instep_model::{ChangeId, Extension, NodeIndex, Payload, SpaceId, TreeId};
+use instep_model::{ChangeId, NodeIndex, Payload, SpaceId, TreeId};
 use instep_wire::{BatchName, Now, Offered, PayloadKey, Record, ToNode, limits};
 
 /// About the size of one offer.
@@ -38,13 +38,6 @@ impl Batch {
 
     fn trees(&self) -> impl Iterator<Item = TreeId> {
         self.records.iter().map(|record| record.change.tree())
-    }
-
-    /// Whether it announces a cutoff. Nodes of 0.9.0 take that only from their co-owners.
-    pub fn is_seal(&self) -> bool {
-        self.records
-            .iter()
-            .all(|it| it.ty.is_members() && matches!(Extension::of(&it.change), Some(Ok(Extension::Seal { .. }))))
     }
 
     /// How many of its payloads a node asks for at a time.

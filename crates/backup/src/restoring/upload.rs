@@ -226,13 +226,12 @@ impl<'a> Upload<'a> {
                 Verdict::Saved => true,
                 // The live changes of a longer batch go again, one by one.
                 Verdict::Gone => batch.records.len() == 1,
-                Verdict::Refused(why) if why != instep_wire::Refusal::Invalid || !batch.is_seal() => false,
+                Verdict::Refused(_) => false,
                 // Otherwise the parent may be among the returned ones.
                 Verdict::ParentMissing if lane.returned.is_empty() => false,
                 _ => {
                     let complaint = match verdict {
                         Verdict::NoRoom => Some("its disk is full, or two owners have no room for a large payload"),
-                        Verdict::Refused(_) => Some("it is too old for an expiry in the sources, so upgrade it"),
                         Verdict::Unavailable => Some("it is not ready, has no second owner, or has a full disk"),
                         _ => None,
                     };

@@ -30,7 +30,7 @@ pub async fn prepare_to_resign(client: &Client, journal: &JournalFolder, space: 
 pub async fn settle(client: &Client, journal: &JournalFolder, space: SpaceId, admins: &[DeviceId]) -> Result<()> {
     let Err(absent) = client.hear_all_owners(space).await else { return Ok(()) };
     let in_doubt = match cancel_grants(client, journal, space, admins).await {
-        Ok(()) => "erasure by that admin, or a grant if it runs 0.9.0".into(),
+        Ok(()) => "erasure by that admin".into(),
         Err(error) => format!("grant or erasure by that admin ({error:#})"),
     };
     Err(absent).context(format!(

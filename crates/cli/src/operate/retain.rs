@@ -121,12 +121,6 @@ pub async fn run(Retain { space: given, ty, keep, even_if_edited, yes, access, f
         }
         let (name, intent) = (members.name().unwrap_or_default(), Intent::Retain { ty, rule });
         journal.record(space, name, intent, changes)?;
-        if retention.was_ever_due(clock.now_ms()) && !is_shortened(retention.rule(), rule) {
-            client.hear_all_owners(space).await.context(
-                "the new rule is saved, but objects that were due under an earlier one may still expire: an absent owner \
-                 that runs 0.9.0 may hold the cutoff of an interrupted `cluster expire`. Run this again once it is back or replaced",
-            )?;
-        }
         periods = client.periods(space).await.map_err(in_space(&given))?;
     }
     show(&periods, format)
@@ -141,11 +135,6 @@ async fn ensure_rule_may_exist(client: &Client, space: SpaceId, ty: &TypeName) -
     let has_had_rule = client.members_among(space, &[]).await?.retentions().contains_key(ty);
     ensure!(has_had_rule, bad_input(format!("the type {ty:?} has never had retention")));
     Ok(())
-}
-
-/// Whether the `new` rule spares nothing that the `old` one lets expire. The same rule again may repeat a command that failed.
-fn is_shortened(old: Option<RetentionRule>, new: Option<RetentionRule>) -> bool {
-    old.zip(new).is_some_and(|(old, new)| new != old && old.safer(new) == old)
 }
 
 fn objects_of(periods: &Periods, ty: &TypeName) -> u64 {

@@ -23,7 +23,7 @@ fn admin(shell: &Shell) -> (Client, SpaceId) {
 }
 
 #[test]
-fn beside_an_absent_owner_a_lift_is_saved_and_is_confirmed_only_if_nothing_was_ever_due() {
+fn beside_an_absent_owner_a_lift_is_saved_and_confirmed_if_no_cutoff_has_been_announced() {
     let shell = Shell::new();
     // Two that had gone on without a slow node would rightly wait once one of them is away, so these are in no hurry to.
     let _ports = init(&shell, &[""; 3]);
@@ -39,13 +39,11 @@ fn beside_an_absent_owner_a_lift_is_saved_and_is_confirmed_only_if_nothing_was_e
     drop(third);
     shell.run(&retain("order", "forever"));
     shell.run(&retain("photo", "forever"));
-    for _ in 0..2 {
-        shell.fails(1, &retain("note", "forever"), "may still expire");
-    }
+    shell.run(&retain("note", "forever"));
     assert_eq!(shell.json(&format!("space retain north {ACCESS}")), json!([]));
     let _third = start(&shell, 2, "");
     shell.run("cluster status c --wait 60");
-    shell.run(&retain("note", "forever"));
+    assert_eq!(shell.json(&format!("space retain north {ACCESS}")), json!([]));
 }
 
 #[test]

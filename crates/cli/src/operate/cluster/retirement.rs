@@ -123,7 +123,6 @@ pub fn unused_index(folder: &ClusterFolder, map: &ClusterMap) -> Result<NodeInde
 pub async fn unused_in_cluster(folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<NodeIndex> {
     let file = read_cluster(&folder.cluster_file())?;
     let mut unused = unused_index(folder, survey.require_newest()?)?.max(unused_index(folder, &file)?);
-    // A node of 0.9.0 refuses.
     for (_, reply) in ask_each(client, survey.answering(), &AdminRequest::HighestNode).await {
         if let Ok(AdminReply::HighestNode(highest)) = reply {
             unused = unused.max(highest.checked_add(1).context("no node number is left")?);

@@ -192,9 +192,10 @@ impl Stored {
     }
 
     fn cache_and_finish(&mut self, key: Key, run: Run, now: Now) {
-        if key.form.is_page() {
-            // An owner of 0.9.0 does not say where its pages end.
-            self.paging.editions.note_edge(&key, edge_of(&run).unwrap_or(key.to));
+        if key.form.is_page()
+            && let Some(edge) = edge_of(&run)
+        {
+            self.paging.editions.note_edge(&key, edge);
         }
         let run = Arc::new(run);
         self.cache.put(&key, &run, now);

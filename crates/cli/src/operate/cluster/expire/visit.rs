@@ -9,18 +9,17 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use instep_backup::{Entry, Intent, Journal};
 use instep_model::{ChangeId, ClusterMap, Digest, Extension, Retention, SpaceId, TypeName};
 use instep_net::{Client, ClientError, Periods};
-use instep_node::{AdminReply, AdminRequest};
 use instep_rules::{Expiry, PeriodWatch};
 use tokio::sync::OnceCell;
 
 use crate::operate::journal::dating::logs_of_owners;
 use crate::operate::journal::{JournalFolder, audit};
-use crate::operate::survey::{ClusterClock, SpaceSummary, ask_each};
+use crate::operate::survey::{ClusterClock, SpaceSummary};
 
 const UNSEEN_EDITS: &str = "nothing expires until all three owners are back or replaced, since an absent one may hold an edit of an old object";
 
-/// The outcome of [`Signer::call_the_roll`]. A space's owners are asked once for all its types, since an absent one takes seconds.
-type RollCall = OnceCell<Result<bool, ClientError>>;
+/// Whether all of a space's owners answer. They are asked once for all its types, since an absent one takes seconds.
+type RollCall = OnceCell<Result<(), ClientError>>;
 
 /// One type with a rule, as it was last looked at.
 pub struct Finding {
@@ -177,13 +176,12 @@ impl Signer<'_> {
             let mut looks = Vec::new();
             if finding.expiry.rests_on_quiet(&finding.retention) {
                 // A seal that no cutoff can follow would only have writes wait.
-                let all_know_seals = roll_call.get_or_init(|| self.call_the_roll(space)).await;
-                if *all_know_seals.as_ref().map_err(|absent| anyhow!("{UNSEEN_EDITS}: {absent}"))? {
-                    self.client.extend(space, &finding.seal(ty, now_ms, end_ms)).await?;
-                    ends_seal = true;
-                }
+                let roll_call = roll_call.get_or_init(|| self.client.hear_all_owners(space)).await;
+                roll_call.as_ref().map_err(|absent| anyhow!("{UNSEEN_EDITS}: {absent}"))?;
+                self.client.extend(space, &finding.seal(ty, now_ms, end_ms)).await?;
+                ends_seal = true;
                 let by_owner = self.client.periods_by_owner(space).await;
-                if by_owner.is_err() && ends_seal {
+                if by_owner.is_err() {
                     self.client.extend(space, &end_seal(None)).await?;
                 }
                 looks = by_owner.context(UNSEEN_EDITS)?;
@@ -203,14 +201,5 @@ impl Signer<'_> {
         let Some(edit) = edit else { return Ok(None) };
         self.ensure_same_era(&self.client.map())?;
         Ok(Some(self.client.extend(space, &edit).await?))
-    }
-
-    /// Gives whether all owners know seals. One of 0.9.0 would refuse a seal after a restore, and with it all later edits.
-    async fn call_the_roll(&self, space: SpaceId) -> Result<bool, ClientError> {
-        self.client.hear_all_owners(space).await?;
-        // This request came with seals.
-        let owners = self.client.owners(space);
-        let replies = ask_each(self.client, owners.iter(), &AdminRequest::Clock).await;
-        Ok(!replies.iter().any(|(_, reply)| matches!(reply, Ok(AdminReply::Refused(_)))))
     }
 }
