@@ -14,3 +14,4 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `late_cutoffs::beside_an_absent_owner_a_lift…` | The lift is now confirmed. It failed only because the absent owner might have run 0.9.0. `deleting` still has an owner that is away with a cutoff | |
 | `moved_jobs/…copied_as_records`, `second_imports/…that_expires…` | The operator does as the failed command says, and the result is judged as before | |
 | `erasing::all_kinds_of_object…` | A plain export now has one more file, the row of the edited named object | |
+| the node's `retention::lost_cutoffs` tests | A lost cutoff that waits is now `Contested` for a sender with no standing too. It was `Unavailable` only for devices of 0.9.0, whose half of one test is gone with them. The tests' objects get one nonce for each period, since a node now refuses a second object from every sender | |

@@ -8,7 +8,7 @@
 //! [`OpenOffers`] is a device's rule: when it may call a refusal final.
 //! [`Deletions`] says what is dead, and when its records may go. [`PeriodWatch`] says when a period may expire,
 //! and [`Cutoff`] when an owner may log that.
-//! [`Contest`] lets at most one first put of a name be logged.
+//! [`Contest`] lets at most one first put of a name be logged, and [`intake::decide`] says what an owner does with an offer.
 
 mod agreement;
 mod claims;
@@ -16,6 +16,7 @@ mod cutoffs;
 mod deletions;
 mod expiry;
 mod holding;
+pub mod intake;
 #[cfg(test)]
 mod model;
 mod moving;

@@ -125,6 +125,7 @@ impl World {
         let allowed = self.record.was_always_allowed(written) || self.record.is_allowed_now(written);
         let allowed = allowed && !self.record.may_be_lost(change);
         let allowed = allowed && !(why == Refusal::Named && self.is_named_under_retention(change));
+        let allowed = allowed && !(why == Refusal::SecondObject && self.record.second_objects.contains(&change));
         assert!(!allowed, "{} refused the valid {change:?}: {why:?}", self.name(node));
     }
 

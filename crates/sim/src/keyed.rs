@@ -70,6 +70,16 @@ impl World {
         Ok(keyed)
     }
 
+    /// Repeats a write of one change in a folder that has forgotten it, and that now chooses another period. Nodes must refuse that.
+    pub(crate) fn start_second_object(&mut self, tablet: Tablet, write: &KeyedWrite) -> ChangeId {
+        let original = self.record.keyed_objects.remove(&Slot { author: tablet, key: write.key.clone(), index: 0 });
+        let Ok(Keyed::New(written)) = self.write_keyed(tablet, write) else { panic!("the folder knows the key") };
+        assert_ne!(Some(written[0].object), original, "the repeat is in the period of its original");
+        self.record.second_objects.insert(written[0].change);
+        self.record.changes.entry(written[0].change).and_modify(|change| change.required = false);
+        written[0].change
+    }
+
     fn check_same_object(&mut self, slot: Slot, object: TreeId) {
         let first = *self.record.keyed_objects.entry(slot.clone()).or_insert(object);
         assert!(first == object || self.has_expired(first), "a repeat of {slot:?} has made a second object");

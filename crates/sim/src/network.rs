@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_wire::{
-    ConnId, Now,
+    ConnId, Now, Protocol,
     limits::{ARRIVING_EVERY, FRAMING_BYTES, LONGEST_DIAL, PACKET_BYTES},
 };
 
@@ -139,7 +139,8 @@ impl World {
         }
         self.meter([from, to], HANDSHAKE_BYTES + 10 * HEADER_BYTES);
         let given = ConnId(self.network.pipes.len() as u64);
-        let own = if self.try_node(from).is_some() { given } else { ConnId(dial) };
+        let (own, protocol) =
+            if self.try_node(from).is_some() { (given, Protocol::Node) } else { (ConnId(dial), Protocol::Device) };
         self.trace(from, format_args!("connects to {} as {own:?}, there {given:?}", self.name(to)));
         for (host, peer, conn, dial) in [(from, to, own, Some(dial)), (to, from, given, None)] {
             self.machines[host.0].conns.insert(conn, PipeId(self.network.pipes.len()));
@@ -155,7 +156,7 @@ impl World {
                 delivery_scheduled: false,
                 is_astray: false,
             });
-            self.input(host, Input::Connected { conn, peer: self.machines[peer.0].key.id(), dial });
+            self.input(host, Input::Connected { conn, peer: self.machines[peer.0].key.id(), dial, protocol });
         }
     }
 

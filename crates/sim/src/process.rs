@@ -5,7 +5,7 @@ use instep_disk::Job;
 use instep_model::{DeviceId, NodeIndex};
 use instep_node::{DialId, Incoming, Node};
 use instep_replica::Replica;
-use instep_wire::{ConnId, Now};
+use instep_wire::{ConnId, Now, Protocol};
 
 use crate::{command::Inbox, operator::Operator};
 
@@ -35,6 +35,7 @@ pub(crate) enum Input {
         conn: ConnId,
         peer: DeviceId,
         dial: Option<u64>,
+        protocol: Protocol,
     },
     DialFailed(u64),
     /// An unknown key at a node's address has shown this map.
@@ -54,9 +55,9 @@ impl Process {
     pub(crate) fn handle(&mut self, input: Input, now: Now) {
         match self {
             Self::Node(node) => match input {
-                Input::Connected { conn, peer, dial } => {
+                Input::Connected { conn, peer, dial, protocol } => {
                     node.connected(conn, peer, dial.map(DialId), now);
-                    node.greeted(conn, instep_wire::Capabilities::REVIVAL);
+                    node.greeted(conn, protocol.capabilities());
                 }
                 Input::OtherMap(map) => node.learn_map(*map, now),
                 Input::DialFailed(dial) => node.dial_failed(DialId(dial), now),
@@ -67,7 +68,10 @@ impl Process {
                 Input::Tick => node.tick(now),
             },
             Self::Device(replica) => match input {
-                Input::Connected { conn, .. } => replica.connected(conn, now),
+                Input::Connected { conn, protocol, .. } => {
+                    replica.connected(conn, now);
+                    replica.greeted(conn, protocol.capabilities());
+                }
                 Input::OtherMap(map) => replica.learn_map(*map),
                 Input::DialFailed(dial) => replica.closed(ConnId(dial), now),
                 Input::Received(conn, frame) => replica.received(conn, frame, now),

@@ -59,6 +59,8 @@ pub(crate) struct Record {
     /// The changes of keyed writes.
     pub(crate) slots: BTreeMap<ChangeId, Slot>,
     pub(crate) keyed_objects: BTreeMap<Slot, TreeId>,
+    /// The repeats of keyed writes that lie in another period than their originals.
+    pub(crate) second_objects: BTreeSet<ChangeId>,
     /// The changes that a node has called saved or shown, in that order.
     pub(crate) saved: Vec<ChangeId>,
     /// Each tablet's roles, oldest first, with the membership changes that gave them.

@@ -26,7 +26,7 @@ impl Protocol {
     /// What this release can do in it. Add each new constant of [`Capabilities`] here.
     pub const fn capabilities(self) -> Capabilities {
         match self {
-            Self::Device => Capabilities::REVIVAL.and(Capabilities::RENEWAL),
+            Self::Device => Capabilities::SINCE_0_10,
             Self::Node => Capabilities::NONE,
         }
     }
@@ -43,11 +43,8 @@ impl Capabilities {
     /// Those of 0.9.0, and of a peer whose hello has yet to come.
     pub const NONE: Self = Self(0);
 
-    /// A device that gives up a lost cutoff shows that cutoff's periods again.
-    pub const REVIVAL: Self = Self::bit(0);
-
-    /// A device can move a refused repeat of a keyed write to its original's period.
-    pub const RENEWAL: Self = Self::bit(8);
+    /// Two bits that every device has had since 0.10.0. They are still sent, since nodes of that release go by them.
+    pub const SINCE_0_10: Self = Self::bit(0).and(Self::bit(8));
 
     /// The capability with this number, which is below 64.
     pub const fn bit(number: u32) -> Self {

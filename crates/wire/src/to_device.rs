@@ -402,6 +402,6 @@ pub enum Refusal {
     AheadOfClock,
     /// It is a cutoff that the type's rule does not allow, or not any more.
     NotDue,
-    /// It repeats a keyed write in another period. Only for senders with [`Capabilities::RENEWAL`](crate::Capabilities::RENEWAL).
+    /// It repeats a keyed write in another period.
     SecondObject,
 }

@@ -50,9 +50,24 @@ impl Freezes {
         self.wanted.contains_key(&(space, ty.clone()))
     }
 
-    /// Whether the periods that end by `needed_ms` are frozen at all three owners. If not, they soon are, for the time of `patience`, and with them
-    /// those that end by `due_ms`, since further lost cutoffs may follow.
-    pub(super) fn ensure(
+    /// Whether the periods that end by `needed_ms` are frozen at all three owners.
+    pub(super) fn holds(
+        &self,
+        ledger: &Ledger,
+        cleared: Clearance<'_>,
+        ty: &TypeName,
+        needed_ms: u64,
+        now: Now,
+    ) -> bool {
+        let freeze = self.wanted.get(&(cleared.space(), ty.clone())).filter(|freeze| needed_ms <= freeze.end_ms);
+        let is_known_to_all =
+            freeze.and_then(|it| it.claim).is_some_and(|claim| cleared.is_known_to_all(ledger, claim));
+        is_known_to_all && cleared.has_two_sound_co_owners(ledger, now)
+    }
+
+    /// Freezes the periods that end by `needed_ms` for the time of `patience`, and with them those that end by `due_ms`. If they
+    /// are frozen already, the freeze has served its purpose, and ends at the next beat.
+    pub(super) fn want(
         &mut self,
         ledger: &Ledger,
         cleared: Clearance<'_>,
@@ -60,21 +75,20 @@ impl Freezes {
         (needed_ms, due_ms): (u64, u64),
         patience: Duration,
         now: Now,
-    ) -> bool {
+    ) {
         // It could not be answered, and would hold up writes for as long as that owner is away.
         if !cleared.has_two_sound_co_owners(ledger, now) {
             self.replaced.extend(self.wanted.remove(&(cleared.space(), ty.clone())).and_then(|freeze| freeze.claim));
-            return false;
+            return;
         }
+        let holds = self.holds(ledger, cleared, ty, needed_ms, now);
         let until = now + patience;
         let new = || Freeze { end_ms: needed_ms.max(due_ms), claim: None, until };
         let freeze = self.wanted.entry((cleared.space(), ty.clone())).or_insert_with(new);
         if freeze.end_ms < needed_ms {
             self.replaced.extend(std::mem::replace(freeze, new()).claim);
         }
-        let holds = freeze.claim.is_some_and(|claim| cleared.is_known_to_all(ledger, claim));
         freeze.until = if holds { Now::ZERO } else { until.max(freeze.until) };
-        holds
     }
 
     /// Makes the claims that are wanted, and on a `beat` closes those that are not any more.

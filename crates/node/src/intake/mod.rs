@@ -10,12 +10,14 @@
 //!
 //! A batch is decided and logged as one, and has one verdict. A change that stands alone is a batch of one.
 //!
-//! This file has the wait for the round. `naming` and `announcing` make claims before it. The later steps are `deciding`, `room` and `second_copies` for a batch with large payloads,
+//! This file has the wait for the round. `naming` and `announcing` make claims before it. The rules are `instep_rules::intake`, and `evidence` answers their questions.
+//! The later steps are `deciding`, `room` and `second_copies` for a batch with large payloads,
 //! `run` and `verdicts`.
 
 mod announcing;
 mod answers;
 mod deciding;
+mod evidence;
 mod freezes;
 mod gathering;
 mod growth;
@@ -24,9 +26,7 @@ mod live_names;
 mod lost_cutoffs;
 mod naming;
 mod proofs;
-mod repeats;
 mod restorers;
-mod retention;
 mod room;
 mod run;
 mod second_copies;
@@ -49,7 +49,8 @@ use freezes::Freezes;
 use gathering::{Gathered, Gathering};
 use growth::Growth;
 use instep_model::{ChangeId, DeviceId, Role, SecretKey, SpaceId};
-use instep_wire::{Capabilities, ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
+use instep_rules::intake::{OfferKind, is_essential};
+use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
 use live_names::LiveNames;
 use lost_cutoffs::Restored;
@@ -71,7 +72,6 @@ use crate::{
     log::{
         Fullness, Log,
         foresight::{Foresight, TURNS_AHEAD},
-        is_essential,
     },
     payloads::Payloads,
     protocol::{
@@ -146,8 +146,6 @@ pub(crate) struct Intake {
     isolation: Isolation,
     vouched: Vouched,
     loads: BTreeMap<ConnId, Load>,
-    /// What each sender has said that it can do.
-    pub capabilities: BTreeMap<ConnId, Capabilities>,
     total: Load,
     offered: BTreeSet<SpaceId>,
     /// The space that was last given its share.
@@ -286,8 +284,8 @@ impl Intake {
         if offered.records.iter().any(|record| record.change.has_name()) && !self.restorers.has(conn) {
             self.claim_names(log, ledger, replication, (from, space, &offered), now);
         }
-        let brings_back = self.restorers.has(conn) || standing.is_some_and(Standing::brings_back);
-        let adds = if brings_back { 0 } else { growth::count_new_types(log, space, sender, &offered) };
+        let is_fresh = self.kind_of_offer(conn, standing) == OfferKind::Fresh;
+        let adds = if is_fresh { growth::count_new_types(log, space, sender, &offered) } else { 0 };
         let ahead = || self.waiting.get(&space).into_iter().flatten().map(|it| it.adds).sum::<usize>();
         let grows = adds > 0 && self.growth.claim(log, ledger, replication, (space, ahead() + adds), now);
         let announced = if self.restorers.has(conn) {
@@ -387,10 +385,6 @@ impl Intake {
         }
     }
 
-    fn can(&self, conn: ConnId, wanted: Capabilities) -> bool {
-        self.capabilities.get(&conn).is_some_and(|it| it.has(wanted))
-    }
-
     /// A full disk is named, so that the device can tell its user.
     fn why_not_now(&self) -> Rebuff {
         if self.is_disk_full { Rebuff::NoRoom } else { Rebuff::Unavailable }
@@ -427,7 +421,6 @@ impl Intake {
     /// Forgets a device. Returns the payloads that were wanted for its sake.
     pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
         self.loads.remove(&conn);
-        self.capabilities.remove(&conn);
         self.proofs.closed(conn);
         self.restorers.remove(conn);
         self.stranded.closed(conn);

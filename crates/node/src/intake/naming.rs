@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{Heads, Members, Right, Role, SpaceId};
 use instep_payload::Files;
-use instep_rules::Contest;
+use instep_rules::{Contest, intake::may_rest_on_proof};
 use instep_wire::{ConnId, Now, Offered, Record, ShortName};
 
 use super::{
@@ -135,10 +135,11 @@ impl Intake {
     fn may_claim(&self, log: &mut Log, Remote { conn, id: sender }: Remote, space: SpaceId, record: &Record) -> bool {
         let Record { ty, change, .. } = record;
         let Ok(members) = log.members(space).map(|members| &members.logged) else { return false };
+        let is_proven = self.proofs.has(conn, change.id()) && may_rest_on_proof(members, record);
         takes_claim(members, record)
             && members.ever_allowed(&change.author, ty)
             && (members.role(&sender) >= Some(Role::Writer)
-                || (members.right(&change.author, ty) > Right::None || self.proofs.cover(conn, members, record))
+                || (members.right(&change.author, ty) > Right::None || is_proven)
                     && !log.has_all(space, ty, change.tree(), &Heads::one(change.id())).unwrap_or(true))
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{ChangeId, ClusterMap, Kind, Members};
-use instep_wire::{ConnId, Record, SaveProof};
+use instep_model::{ChangeId, ClusterMap};
+use instep_wire::{ConnId, SaveProof};
 
 /// How many changes are remembered in all. That is what four devices can have proofs of.
 const CHANGES: usize = 1 << 20;
@@ -34,13 +34,9 @@ impl Proofs {
         }
     }
 
-    /// Whether a record may come back whatever its author's grant has become. Old nodes go on signing until they hear of a
-    /// rebuild, so a proof neither outranks a revocation, nor counts for what only an admin may do.
-    pub fn cover(&self, conn: ConnId, members: &Members, Record { ty, change, .. }: &Record) -> bool {
-        self.proven.get(&conn).is_some_and(|proven| proven.contains(&change.id()))
-            && !ty.is_members()
-            && change.kind != Kind::Extension
-            && members.role(&change.author).is_some()
+    /// Whether the connection has shown a proof of this change.
+    pub fn has(&self, conn: ConnId, change: ChangeId) -> bool {
+        self.proven.get(&conn).is_some_and(|proven| proven.contains(&change))
     }
 
     /// Whether the node cannot tell what this connection has shown.

@@ -2,10 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{ChangeId, Members};
-use instep_wire::{ConnId, PayloadKey, Record};
-
-use crate::log::News;
+use instep_model::ChangeId;
+use instep_wire::{ConnId, PayloadKey};
 
 #[derive(Default)]
 pub(crate) struct Restorers(BTreeMap<ConnId, Restorer>);
@@ -26,12 +24,8 @@ impl Restorers {
         restorer.unconfirmed.extend(unconfirmed);
     }
 
-    /// Whether one of these `new` changes is an unconfirmed put, and would alter a create-only object.
-    pub fn has_lost_a_name(&self, conn: ConnId, members: &Members, new: &News<'_>) -> bool {
-        let Some(Restorer { unconfirmed, .. }) = self.0.get(&conn) else { return false };
-        new.iter().any(|(Record { ty, change, .. }, basis)| {
-            unconfirmed.contains(&change.id()) && !basis.tip().heads.is_empty() && members.is_create_only_for_any(ty)
-        })
+    pub fn is_unconfirmed(&self, conn: ConnId, put: ChangeId) -> bool {
+        self.0.get(&conn).is_some_and(|restorer| restorer.unconfirmed.contains(&put))
     }
 
     pub fn remove(&mut self, conn: ConnId) {

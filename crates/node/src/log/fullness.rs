@@ -1,7 +1,7 @@
 //! Keeping the last of a disk's room for what an operator needs in order to free it.
 
 use instep_disk::Room;
-use instep_model::Kind;
+use instep_rules::intake::is_essential;
 use instep_store::{Error, Result};
 use instep_wire::Record;
 
@@ -25,11 +25,6 @@ impl Fullness {
             _ => Self::Roomy,
         }
     }
-}
-
-/// Whether a full disk takes the record: it edits a space's members, or may be a deletion.
-pub(crate) fn is_essential(record: &Record) -> bool {
-    record.ty.is_members() || record.change.kind == Kind::Extension
 }
 
 impl super::Log {

@@ -96,6 +96,13 @@ impl Log {
         Ok(members)
     }
 
+    /// The space's members as they are logged, for a caller that reads the log beside them.
+    pub fn with_logged_members(&mut self, space: SpaceId) -> Result<(&Self, &Members)> {
+        self.members(space)?;
+        let members = self.members.loaded.get(&space).or(self.members.unknown.as_ref());
+        Ok((self, &members.expect("they have just been read").logged))
+    }
+
     /// The types that have been sealed since before `time_ms`, if the space has been in use since the start.
     pub fn sealed_since(&self, space: SpaceId, time_ms: u64) -> Vec<TypeName> {
         let retentions = self.members.loaded.get(&space).into_iter().flat_map(|members| members.saved.retentions());

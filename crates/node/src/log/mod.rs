@@ -24,7 +24,7 @@ use std::collections::BTreeSet;
 pub(crate) use batch::{News, Plan};
 use foldhash::HashMap;
 use foresight::{Foresight, Scouts};
-pub(crate) use fullness::{Fullness, is_essential};
+pub(crate) use fullness::Fullness;
 use instep_disk::Job;
 use instep_model::{Body, Change, DeviceId, SpaceId, TreeId, TypeName};
 use instep_store::{

@@ -8,12 +8,12 @@ use instep_model::{
 };
 use instep_node::{AdminReply, AdminRequest};
 use instep_rules::Safeguard;
-use instep_wire::{Capabilities, ConnId, Record, Refusal, Verdict};
+use instep_wire::{ConnId, Record, Refusal, Verdict};
 
 use crate::{
     claims::edit_after,
     client::{child, first, first_put, writer},
-    network::{Cluster, admin, far, key, seconds},
+    network::{Cluster, admin, key, seconds},
 };
 
 struct Operator {
@@ -22,7 +22,6 @@ struct Operator {
     last_edit: Record,
     /// The one that it offers to.
     node: usize,
-    capabilities: Capabilities,
 }
 
 fn photo() -> TypeName {
@@ -48,7 +47,7 @@ impl Operator {
         let space = cluster.create_space("depot");
         let last_edit = cluster.client.set_role(space, &key(9), Some(Role::Reader));
         cluster.save(0, space, std::slice::from_ref(&last_edit));
-        Self { cluster, space, last_edit, node: 0, capabilities: Capabilities::REVIVAL }
+        Self { cluster, space, last_edit, node: 0 }
     }
 
     fn offer(&mut self, edit: &Extension) -> Verdict {
@@ -56,9 +55,7 @@ impl Operator {
     }
 
     fn connect(&mut self, sender: &SecretKey) -> ConnId {
-        let conn = self.cluster.connect(self.node, sender.id());
-        self.cluster.machines[self.node].node.as_mut().unwrap().greeted(far(conn), self.capabilities);
-        conn
+        self.cluster.connect(self.node, sender.id())
     }
 
     fn offer_as(&mut self, sender: &SecretKey, record: &Record) -> Verdict {
@@ -81,7 +78,9 @@ impl Operator {
     }
 
     fn object(&self, ty: TypeName) -> Record {
-        let root = Root { space: self.space, ty, author: writer().id(), nonce: [0; 16] };
+        // One nonce in two periods would be the repeat of a keyed write.
+        let nonce = u128::from(ty.period_end_ms()).to_be_bytes();
+        let root = Root { space: self.space, ty, author: writer().id(), nonce };
         first(&writer(), &root, Payload::Inline("".into()))
     }
 }

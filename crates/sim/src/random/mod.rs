@@ -13,6 +13,7 @@ mod names;
 mod payloads;
 mod pledged;
 mod refusals;
+mod repeats;
 mod restores;
 mod retention;
 mod rights;
@@ -201,6 +202,9 @@ fn play(mut run: Run, seed: u64) -> Outcome {
     }
     if seed % 7 == 5 {
         run.limit_rights();
+    }
+    if run.has_retention && seed % 5 == 2 {
+        run.repeat_in_another_period();
     }
     if (seed / 2).is_multiple_of(3) {
         run.erase_among_faults(backup.as_ref());

@@ -4,7 +4,7 @@ use instep_sim::{Holes, run_log_seed, run_map_seed, run_mixed_seed, run_seed, ru
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let (mut went_on, mut waited, mut heads_first, mut packs) = (0, 0, 0, 0);
+    let (mut went_on, mut waited, mut heads_first, mut packs, mut repeats) = (0, 0, 0, 0, 0);
     for seed in 0..100 {
         println!("to replay: cargo run --release -p instep-sim -- --first {seed} --trace");
         let outcome = run_seed(seed, false);
@@ -12,7 +12,9 @@ fn the_first_seeds_keep_every_promise() {
         waited += outcome.waited;
         heads_first += usize::from(outcome.heads_first > 0);
         packs += outcome.packs;
+        repeats += outcome.faults.get("SecondObject").unwrap_or(&0);
     }
+    assert!(repeats >= 2, "only {repeats} seeds have a second object refused");
     assert!(packs >= 500, "the nodes have made only {packs} packs");
     assert!(heads_first >= 6, "only {heads_first} seeds have a node take heads first");
     assert!(went_on >= 500 && waited >= 15, "the checks during faults have become rare: {went_on} and {waited}");

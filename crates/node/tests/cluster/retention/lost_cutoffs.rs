@@ -3,7 +3,7 @@
 use instep_model::{Extension, Payload};
 use instep_node::{AdminReply, AdminRequest};
 use instep_rules::Safeguard;
-use instep_wire::{Capabilities, Record, Verdict};
+use instep_wire::{Record, Verdict};
 
 use super::{GIVE_IT_UP, Operator, expire, keep, photo};
 use crate::{
@@ -93,7 +93,7 @@ fn a_lost_cutoff_waits_for_an_absent_owner_and_spares_the_edit_that_this_has() {
     let mut loss = Loss::with_seal();
     let (space, edit) = (loss.operator.space, loss.edit());
     loss.operator.cluster.crash_with(&writer(), 2, space, &edit);
-    assert_eq!(loss.bring_back(), Verdict::Unavailable);
+    assert_eq!(loss.bring_back(), Verdict::Contested);
     loss.operator.cluster.start(2);
     loss.operator.cluster.until_ready();
     assert_eq!(loss.bring_back(), GIVE_IT_UP);
@@ -103,7 +103,7 @@ fn a_lost_cutoff_waits_for_an_absent_owner_and_spares_the_edit_that_this_has() {
 #[test]
 fn no_owner_logs_an_edit_of_an_old_object_while_another_judges_its_lost_cutoff() {
     let mut loss = Loss::with_seal();
-    assert_eq!(loss.operator.offer_as(&writer(), &loss.cutoff), Verdict::Unavailable);
+    assert_eq!(loss.operator.offer_as(&writer(), &loss.cutoff), Verdict::Contested);
     loss.operator.cluster.run(seconds(1));
     loss.operator.node = 1;
     let young = loss.operator.object(photo().in_period(9000));
@@ -116,24 +116,18 @@ fn no_owner_logs_an_edit_of_an_old_object_while_another_judges_its_lost_cutoff()
 
 #[test]
 fn a_revocation_behind_a_cutoff_that_waits_long_closes_the_space_and_is_not_given_up() {
-    for is_old_device in [false, true] {
-        let mut loss = if is_old_device { Loss::new() } else { Loss::with_seal() };
-        let Loss { operator, cutoff, .. } = &mut loss;
-        let space = operator.space;
-        match is_old_device {
-            true => operator.capabilities = Capabilities::NONE,
-            false => operator.cluster.stop_for_long(2),
-        }
-        let revocation = operator.cluster.client.set_role(space, &key(9), None);
-        let lost = [cutoff.clone(), child(&admin(), cutoff, revocation.change.payload.clone())];
-        let conn = operator.connect(&writer());
-        operator.cluster.offer_on(conn, space, &lost);
-        operator.cluster.run(seconds(1));
-        assert_eq!(operator.cluster.verdict(conn, &lost[1]), Some(Verdict::Contested));
-        assert_eq!(operator.safeguards(), [Safeguard::Limit { device: key(9).id(), grant: None }]);
-        assert_eq!(operator.offer_as(&admin(), &revocation), Verdict::Saved);
-        operator.cluster.open();
-        let verdict = if is_old_device { Verdict::Contested } else { Verdict::Unavailable };
-        assert_eq!(operator.offer_as(&writer(), &lost[0]), verdict);
-    }
+    let mut loss = Loss::with_seal();
+    let Loss { operator, cutoff, .. } = &mut loss;
+    let space = operator.space;
+    operator.cluster.stop_for_long(2);
+    let revocation = operator.cluster.client.set_role(space, &key(9), None);
+    let lost = [cutoff.clone(), child(&admin(), cutoff, revocation.change.payload.clone())];
+    let conn = operator.connect(&writer());
+    operator.cluster.offer_on(conn, space, &lost);
+    operator.cluster.run(seconds(1));
+    assert_eq!(operator.cluster.verdict(conn, &lost[1]), Some(Verdict::Contested));
+    assert_eq!(operator.safeguards(), [Safeguard::Limit { device: key(9).id(), grant: None }]);
+    assert_eq!(operator.offer_as(&admin(), &revocation), Verdict::Saved);
+    operator.cluster.open();
+    assert_eq!(operator.offer_as(&writer(), &lost[0]), Verdict::Contested);
 }
