@@ -15,3 +15,6 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `moved_jobs/…copied_as_records`, `second_imports/…that_expires…` | The operator does as the failed command says, and the result is judged as before | |
 | `erasing::all_kinds_of_object…` | A plain export now has one more file, the row of the edited named object | |
 | the node's `retention::lost_cutoffs` tests | A lost cutoff that waits is now `Contested` for a sender with no standing too. It was `Unavailable` only for devices of 0.9.0, whose half of one test is gone with them. The tests' objects get one nonce for each period, since a node now refuses a second object from every sender | |
+| `retention::a_tablet_whose_flush_hangs_saves_the_rest…` and the two after it | The promise has changed: the rest of the batch waits until the disk can store the cutoff. They now require that the object is never shown without its edit, that another batch is saved meanwhile, and that the rest is saved once the disk works. The third was an expected failure | |
+| the simulator's check of progress | For the same reason it excuses a write that goes with an expired, unsaved change of the same tablet, while that tablet's disk is full or hung | |
+| the three expected failures in `seeds.rs` | A seed's course changes with the protocol. Each bug is fixed, and has a scenario in `retention.rs` or `erasure.rs` | |

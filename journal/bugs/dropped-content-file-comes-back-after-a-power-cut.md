@@ -1,6 +1,6 @@
 # A device's dropped content file comes back after a power cut
 
-**Found by** the simulator, in seed 10021326. It is **open**.
+**Found by** the simulator, in seed 10021326.
 
 **Symptom.** A tablet keeps an erased object's content in `store/content`, two minutes after the erasure. Nothing on its disk was damaged.
 
@@ -11,8 +11,8 @@
 3. File 1 is absent at the next start, and is back at its full length after the first flush.
 4. That object is erased 5 s later. It is wiped from file 2, and stays in file 1.
 
-**Guessed.** The replay of the commit log writes file 1 again, and nothing deletes a file before the content's start a second time. The failed fsyncs at the erasure seem to play no part. It is not known whether a restart or a later copy removes the file.
+**Cause.** After a restart, the first flush writes the commits' content again, in case an fsync of the earlier process had failed. It also wrote what lay before the type's start, whose file had been deleted.
 
-No fix was tried: it was found too late for a change to the product. [The other seed with this symptom](erased-content-is-copied-after-damage-to-the-index.md) goes another way.
+**Fix.** The flush leaves out content that had been dropped when it began, and that of types which were gone by then. Going by what was written since the last flush would also have passed the seed, but not if the type is copied between the restart and that flush. **Cost.** None.
 
-**Test.** `seeds::a_device_that_lost_power_while_wiping_keeps_no_erased_content` plays the seed, and is expected to fail.
+**Test.** `erasure::a_power_cut_while_wiping_brings_back_no_file…` cuts the power at each write.

@@ -1,14 +1,14 @@
 # An expired object is shown without its last edit
 
-**Found by** the simulator, in seeds 10012020 and 10017960. It is **open**.
+**Found by** the simulator, in seeds 10012020 and 10017960 of 0.10.0.
 
 **Symptom.** A tablet shows an object at an older head than it has shown before. The object has expired by then.
 
-**Traced.** In both, the tablet still has its own edit in the outbox, although the nodes have logged it. The object expires. The tablet offers the edit, is told `Gone`, and looks up the membership. It then takes the edit out, and shows the object without it.
-In 10017960 its disk is not stalled, so that is not needed.
+**Cause.** The tablet still has its own edit in the outbox. It offers the edit, is told `Gone`, and looks up the membership. The cutoff that it found so was enough to take the edit out,
+but the object goes only once the feed has brought that cutoff and it is stored. A cutoff whose commit had failed stayed in memory, and did the same.
 
-**Guessed.** The cutoff that is looked up is enough to refuse the edit, but the object goes only when the tablet's own membership has that cutoff. So the older head should show only until then. The seeds end at the wrong answer, so that was not seen. It probably came with 4cc34499.
+**Fix.** Only a stored cutoff counts, so the edit and its object go in one commit. Both shortcuts are deleted.
 
-No fix was tried: it was found too late for a change to the product.
+**Cost.** They were there so that [the rest of a batch](rest-of-a-batch-waits-for-a-hung-disk.md) is saved while the disk hangs or is full. That now waits for the disk, as new writes do. Other batches go on.
 
-**Test.** `seeds::an_object_that_expires_is_never_shown_without_its_last_edit` plays the first seed, and is expected to fail.
+**Tests.** `retention::a_tablet_whose_flush_hangs_shows_an_expiring_object_with_its_edit…` and the one after it.

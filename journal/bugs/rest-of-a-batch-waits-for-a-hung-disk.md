@@ -19,4 +19,6 @@ A node could log the live part instead, for devices that say that they expect it
 
 **Wrong turn.** The check of progress was first made to excuse such writes. That was taken back.
 
-**Tests.** `retention::a_tablet_whose_flush_hangs_saves_the_rest…` and the two after it, of which the second is expected to fail, and `suspected/the_rest_of_a_batch_waits_for_a_hung_disk_once_a_part_is_erased`.
+**Taken back in 0.11.0,** for cutoffs. It let an object be [shown without its last edit](expired-object-is-shown-without-its-last-edit.md). The wait is now a stated limit. Purges are still asked for.
+
+**Test.** `suspected/the_rest_of_a_batch_waits_for_a_hung_disk_once_a_part_is_erased`.

@@ -1,7 +1,10 @@
 """Edits of the members that follow a cutoff which a restore has lost."""
 
+import contextlib
 import shutil
+import time
 
+from cases.durability import _faulty
 from cases.seals import _due_reading, _edit_the_reading, _expire, _rebuild_and_restore
 from catalogue import Seen, case
 from processes import Device
@@ -94,3 +97,31 @@ def tablet_that_was_enrolled_after_a_lost_cutoff_stays_shut_out(rig: Rig) -> See
     crew.start()
     took = waited(lambda: crew.syncs(3), 20)
     return took == NEVER, f"it syncs after {took:.1f} s"
+
+
+@case(60)
+def in_step_with_a_wrong_digest_after_a_failed_commit(rig: Rig) -> Seen:
+    """The tablet hears a cutoff while its writes fail, and a restore then loses it. In the control they work."""
+    rig.start()
+    tablet = rig.device("tablet", ["reading"])
+    _due_reading(rig, tablet, 4)
+    tablet.sync()
+    rig.instep("cluster", "backup", rig.cluster, rig.folder / "backup")
+    shutil.copytree(rig.cluster, rig.folder / "copy")
+    failing = _faulty(rig, tablet, "pwrite64,pwritev,pwritev2", "error=EIO")
+    with contextlib.nullcontext() if rig.is_control else failing:
+        need("expired 1" in _expire(rig).out, "the reading expires")
+        time.sleep(8)
+        need(rig.is_control or tablet.status()["problem"] is not None, "the cutoff cannot be stored")
+        rig.offline(tablet)
+    old = list(rig.nodes)
+    _restore_with_the_old_folder(rig, restarts=False)
+    rig.firewall.heal(tablet, old)
+    tablet.wake()
+
+    def agrees() -> bool:
+        status = tablet.status()
+        return bool(status["in_step"]) and {node.digest(rig.space) for node in rig.running()} == {status["digest"]}
+
+    took = waited(agrees, 60)
+    return took == NEVER, f"in step: {tablet.status()['in_step']}, with {tablet.held('reading')} readings held"

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use instep_model::Role;
+use instep_model::{ChangeId, Role};
 use instep_replica::Pace;
 
 use crate::{Host, Tablet, Traffic, World, app::type_name, random::TYPES, secs};
@@ -66,10 +66,19 @@ impl World {
             .all(|(id, change)| change.author != tablet || self.has_expired(change.tree) || is_orphan(*id))
     }
 
-    /// Whether all that a tablet with a hung disk has left may follow what a restore has lost. To bring that back it has to write.
+    /// Whether all that a tablet with a faulty disk has left needs a write first: to bring back what a restore has lost, or to
+    /// store the cutoff that takes a change out of a batch.
     fn waits_for_its_disk(&self, tablet: Tablet) -> bool {
+        let is_hung = self.machines[tablet.host.0].disk_stalled;
+        let is_dead = |id: ChangeId| {
+            let change = self.record.changes.get(&id).filter(|it| it.author == tablet && it.saved.is_none());
+            change.is_some_and(|it| self.has_expired(it.tree))
+        };
+        let waits = |id: ChangeId| {
+            is_hung && self.record.may_lack_support(id) || self.record.support_of(id).into_iter().any(is_dead)
+        };
         let mut own = self.record.owed().filter(|(_, it)| it.author == tablet && !self.has_expired(it.tree));
-        self.machines[tablet.host.0].disk_stalled && own.all(|(id, _)| self.record.may_lack_support(*id))
+        !self.is_sound(tablet.host) && own.all(|(id, _)| waits(*id))
     }
 
     fn is_in_step(&self, tablet: Tablet) -> bool {

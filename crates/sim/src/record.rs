@@ -248,8 +248,13 @@ impl Record {
         self.changes[&change].restores_before < self.restores
     }
 
-    /// Whether a change may be lost, or goes with one that may: as its descendant, or through a batch.
+    /// Whether a change may be lost, or goes with one that may.
     pub(crate) fn may_lack_support(&self, change: ChangeId) -> bool {
+        self.support_of(change).into_iter().any(|id| self.may_be_lost(id))
+    }
+
+    /// A change, and all that it goes with: as their descendant, or through a batch.
+    pub(crate) fn support_of(&self, change: ChangeId) -> BTreeSet<ChangeId> {
         let (mut met, mut next) = (BTreeSet::new(), vec![change]);
         while let Some(id) = next.pop() {
             if let Some(written) = self.changes.get(&id).filter(|_| met.insert(id)) {
@@ -257,7 +262,7 @@ impl Record {
                 next.extend(written.batch.and_then(|first| self.batches.get(&first)).into_iter().flatten());
             }
         }
-        met.into_iter().any(|id| self.may_be_lost(id))
+        met
     }
 
     /// Stops requiring a device's unsaved writes, because its disk has lost them.

@@ -2,9 +2,9 @@
 //!
 //! A node's verdict `Gone` only says where to look. Nothing leaves without the signed deletion.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use instep_model::{TreeId, TypeName};
+use instep_model::TreeId;
 
 use super::{
     Discard, Lane, Local, Queued, Reason, Seq, batches::Binder, read_record, refused::Place, refusing::SLICE_BYTES,
@@ -16,10 +16,6 @@ use crate::{
     meta::{Table, undamaged},
 };
 
-/// So much may wait in memory for room, so that the rest of a batch goes on although the reserve is spent. More could take
-/// the last of that from the step that frees the disk.
-const UNWRITTEN_BYTES: u64 = 8 << 10;
-
 /// How a tree has died.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Death {
@@ -29,30 +25,15 @@ pub(crate) enum Death {
     Expired,
 }
 
-/// What lets the rest of a batch go on while the disk holds up the feed, and so the deletion that it would bring.
-#[derive(Debug, Default)]
-pub(super) struct Gone {
-    /// Whether a node has said that a batch has a dead change, since that was last asked.
-    is_news: bool,
-    /// The signed cutoffs that have been looked up, by type.
-    cutoffs_ms: BTreeMap<TypeName, u64>,
-}
-
 impl Local {
     /// Takes a node's word that a change of this batch is dead.
     pub fn note_gone(&mut self, last: Seq) {
-        self.gone.is_news = true;
+        self.has_news_of_gone = true;
         self.maybe_erased.extend(self.outbox.members(last).filter_map(|seq| Some(self.outbox.changes.get(&seq)?.tree)));
     }
 
     pub fn take_news_of_gone(&mut self) -> bool {
-        std::mem::take(&mut self.gone.is_news)
-    }
-
-    /// Takes a checked cutoff ahead of the feed. It reaches only unsaved writes, until the members have it.
-    pub fn note_cutoff_ahead(&mut self, ty: TypeName, end_ms: u64) {
-        let cutoff_ms = self.gone.cutoffs_ms.entry(ty).or_default();
-        *cutoff_ms = end_ms.max(*cutoff_ms);
+        std::mem::take(&mut self.has_news_of_gone)
     }
 
     /// Drops the changes of those trees whose purges are here, and asks for the purges of which only the heads are.
@@ -88,27 +69,16 @@ impl Local {
         self.trees.note_erasure(core)
     }
 
-    pub fn has_expired_changes(&self) -> bool {
-        self.outbox.types.keys().any(|period| self.trees.has_expired(period))
-    }
-
     /// Takes out the changes of periods that have expired. That can be more than a commit holds, so the latest go first.
     pub(super) fn drop_expired_changes(&mut self, core: &mut Core) -> Result<()> {
-        if self.trees.members().retentions().is_empty() && self.gone.cutoffs_ms.is_empty() {
+        if self.trees.members().retentions().is_empty() {
             return Ok(());
         }
         let (mut expired, mut bytes) = (BTreeSet::new(), 0);
-        for (period, overlay) in &self.outbox.types {
-            let queued = overlay.trees.iter().flat_map(|tree| self.outbox.of_tree(*tree)).map(|(seq, _)| seq);
-            if self.trees.has_expired(period) {
-                expired.extend(queued);
-            } else if self.gone.cutoffs_ms.get(period.plain_str()) >= Some(&period.period_end_ms()) {
-                expired.extend(queued.filter(|seq| self.outbox.unsaved.contains(seq)));
-            }
+        for (_, overlay) in self.outbox.types.iter().filter(|(period, _)| self.trees.has_expired(period)) {
+            expired.extend(overlay.trees.iter().flat_map(|tree| self.outbox.of_tree(*tree)).map(|(seq, _)| seq));
         }
         if expired.is_empty() {
-            // A restored cluster may lack such a cutoff, and a node says so again if it has to.
-            self.gone.cutoffs_ms.clear();
             return Ok(());
         }
         let slice_bytes = if core.room.is_tight() { TIGHT_SLICE_BYTES } else { SLICE_BYTES };
@@ -120,9 +90,7 @@ impl Local {
         let slice = slice.collect();
         if core.room.is_tight() {
             core.txn.set_purpose(Purpose::Clearing);
-            if core.store.committed() - core.store.synced() + bytes as u64 > UNWRITTEN_BYTES {
-                core.txn.write_at_once();
-            }
+            core.txn.write_at_once();
         }
         core.clock.again();
         self.wipe_dead_writes(core)?;

@@ -9,8 +9,8 @@ use instep_store::{Damage, Stub};
 use instep_wire::{OwnChange, PayloadKey, Record};
 
 use super::{
-    Marks, Outbox, Reason, RefusedList, Seq, Unconfirmed, backstop::Backstop, dead::Gone, purges::AwaitedPurges,
-    read_record, reclaim::Reclaim,
+    Marks, Outbox, Reason, RefusedList, Seq, Unconfirmed, backstop::Backstop, purges::AwaitedPurges, read_record,
+    reclaim::Reclaim,
 };
 use crate::{
     Commit, Error, Event, Result,
@@ -37,7 +37,8 @@ pub(crate) struct Local {
     /// The trees with queued or refused changes of which the open commit has heard that they are erased.
     pub(super) maybe_erased: BTreeSet<TreeId>,
     pub(super) purges: AwaitedPurges,
-    pub(super) gone: Gone,
+    /// Whether a node has said that a batch has a dead change, since that was last asked.
+    pub(super) has_news_of_gone: bool,
     /// The objects that have got an older put than the device's last.
     pub(super) unchecked_puts: BTreeSet<TreeId>,
     /// Memory does not match the store, and reading it again has failed.
@@ -66,7 +67,7 @@ impl Local {
             next_expired_key: None,
             maybe_erased: BTreeSet::new(),
             purges: AwaitedPurges::default(),
-            gone: Gone::default(),
+            has_news_of_gone: false,
             unchecked_puts: BTreeSet::new(),
             must_reload: false,
             is_denied: false,
@@ -123,7 +124,7 @@ impl Local {
     pub fn roll_back(&mut self, core: &mut Core) {
         self.trees.roll_back(core);
         self.purges.roll_back();
-        self.gone = Gone::default();
+        self.has_news_of_gone = false;
     }
 
     /// Fails unless the space can be left without losing a write.

@@ -250,24 +250,13 @@ impl Space {
     }
 
     fn reload(&mut self, core: &mut Core) {
-        self.go_back(core);
-        // A cutoff stays in memory. If its periods cannot be dropped yet, that must not hold up the rest of a batch.
-        if !self.local.must_reload() && self.local.has_expired_changes() {
-            match self.local.commit(core) {
-                Ok(()) => self.pass_news(core),
-                Err(_) => self.go_back(core),
-            }
-        }
-        self.rest.pause(core);
-    }
-
-    fn go_back(&mut self, core: &mut Core) {
         self.syncs.roll_back(&core.roll_back());
         self.stream.end_session(core);
         self.local.roll_back(core);
         self.pass_news(core);
         // It is tried again after the pause.
         self.load(core).ok();
+        self.rest.pause(core);
     }
 }
 

@@ -186,7 +186,7 @@ impl Space {
     fn refuse(&mut self, core: &mut Core, seqs: Vec<Seq>, reason: Reason) -> Result<()> {
         let has_cutoff = self.local.trees().members().retentions().values().any(|it| it.cutoff_ms().is_some());
         if has_cutoff && self.local.outbox().lost_member_edits().any(|seq| seqs.contains(&seq)) {
-            self.local.change_trees(core, |trees, core| trees.forget_lost_members(core))?;
+            self.local.change_trees(core, |trees, core| trees.reload_members(core))?;
             self.stream.forget_cursors(core)?;
         }
         self.local.refuse(core, seqs, reason)

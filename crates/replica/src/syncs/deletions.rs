@@ -3,7 +3,10 @@
 //! The feed has only the head of a skipped tree's purge, and nothing of one whose period has expired. And a full disk takes
 //! no frame at all, so such a device asks again and again what has been erased, and whether a period has expired.
 //! A disk that is only short takes heads, but may never fetch the purges behind them, so it asks for those too.
-//! A disk that hangs or fails holds up the feed as well, so there the device asks once a batch waits for a deletion.
+//! A disk that hangs or fails holds up the feed as well, so there the device asks for the purges once a batch waits for a deletion.
+//!
+//! A cutoff counts only once the feed has brought it and it is stored. Earlier, it would take an edit out of the outbox while the
+//! object is still shown.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -76,7 +79,6 @@ impl Deletions {
         }
         if (core.is_backlogged() || core.is_blocked()) && local.take_news_of_gone() {
             self.send(core, local, stream, Question::Purges);
-            self.send(core, local, stream, Question::Cutoffs);
         }
         local.review_refused(core);
         for tree in local.awaited_purges().take(ASKED).filter(|_| !self.needs_members).collect::<Vec<_>>() {
@@ -138,19 +140,8 @@ impl Deletions {
             }
             (Question::Purges, _) => self.poll_at = core.clock.now + POLL_EVERY,
             (Question::Cutoffs, Finding::Tree { records, is_cut, .. }) => {
-                let mut deletes = is_cut;
-                for Record { ty, change, .. } in records_in(&records, space) {
-                    let deletion = Deletion::of(space, &ty, change.tree(), &change);
-                    deletes |= deletion.is_some();
-                    if let Some(Deletion::Cutoff { ty: cut, end_ms }) = deletion
-                        && change.tree() == local.trees().members().tree()
-                        && local.trees().members().is_valid(&change, &ty)
-                        && verify_changes([&change])
-                    {
-                        local.note_cutoff_ahead(cut, end_ms);
-                    }
-                }
-                if deletes {
+                let deletes = |Record { ty, change, .. }| Deletion::of(space, &ty, change.tree(), &change).is_some();
+                if is_cut || records_in(&records, space).any(deletes) {
                     self.fetch_members(core, stream);
                 }
             }

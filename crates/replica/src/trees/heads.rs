@@ -93,6 +93,7 @@ impl Trees {
             self.downloads.note_present(core, ty, stub.id);
         }
         self.gains.push_back(Gain::Entry { tree: stub.id, known: stub.known.clone() });
+        self.drop_unkept_if_erased(core, ty, stub)?;
         self.heed_erased_head(core, ty, stub)
     }
 

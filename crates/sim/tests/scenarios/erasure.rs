@@ -6,6 +6,7 @@ use instep_disk::Disk;
 use instep_model::{ChangeId, Heads, Role, TreeId};
 use instep_replica::{Error, SaveState, Target};
 use instep_sim::{Crash, Host, Options, Tablet, World, ms, secs};
+use instep_store::device::Store;
 use instep_wire::{Finding, ToDevice, Verdict};
 
 use crate::{
@@ -374,6 +375,58 @@ fn a_crash_at_any_write_of_wiping_loses_nothing_and_wipes_all_the_same() {
             assert_eq!(world.verify_disk(victim), [""; 0]);
         }
     }
+}
+
+/// The first erasure moves the type to a new file. The commits still have the second object for the old one.
+#[test]
+fn a_power_cut_while_wiping_brings_back_no_file_in_which_a_later_erasure_would_not_look() {
+    for writes in 0.. {
+        let (mut world, space, _) = cluster(Options { overlay_bytes: Some(2 << 20), ..packing(10) });
+        let (writer, tablet) = (world.join(space, &["order"]), world.join(space, &[]));
+        let [unpinned, second] = [(); 2].map(|()| world.create(writer, "order").object);
+        world.settle();
+        for (object, is_pinned) in [(unpinned, true), (second, true), (unpinned, false)] {
+            world.call(tablet, |replica, now| replica.pin(space, object, is_pinned, now)).unwrap();
+            world.sync(tablet);
+        }
+        let starts = world.starts(tablet.host);
+        world.crash_after_writes(tablet, writes, Crash::PowerLoss, ms(10));
+        erase(&mut world, unpinned);
+        world.wait_until_erased();
+        world.run_for(secs(10));
+        if world.starts(tablet.host) == starts {
+            assert!(writes > 10, "only {writes} writes");
+            break;
+        }
+        erase(&mut world, second);
+        world.settle();
+    }
+}
+
+/// Damage to both copies of the metadata can bring back an earlier selection, under which no purge is fetched.
+#[test]
+fn a_history_that_is_held_but_not_wanted_goes_when_its_object_is_erased() {
+    let (mut world, space, _) = cluster(packing(10));
+    let (writer, tablet) = (world.join(space, &["order"]), world.join(space, &[]));
+    let [object, _] = [(); 2].map(|()| world.create(writer, "order").object);
+    world.sync(writer);
+    let open = |world: &World| Store::open(world.disk(tablet).shared(), instep_store::Config::device(0)).unwrap();
+    let key = [b"s", &space.0[..]].concat();
+    world.sync(tablet);
+    world.crash(tablet, Crash::Kill);
+    let earlier = open(&world).meta(&key).unwrap().expect("the space is joined");
+    world.start(tablet);
+    world.select(tablet, &["order"]);
+    world.sync(tablet);
+    world.crash(tablet, Crash::Kill);
+    world.note_corruption(tablet.host);
+    let mut store = open(&world);
+    store.put_meta(&key, &earlier).unwrap();
+    store.commit_durably().unwrap();
+    drop(store);
+    erase(&mut world, object);
+    world.start(tablet);
+    world.wait_until_erased();
 }
 
 const MARKER: &str = "Ann Smith, 12 Larch Road, Wells";

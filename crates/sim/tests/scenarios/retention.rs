@@ -280,8 +280,9 @@ fn a_tablet_whose_disk_is_full_or_hangs_takes_a_cutoff_and_saves_the_rest_of_a_b
     }
 }
 
-/// A tablet has a batch with an edit of an object that expires, and its disk is `harmed`. It may lose power before that ends.
-fn save_the_rest_of_a_batch(options: &Options, edit_bytes: Option<usize>, harm: impl Fn(&mut World, Tablet)) {
+/// A tablet has a batch with an edit of an object that expires, and its disk is `harmed`, so that it cannot store the cutoff.
+/// It may lose power before that ends.
+fn wait_with_a_batch(options: &Options, edit_bytes: Option<usize>, harm: impl Fn(&mut World, Tablet)) {
     for loses_power in [false, true] {
         let (mut world, writer, _) = depot(options.clone());
         let tablet = world.join(writer.space, &["photo", "order"]);
@@ -290,12 +291,18 @@ fn save_the_rest_of_a_batch(options: &Options, edit_bytes: Option<usize>, harm: 
         world.isolate(tablet);
         let edit = (Target::Append { object: old[0], parents: None }, edit_bytes);
         let written = world.write_batch(tablet, vec![(Target::Create("order".parse().unwrap()), None), edit]).unwrap();
+        let apart = world.create(tablet, "order").change;
         world.run_for(secs(3));
         harm(&mut world, tablet);
         expire_all(&mut world, writer.space);
         world.reconnect(tablet);
-        world.wait_until("the rest is saved", secs(45), |world| world.is_saved(written[0].change));
-        assert!(!world.is_saved(written[1].change), "the expired change counts as saved with its batch");
+        for _ in 0..450 {
+            world.run_for(ms(100));
+            if let Ok(entry) = world.replica(tablet).entry(tablet.space, old[0]) {
+                assert!(entry.held_heads.has(&written[1].change), "the object is shown without its last edit");
+            }
+        }
+        assert!(world.is_saved(apart), "a write of another batch waits too");
         if loses_power {
             world.crash(tablet, Crash::PowerLoss);
         }
@@ -305,16 +312,17 @@ fn save_the_rest_of_a_batch(options: &Options, edit_bytes: Option<usize>, harm: 
             world.run_for(secs(20));
         }
         world.set_free_bytes(tablet, None);
+        world.wait_until("the rest is saved", secs(45), |world| world.is_saved(written[0].change));
         world.settle();
+        assert!(!world.is_saved(written[1].change), "the expired change counts as saved with its batch");
         let state = world.replica(tablet).save_state(tablet.space, written[1].change);
         assert!(matches!(state, Ok(SaveState::Refused(_))), "{state:?}, with a power cut: {loses_power}");
     }
 }
 
-/// A tablet whose flush hangs takes no more frames, and so has to ask for the cutoff.
 #[test]
-fn a_tablet_whose_flush_hangs_saves_the_rest_of_a_batch_with_an_expired_change() {
-    save_the_rest_of_a_batch(&Options { overlay_bytes: Some(2048), ..Options::small(21) }, None, |world, tablet| {
+fn a_tablet_whose_flush_hangs_shows_an_expiring_object_with_its_edit_and_saves_the_rest_of_the_batch_later() {
+    wait_with_a_batch(&Options { overlay_bytes: Some(2048), ..Options::small(21) }, None, |world, tablet| {
         world.set_disk_stalled(tablet, true);
         for _ in 0..100 {
             world.create(tablet, "order");
@@ -325,18 +333,38 @@ fn a_tablet_whose_flush_hangs_saves_the_rest_of_a_batch_with_an_expired_change()
 #[test]
 fn so_does_one_whose_disk_is_full_and_whose_reserve_is_spent() {
     let options = Options { reserve_bytes: Some(0), ..Options::small(21) };
-    save_the_rest_of_a_batch(&options, None, |world, tablet| world.set_free_bytes(tablet, Some(0)));
+    for edit_bytes in [None, Some(12_000)] {
+        wait_with_a_batch(&options, edit_bytes, |world, tablet| world.set_free_bytes(tablet, Some(0)));
+    }
 }
 
-/// An open bug: only a small commit may wait in memory for room.
 #[test]
-#[should_panic(expected = "the rest is saved")]
-fn so_does_such_a_tablet_if_the_expired_change_is_long() {
-    let options = Options { reserve_bytes: Some(0), ..Options::small(21) };
-    save_the_rest_of_a_batch(&options, Some(12_000), |world, tablet| world.set_free_bytes(tablet, Some(0)));
+fn a_cutoff_that_a_tablet_could_not_store_hides_nothing_once_a_restore_has_lost_it() {
+    let (mut world, writer, _) = depot(Options { reserve_bytes: Some(0), ..Options::small(22) });
+    let tablet = world.join(writer.space, &["photo"]);
+    let old = fill(&mut world, writer, "photo", 1, None);
+    world.sync(tablet);
+    world.isolate(tablet);
+    let late = fill(&mut world, writer, "photo", 1, None);
+    world.crash(writer, Crash::Kill);
+    world.run_for(secs(3));
+    let last_edit = world.grant(&[tablet], Some(Role::Reader));
+    world.wait_saved(last_edit);
+    let backups = world.back_up_cluster();
+    expire_all(&mut world, writer.space);
+    world.set_quota(tablet, 200);
+    world.reconnect(tablet);
+    world.run_for(secs(5));
+    world.isolate(tablet);
+    assert_eq!(listed(&world, tablet), [old[0]].into(), "the cutoff has been stored");
+    world.set_free_bytes(tablet, None);
+    world.forget_member_edits_after(last_edit);
+    world.restore_cluster(&backups);
+    world.reconnect(tablet);
+    world.sync(tablet);
+    assert_eq!(listed(&world, tablet), [old[0], late[0]].into());
 }
 
-/// The members in memory have the cutoff, although its commit has failed.
 #[test]
 fn an_expired_object_has_its_payload_for_as_long_as_a_full_disk_shows_it() {
     let (mut world, writer, _) = depot(Options { reserve_bytes: Some(0), ..Options::small(22) });

@@ -88,26 +88,6 @@ fn a_backup_is_sound_after_a_killed_run_and_a_power_cut() {
     run_seed(10_017_174, false);
 }
 
-// Each of these three plays a seed that meets a known issue. If one passes, its course may only have changed.
-
-#[test]
-#[should_panic(expected = "tablet2 moved backwards")]
-fn an_object_that_expires_is_never_shown_without_its_last_edit() {
-    run_seed(10_012_020, false);
-}
-
-#[test]
-#[should_panic(expected = "tablet1 keeps in store/content/")]
-fn a_device_whose_index_is_damaged_keeps_no_erased_content() {
-    run_seed(10_014_972, false);
-}
-
-#[test]
-#[should_panic(expected = "tablet0 keeps in store/content/")]
-fn a_device_that_lost_power_while_wiping_keeps_no_erased_content() {
-    run_seed(10_021_326, false);
-}
-
 #[test]
 fn a_seed_replays_frame_for_frame() {
     for seed in 100..110 {
