@@ -18,3 +18,6 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `retention::a_tablet_whose_flush_hangs_saves_the_rest…` and the two after it | The promise has changed: the rest of the batch waits until the disk can store the cutoff. They now require that the object is never shown without its edit, that another batch is saved meanwhile, and that the rest is saved once the disk works. The third was an expected failure | |
 | the simulator's check of progress | For the same reason it excuses a write that goes with an expired, unsaved change of the same tablet, while that tablet's disk is full or hung | |
 | the three expected failures in `seeds.rs` | A seed's course changes with the protocol. Each bug is fixed, and has a scenario in `retention.rs` or `erasure.rs` | |
+| `erasing::only_a_separate_cluster…`, `timelines::a_restore_to_a_time_undoes_only…` in the command's tests, and the case in `leads` that restores to two times | By design `--until` undoes only the erasures that are named, so they name the mistaken one. Their assertions stay, and the variant with a restart is no longer expected to fail | |
+| `rights::a_restore_has_a_signoff_that_a_folder_had_only_logged…` | It was expected to fail. It now checks that a plain restore names the put, and that the operator's flag brings it back | |
+| `timelines::opening_deletes_no_restored_space…`, and its case in `rescued_spaces` | The restore now makes a journal of the sources' copies, so they remove that before they put the real one back | |

@@ -134,7 +134,8 @@ def open_deletes_a_rescued_space_whose_journal_came_after_the_restore(rig: Rig) 
     restored = rig.attempt("cluster", "restore", rig.cluster, found, "--yes")
     need(rig.is_control or restored.code == 0, "the restore succeeds")
     if not rig.is_control:
-        shutil.copytree(elsewhere, journal, dirs_exist_ok=True)
+        shutil.rmtree(journal, ignore_errors=True)
+        elsewhere.rename(journal)
     return _is_deleted_by_opening(rig)
 
 

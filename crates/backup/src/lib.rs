@@ -8,7 +8,7 @@
 //! | `archive` | the files of a backup, and taking deleted data out of them |
 //! | `backing_up` | getting what is new from the nodes |
 //! | `restoring` | offering what backups and nodes' folders have |
-//! | `journal` | the revocations and deletions that a backup may be too old to have |
+//! | `journal` | the revocations and deletions that a backup may be too old to have, and their signed copies in a backup |
 
 mod archive;
 mod backing_up;
@@ -21,6 +21,8 @@ mod restoring;
 pub use archive::{Archive, Pruned};
 pub use backing_up::{BackedUp, BackupOptions, back_up, back_up_and_prune};
 pub use error::{Error, Result};
-pub use journal::{Entry, Gap, Intent, Journal, Pending, Reach};
+pub use journal::{
+    Entry, Gap, Handed, Intent, Journal, JournalCopy, JournalFetcher, Pending, Reach, Scope, Signer, hand_over,
+};
 pub use network::{Heard, Network};
 pub use restoring::{Plan, Restored, Source, Version};

@@ -160,6 +160,8 @@ pub(crate) enum Domain {
     Name = 22,
     Erased = 32,
     Saved = 40,
+    JournalLabel = 45,
+    JournalContent = 46,
 }
 
 impl Domain {

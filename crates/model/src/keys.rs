@@ -28,6 +28,11 @@ impl Signature {
     pub fn proves_saved(&self, node: &DeviceId, space: SpaceId, changes: &[ChangeId]) -> bool {
         verify_hash(node, &saved_hash(space, changes), self)
     }
+
+    /// Whether `admin` has made it by [`SecretKey::sign_journal`].
+    pub fn signs_journal(&self, admin: &DeviceId, label: &[u8]) -> bool {
+        verify_hash(admin, &Domain::JournalLabel.hash(label), self)
+    }
 }
 
 impl serde::Serialize for Signature {
@@ -79,6 +84,11 @@ impl SecretKey {
         self.sign_hash(&saved_hash(space, changes))
     }
 
+    /// The admin's signature on the label of a piece of the journal.
+    pub fn sign_journal(&self, label: &[u8]) -> Signature {
+        self.sign_hash(&Domain::JournalLabel.hash(label))
+    }
+
     pub(crate) fn sign_hash(&self, hash: &[u8; 32]) -> Signature {
         Signature(self.signing.sign(&message(hash)).into())
     }
@@ -98,6 +108,11 @@ impl fmt::Debug for SecretKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "SecretKey({:?})", self.id)
     }
+}
+
+/// The hash by which the label of a piece of the journal names its content.
+pub fn journal_hash(content: &[u8]) -> [u8; 32] {
+    Domain::JournalContent.hash(content)
 }
 
 fn saved_hash(space: SpaceId, changes: &[ChangeId]) -> [u8; 32] {

@@ -37,7 +37,7 @@ pub use grant::{Grant, NeededRights, Right, Role, TypeRights};
 pub use heads::{Guess, Heads, Since};
 pub use ids::{ChangeId, DeviceId, Digest, ParseIdError, PayloadHash, Prefix, SpaceId, TreeId};
 pub use json::{Json, Number};
-pub use keys::{SECRET_MARK, SecretKey, Signature, verify_changes};
+pub use keys::{SECRET_MARK, SecretKey, Signature, journal_hash, verify_changes};
 pub use mark::{Mark, Operation, OperationId, Operations};
 pub use members::{Ban, MemberEdit, Members};
 pub use name::{InvalidName, Name};

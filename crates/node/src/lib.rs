@@ -12,12 +12,12 @@
 //!
 //! | Modules | Layer |
 //! |---|---|
-//! | `map`, `ledger`, `backup_protocol`, `device_protocol`, `status`, `protocol` | Values: who owns what, what is kept across a crash, and what nodes say. |
+//! | `map`, `ledger`, `backup_protocol`, `device_protocol`, `journal_protocol`, `status`, `protocol` | Values: who owns what, what is kept across a crash, and what nodes say. |
 //! | `driver`, `ready`, `share` | The way out: what to persist, what to send afterwards, and at what pace. |
 //! | `log`, `durability` | The disk. |
 //! | `links`, `groups`, `losses`, `replication` | The other nodes, and when a record counts as saved. |
 //! | `payloads`, `intake`, `sessions`, `relay_links` | Work for devices. |
-//! | `copying`, `salvage`, `audit`, `scrub`, `backup`, `devices`, `superseded`, `transition` | Work in the background. |
+//! | `copying`, `salvage`, `audit`, `scrub`, `backup`, `devices`, `journal_copies`, `superseded`, `transition` | Work in the background. |
 //! | `saver`, `node` | The owner of all the parts, which passes each what it needs. |
 //! | `verify`, `sent_facts` | Checks from outside. |
 
@@ -31,6 +31,8 @@ mod driver;
 mod durability;
 mod groups;
 mod intake;
+mod journal_copies;
+pub mod journal_protocol;
 mod ledger;
 mod links;
 mod log;
@@ -56,6 +58,7 @@ mod verify;
 pub use backup::NodeFolder;
 pub use driver::{Config, DialId, Error, Output, WallClock};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats, StoredRuns};
+pub use journal_copies::{Kept, Shelf};
 pub use ledger::{COPIES as LEDGER_FILES, Closure, LogHistory, LossId, RestoreMark};
 pub use links::{LAZY_TICK, TICK};
 pub use node::Node;

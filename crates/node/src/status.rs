@@ -378,11 +378,13 @@ pub enum AdminRequest {
     RestoredAsOf(BTreeMap<SpaceId, u64>),
     /// Answered by [`AdminReply::LogHistory`].
     LogHistory,
-    /// Answered by [`AdminReply::DeletionAges`].
+    /// Only commands of 0.10.0 ask it. It is refused, which they take for a node that remembers nothing.
     DeletionAges(SpaceId),
     /// Says that the nodes with these keys have not been replaced, although the cluster file may lack them. Answered by
     /// [`AdminReply::KeptOut`].
     NotReplaced(Vec<DeviceId>),
+    /// A step in handing over or fetching the journal. Answered by [`AdminReply::Journal`].
+    Journal(crate::journal_protocol::JournalRequest),
 }
 
 /// The answer, in `ToDevice::Admin`.
@@ -413,10 +415,12 @@ pub enum AdminReply {
     PastLosses(std::collections::BTreeSet<LossId>),
     /// Where the node's log has come from.
     LogHistory(crate::LogHistory),
-    /// How many milliseconds ago the node has learnt of the latest erasures in a space and, under `None`, of its deletion.
+    /// Only nodes of 0.10.0 have sent it.
     DeletionAges(Vec<(Option<instep_model::TreeId>, u64)>),
     /// The keys of the map that the node still takes for replaced ones.
     KeptOut(Vec<DeviceId>),
+    /// A step in handing over or fetching the journal.
+    Journal(crate::journal_protocol::JournalReply),
 }
 
 impl AdminRequest {

@@ -86,15 +86,25 @@ pub fn restore(stage: &mut dyn Stage, sources: &[&SimDisk]) -> Result<Restored> 
 
 /// [`restore`], without the runs after a time.
 pub fn restore_until(stage: &mut dyn Stage, sources: &[&SimDisk], until_ms: u64) -> Result<Restored> {
-    let admin = stage.world().admin.id();
+    let plan = plan_restore(stage.world(), sources, until_ms)?;
+    carry_out(stage, &plan)
+}
+
+/// Restores what a plan says.
+pub fn carry_out(stage: &mut dyn Stage, plan: &Plan) -> Result<Restored> {
     stage.world().trace(OPERATOR, format_args!("RESTORE"));
+    plan.restore(&mut Command::start(stage), &mut |_| ())
+}
+
+/// Reads the sources of a restore, without the runs after a time.
+pub fn plan_restore(world: &World, sources: &[&SimDisk], until_ms: u64) -> Result<Plan> {
+    let admin = world.admin.id();
     let open = |disk: &&SimDisk| {
         let mut source = Source::open("a source".into(), disk.snapshot().shared(), admin)?;
         source.end_at(until_ms);
         Ok(source)
     };
-    Plan::read(sources.iter().map(open).collect::<Result<_>>()?, admin, &BTreeSet::new())?
-        .restore(&mut Command::start(stage), &mut |_| ())
+    Plan::read(sources.iter().map(open).collect::<Result<_>>()?, admin, &BTreeSet::new())
 }
 
 impl World {

@@ -17,6 +17,7 @@ mod durability;
 mod erasure;
 mod faults;
 mod fetches;
+mod journals;
 mod keyed;
 mod logs;
 mod machine;
@@ -39,10 +40,13 @@ mod wiretap;
 mod world;
 
 pub use app::Tablet;
-pub use backups::{back_up, back_up_and_prune, back_up_unchecked, begin_run, end_run, restore, restore_until};
+pub use backups::{
+    back_up, back_up_and_prune, back_up_unchecked, begin_run, carry_out, end_run, plan_restore, restore, restore_until,
+};
 pub use command::{Meanwhile, Stage};
 pub use disk_copies::DiskCopy;
 pub use faults::Crash;
+pub use journals::{back_up_journals, hand_over_journal, restore_journal};
 pub use keyed::KeyedWrite;
 pub use logs::{Holes, run_log_seed};
 pub use machine::{Host, ServingCost};

@@ -111,10 +111,13 @@ pub enum Intent {
     },
     /// The objects with these roots are erased.
     Erase(Vec<Root>),
-    /// The space has been restored to this time. Of the entries from then until this one, only the limits still count.
+    /// The space has been restored to this time. Of the entries from then until this one, only the limits and the erasures still count.
     RestoredTo {
         /// The time.
         until_ms: u64,
+        /// It is false in the entries of 0.10.0, which undid the erasures too.
+        #[serde(default)]
+        keeps_erasures: bool,
     },
     /// From 0.9.0: the space has been restored to a time before its deletion.
     KeepSpace,
@@ -123,7 +126,7 @@ pub enum Intent {
         /// That time.
         until_ms: u64,
     },
-    /// From 0.9.0: these objects have been restored to a time before their erasure.
+    /// These objects have been restored to a time before their erasure.
     KeepObjects(Vec<TreeId>),
 }
 

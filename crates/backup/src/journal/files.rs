@@ -15,8 +15,10 @@ use super::{Entry, Filed, Intent, Journal};
 pub(super) const FOLDER: &str = "journal";
 /// An empty file beside it, which gives away a copy of the cluster's files without their journal.
 const MARK: &str = "journal.begun";
+/// Only the folder that `cluster init` has written has it, and whole copies of that.
+const FIRST_NODES_KEY: &str = "node-0.key";
 
-fn numbers(folder: &Path) -> io::Result<BTreeSet<u64>> {
+pub(super) fn numbers(folder: &Path) -> io::Result<BTreeSet<u64>> {
     let names = names_in(&folder.join(FOLDER))?;
     Ok(names.iter().filter_map(|name| name.strip_suffix(".json")?.parse().ok()).collect())
 }
@@ -34,16 +36,26 @@ pub(super) fn names_in(folder: &Path) -> io::Result<Vec<String>> {
     files.map(|file| Ok(file?.file_name().to_string_lossy().into_owned())).collect()
 }
 
-/// The entries in a file. There are none only if another command has just removed it.
-pub(super) fn read_file(path: &Path) -> io::Result<Vec<Entry>> {
-    match fs::read_to_string(path).and_then(|text| parse(&text)) {
-        Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => Ok(Vec::new()),
+/// A file's text and its entries, unless another command has just removed it.
+fn read_and_parse(path: &Path) -> io::Result<Option<(String, Vec<Entry>)>> {
+    match fs::read_to_string(path).and_then(|text| parse(&text).map(|entries| (text, entries))) {
+        Err(error) if error.kind() == ErrorKind::NotFound && !path.is_symlink() => Ok(None),
         Err(error) => Err(io::Error::new(error.kind(), format!("{}: {error}", path.display()))),
-        entries => entries,
+        Ok(both) => Ok(Some(both)),
     }
 }
 
-fn parse(text: &str) -> io::Result<Vec<Entry>> {
+/// The entries in a file. There are none only if another command has just removed it.
+pub(super) fn read_file(path: &Path) -> io::Result<Vec<Entry>> {
+    Ok(read_and_parse(path)?.map(|(_, entries)| entries).unwrap_or_default())
+}
+
+/// The text of a file whose entries can be read.
+pub(super) fn read_text(path: &Path) -> io::Result<Option<String>> {
+    Ok(read_and_parse(path)?.map(|(text, _)| text))
+}
+
+pub(super) fn parse(text: &str) -> io::Result<Vec<Entry>> {
     let lines = serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}'));
     let entries: Vec<Entry> = lines.into_iter().collect::<Result<_, _>>()?;
     if entries.is_empty() { Err(io::Error::new(ErrorKind::UnexpectedEof, "it is empty")) } else { Ok(entries) }
@@ -96,20 +108,32 @@ impl Journal {
     }
 
     /// Whether that has been done, even if the journal is gone.
-    pub fn was_begun(folder: &Path) -> io::Result<bool> {
+    fn was_begun(folder: &Path) -> io::Result<bool> {
         folder.join(MARK).try_exists()
+    }
+
+    /// Whether a cluster's `folder`, of which this `journal` has been read, has lost its journal or was never given it.
+    pub fn is_missing(folder: &Path, journal: &Self) -> io::Result<bool> {
+        // Up to 0.9.0, the folder that `cluster init` wrote had no journal until there was an entry for it.
+        let has_never_had_one = folder.join(FIRST_NODES_KEY).exists() && !Self::was_begun(folder)?;
+        Ok(journal.latest_ms().is_none() && !has_never_had_one)
     }
 
     /// Adds `entries` to the journal in a cluster's `folder`, durably: one file, with a line for each.
     pub fn record(folder: &Path, entries: &[Entry]) -> io::Result<()> {
-        if entries.is_empty() {
-            return Ok(());
-        }
-        loop {
-            if write_file(folder, last_number(folder)? + 1, entries)? {
-                return Ok(());
+        Self::record_files(folder, (!entries.is_empty()).then_some(entries).into_iter())
+    }
+
+    pub(super) fn record_files<'a>(folder: &Path, files: impl Iterator<Item = &'a [Entry]>) -> io::Result<()> {
+        let mut last = None;
+        for entries in files {
+            let mut number = last.map_or_else(|| last_number(folder), Ok)? + 1;
+            while !write_file(folder, number, entries)? {
+                number = last_number(folder)? + 1;
             }
+            last = Some(number);
         }
+        Ok(())
     }
 
     /// [`Journal::record`] for copies of what the cluster has shown since this journal was read. They would outrank any entry that

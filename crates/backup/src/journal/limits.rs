@@ -17,11 +17,11 @@ pub enum Reach {
 
 /// The entries that count for one device.
 #[derive(Default)]
-struct Limits<'a> {
+pub(super) struct Limits<'a> {
     /// Its last revocation, unless it has been reinstated since.
-    revocation: Option<&'a Filed>,
+    pub revocation: Option<&'a Filed>,
     /// Its last grant after that.
-    grant: Option<&'a Filed>,
+    pub grant: Option<&'a Filed>,
 }
 
 /// Whether it is a grant by 0.9.0. That left some unrepeated at a restore, and did not record it if their devices were enrolled anew.
@@ -30,7 +30,7 @@ fn may_be_outdated(filed: &Filed) -> bool {
 }
 
 impl Journal {
-    fn limits(&self, space: SpaceId) -> BTreeMap<DeviceId, Limits<'_>> {
+    pub(super) fn limits(&self, space: SpaceId) -> BTreeMap<DeviceId, Limits<'_>> {
         let mut entries = Vec::from_iter(self.of(space).iter().chain(self.of(ALL_SPACES)));
         entries.sort_by_key(|filed| filed.file);
         let mut all = BTreeMap::<_, Limits<'_>>::new();

@@ -4,6 +4,7 @@
 //! This file works out which deletions and rules count, and `limits` and `bans` do that for roles.
 
 mod bans;
+mod copies;
 mod entry;
 mod files;
 mod limits;
@@ -13,6 +14,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use copies::{Handed, JournalCopy, JournalFetcher, Scope, Signer, hand_over};
 use entry::ALL_SPACES;
 pub use entry::{Entry, Intent};
 use instep_model::{ChangeId, Members, Root, SpaceId, TreeId, TypeName};
@@ -117,6 +119,24 @@ impl Journal {
         self.of(space).iter().map(|filed| filed.entry.name.as_str())
     }
 
+    /// All entries, in the order of their files.
+    fn in_order(&self) -> Vec<&Filed> {
+        let mut all = Vec::from_iter(self.entries.values().flatten());
+        all.sort_by_key(|filed| filed.file);
+        all
+    }
+
+    /// The end of the last cutoff of each space and type.
+    fn last_cutoffs(&self) -> BTreeMap<(SpaceId, &TypeName), u64> {
+        let mut cutoffs = BTreeMap::new();
+        for Filed { entry, .. } in self.spaces().flat_map(|space| self.retention(space)) {
+            if let Intent::CutOff { ty, end_ms } = &entry.intent {
+                cutoffs.insert((entry.space, ty), *end_ms);
+            }
+        }
+        cutoffs
+    }
+
     fn of(&self, space: SpaceId) -> &[Filed] {
         self.entries.get(&space).map_or(&[], Vec::as_slice)
     }
@@ -124,11 +144,18 @@ impl Journal {
     /// A space's entries that no restore has undone, oldest first. A restore to a time also undoes the restores since then.
     fn standing(&self, space: SpaceId) -> Vec<&Filed> {
         let mut standing = Vec::new();
-        let mut horizon_ms = u64::MAX;
+        let (mut horizon_ms, mut erasures_horizon_ms) = (u64::MAX, u64::MAX);
         for filed in self.of(space).iter().rev() {
-            match filed.entry.intent {
-                _ if filed.entry.time_ms > horizon_ms => {}
-                Intent::RestoredTo { until_ms } => horizon_ms = horizon_ms.min(until_ms),
+            let Entry { time_ms, intent, .. } = &filed.entry;
+            match *intent {
+                Intent::Erase(_) if *time_ms <= erasures_horizon_ms => standing.push(filed),
+                _ if *time_ms > horizon_ms => {}
+                Intent::RestoredTo { until_ms, keeps_erasures } => {
+                    horizon_ms = horizon_ms.min(until_ms);
+                    if !keeps_erasures {
+                        erasures_horizon_ms = erasures_horizon_ms.min(until_ms);
+                    }
+                }
                 _ => standing.push(filed),
             }
         }
@@ -136,10 +163,16 @@ impl Journal {
         standing
     }
 
-    /// A space's deletions and rules that a restore to this time would undo.
+    /// A space's expiries, rules and deletion that a restore to this time would undo.
     pub fn made_after(&self, space: SpaceId, time_ms: u64) -> impl Iterator<Item = &Entry> {
         let entries = self.standing(space).into_iter().map(|filed| &filed.entry);
-        entries.filter(move |entry| entry.time_ms > time_ms && !entry.intent.is_limit())
+        let is_undone = |it: &Intent| !matches!(it, Intent::Limit { .. } | Intent::Erase(_) | Intent::KeepObjects(_));
+        entries.filter(move |entry| entry.time_ms > time_ms && is_undone(&entry.intent))
+    }
+
+    /// Each erased object of a space, with the number of the file that has its erasure, and when that reached the journal.
+    pub fn erasures_of(&self, space: SpaceId) -> impl Iterator<Item = (TreeId, u64, u64)> {
+        self.erasures(space).into_iter().map(|(object, (_, filed))| (object, filed.file, filed.entry.time_ms))
     }
 
     /// A space's last rule and last cutoff for each type. Rules come first.

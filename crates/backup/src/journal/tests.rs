@@ -4,16 +4,16 @@ use instep_model::{ChangeId, DeviceId, Grant, Members, Role, Root, SpaceId};
 
 use super::{Entry, Intent, Journal, Pending, Reach};
 
-const SPACE: SpaceId = SpaceId([1; 32]);
-const DEVICE: DeviceId = DeviceId([2; 32]);
-const WRITER: Grant = Grant::Role(Role::Writer);
+pub(super) const SPACE: SpaceId = SpaceId([1; 32]);
+pub(super) const DEVICE: DeviceId = DeviceId([2; 32]);
+pub(super) const WRITER: Grant = Grant::Role(Role::Writer);
 
 /// Its one edit is named for its time.
-fn entry(time: u8, intent: Intent) -> Entry {
+pub(super) fn entry(time: u8, intent: Intent) -> Entry {
     Entry::new(SPACE, "north", time.into(), intent, vec![ChangeId([time; 32])])
 }
 
-fn journal_of(entries: impl IntoIterator<Item = Entry>) -> Journal {
+pub(super) fn journal_of(entries: impl IntoIterator<Item = Entry>) -> Journal {
     let mut journal = Journal::default();
     for entry in entries {
         journal.suppose(vec![entry]);
@@ -21,7 +21,7 @@ fn journal_of(entries: impl IntoIterator<Item = Entry>) -> Journal {
     journal
 }
 
-fn lacking_grants(journal: &Journal, edits: &[u8], reach: Reach) -> Vec<Option<Grant>> {
+pub(super) fn lacking_grants(journal: &Journal, edits: &[u8], reach: Reach) -> Vec<Option<Grant>> {
     let edits = edits.iter().map(|time| ChangeId([*time; 32])).collect();
     journal
         .lacking_limits(SPACE, &Members::new(SPACE, DeviceId([3; 32])), &edits, reach)
@@ -30,8 +30,24 @@ fn lacking_grants(journal: &Journal, edits: &[u8], reach: Reach) -> Vec<Option<G
         .collect()
 }
 
-fn root(name: &str) -> Root {
+pub(super) fn root(name: &str) -> Root {
     Root::named(SPACE, "note".parse().unwrap(), &name.parse().unwrap())
+}
+
+fn restored_by_0_10_0(until_ms: u64) -> Intent {
+    serde_json::from_value(serde_json::json!({"restored_to": {"until_ms": until_ms}})).unwrap()
+}
+
+#[test]
+fn a_restore_to_a_time_undoes_only_the_erasures_that_are_named() {
+    let [meant, mistaken] = ["meant", "mistaken"].map(root);
+    let restored = |time, until_ms| entry(time, Intent::RestoredTo { until_ms, keeps_erasures: true });
+    let mut journal = journal_of([entry(20, Intent::Erase(vec![meant.clone(), mistaken.clone()])), restored(30, 5)]);
+    assert_eq!(journal.erased(SPACE), [meant.id(), mistaken.id()].into());
+    journal.suppose(vec![entry(30, Intent::KeepObjects(vec![mistaken.id()]))]);
+    assert_eq!(journal.erased(SPACE), [meant.id()].into());
+    journal.suppose(vec![restored(40, 5)]);
+    assert_eq!(journal.erased(SPACE), [meant.id(), mistaken.id()].into());
 }
 
 #[test]
@@ -57,17 +73,17 @@ fn a_revocation_for_all_spaces_is_due_until_a_space_has_a_later_entry_and_is_no_
 }
 
 #[test]
-fn a_restore_to_a_time_undoes_the_later_erasures_and_the_later_restores() {
+fn a_restore_by_0_10_0_has_undone_the_later_erasures_and_the_later_restores() {
     let [meant, mistaken] = ["meant", "mistaken"].map(root);
-    for too_early in [Intent::RestoredTo { until_ms: 5 }, Intent::KeepObjects(vec![meant.id(), mistaken.id()])] {
+    for too_early in [restored_by_0_10_0(5), Intent::KeepObjects(vec![meant.id(), mistaken.id()])] {
         let mut journal = journal_of([
             entry(10, Intent::Erase(vec![meant.clone()])),
             entry(20, Intent::Erase(vec![mistaken.clone()])),
             entry(30, too_early),
-            entry(40, Intent::RestoredTo { until_ms: 35 }),
+            entry(40, restored_by_0_10_0(35)),
         ]);
         assert_eq!(journal.erased(SPACE), BTreeSet::new());
-        journal.suppose(vec![entry(50, Intent::RestoredTo { until_ms: 15 })]);
+        journal.suppose(vec![entry(50, restored_by_0_10_0(15))]);
         assert_eq!(journal.erased(SPACE), [meant.id()].into());
     }
 }
@@ -75,7 +91,7 @@ fn a_restore_to_a_time_undoes_the_later_erasures_and_the_later_restores() {
 #[test]
 fn a_deletion_that_was_repeated_counts_from_its_first_time() {
     for (until_ms, is_deleted) in [(5, false), (15, true)] {
-        let restored = entry(30, Intent::RestoredTo { until_ms });
+        let restored = entry(30, Intent::RestoredTo { until_ms, keeps_erasures: true });
         let journal = journal_of([entry(10, Intent::DeleteSpace), entry(20, Intent::DeleteSpace), restored]);
         assert_eq!(journal.deletes(SPACE), is_deleted);
     }

@@ -32,6 +32,8 @@ pub struct Plan {
     pub versions: BTreeMap<SpaceId, Vec<Version>>,
     /// The spaces whose first run has not ended in a backup, and that no other source has. Some may not be among the `spaces`.
     pub partial: BTreeSet<SpaceId>,
+    /// Whether to save a put that one node had only logged, although its create-only name is taken.
+    pub takes_rival_puts: bool,
     purges: Vec<Block>,
     damage: BTreeSet<String>,
 }
@@ -127,7 +129,16 @@ impl Plan {
         }
         let mut unfetched = BTreeSet::from_iter(sources.iter().flat_map(Source::unfetched_payloads));
         unfetched.retain(|key| sources.iter().all(|source| source.files().lacks(key)));
-        Ok(Self { sources, spaces, unfetched, versions, partial: &partial - &whole, purges, damage })
+        Ok(Self {
+            sources,
+            spaces,
+            unfetched,
+            versions,
+            partial: &partial - &whole,
+            takes_rival_puts: false,
+            purges,
+            damage,
+        })
     }
 
     /// How many purges a space has in the sources, repeats included.
@@ -199,7 +210,9 @@ impl Plan {
             }
             Ok(())
         })?);
-        upload.unconfirmed = unconfirmed.into_iter().flatten().collect();
+        if !self.takes_rival_puts {
+            upload.unconfirmed = unconfirmed.into_iter().flatten().collect();
+        }
         let left = send_all(&mut upload, |take| put_off.iter().try_for_each(|(space, batch)| take(*space, batch)))?;
         restored.incomplete.extend(&left - &upload.outrun);
         restored.outrun = upload.outrun;

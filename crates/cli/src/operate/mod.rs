@@ -40,12 +40,17 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     _ = rlimit::increase_nofile_limit(u64::MAX);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = runtime.block_on(async {
-        match command {
+        let outcome = match command {
             Command::Demo => demo::run().await,
             Command::Cluster(command) => cluster::run(command).await,
             Command::Node(command) => node::run(command).await,
             Command::Space(command) => space::run(command).await,
+        };
+        // Whoever has interrupted a command wants it to end at once.
+        if !outcome.as_ref().is_err_and(|error| error.is::<signals::Interrupted>()) {
+            journal::handing::hand_over_if_due().await;
         }
+        outcome
     });
     // A name lookup that hangs must not hold up the exit.
     runtime.shutdown_background();

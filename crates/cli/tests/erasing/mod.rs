@@ -127,7 +127,7 @@ fn only_a_separate_cluster_can_be_restored_to_before_an_erasure() {
     let until = humantime::format_rfc3339_millis(std::time::SystemTime::now());
     shell.run(&format!("space erase north {object} --yes {ACCESS}"));
     shell.run("cluster backup c b");
-    let restore = format!("cluster restore c b --until {until} --yes");
+    let restore = format!("cluster restore c b --until {until} --undo-erasure {object} --yes");
     shell.fails(2, &restore, "rebuild --separate");
     sync(&shell, "ada");
     shell.fails(3, &format!("get {object} --device ada"), "has been erased");

@@ -210,6 +210,54 @@ fn a_missing_journal_does_not_pass_for_an_empty_one() {
     shell.run("cluster open c");
 }
 
+/// Has a device revoked after all changes that the backup `b` has, but before its copy of the journal.
+fn revoke_between_a_backup_and_its_journal(shell: &Shell, folder: &str) {
+    let stolen = generate_key().id();
+    shell.run(&format!("space create north {ACCESS}"));
+    shell.run(&format!("space grant north {stolen} --role writer {ACCESS}"));
+    shell.run("cluster backup c b");
+    in_shell(shell, "cp -a c earlier; cp -a c second");
+    shell.run(&format!("cluster revoke {folder} {stolen}"));
+    shell.run(&format!("space retain north --type reading --keep 1d --yes {ACCESS}"));
+    shell.run("cluster backup earlier later");
+    in_shell(shell, "rm -r b/journal-copies; cp -a later/journal-copies b");
+}
+
+#[test]
+fn a_restore_repeats_a_revocation_that_only_the_backups_copy_of_the_journal_has() {
+    for (folder, loss) in [("c", "rm -r c/journal; cp -a earlier/journal c"), ("second", "true")] {
+        let shell = Shell::new();
+        let (start, _ports) = three_nodes(&shell);
+        let nodes = [0, 1, 2].map(&start);
+        revoke_between_a_backup_and_its_journal(&shell, folder);
+        drop(nodes);
+        in_shell(&shell, loss);
+
+        let _nodes = rebuild(&shell, &addresses(&shell), &start);
+        shell.run("cluster restore c b --yes");
+        shell.run("cluster open c");
+        assert_eq!(members(&shell, "north"), "", "{folder}");
+        assert_eq!(shell.json(&format!("space retain north {ACCESS}"))[0]["type"], "reading");
+    }
+}
+
+#[test]
+fn with_only_the_backups_copy_of_the_journal_the_operator_sees_its_date_and_accepts_the_loss() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    revoke_between_a_backup_and_its_journal(&shell, "c");
+    drop(nodes);
+    in_shell(&shell, "rm -r c/journal");
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.fails(2, "cluster restore c b", "b has a copy of a journal as of");
+    shell.run("cluster restore c b --yes");
+    shell.fails(1, "cluster open c", "a newer copy may have been deleted");
+    shell.run("cluster open c --accept-loss");
+    assert_eq!(members(&shell, "north"), "");
+}
+
 #[test]
 fn an_admin_is_revoked_beside_an_absent_owner_but_that_is_no_success_yet() {
     let shell = Shell::new();

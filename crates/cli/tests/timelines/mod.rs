@@ -128,12 +128,11 @@ fn a_folder_with_a_lost_cutoff_is_not_restored_beside_one_that_has_a_later_edit(
 }
 
 #[test]
-fn a_restore_to_a_time_undoes_only_the_later_erasures_of_a_spaces_own_admin() {
+fn a_restore_to_a_time_undoes_only_the_named_erasures_of_a_spaces_own_admin() {
     restore_between_erasures(false);
 }
 
 #[test]
-#[should_panic(expected = "an earlier erasure is undone")]
 fn it_does_so_although_all_owners_restart_before_the_repair() {
     restore_between_erasures(true);
 }
@@ -163,7 +162,10 @@ fn restore_between_erasures(do_owners_restart: bool) {
     drop(nodes);
 
     let _nodes = rebuild_with("--separate", &shell, &addresses(&shell), &start);
-    shell.run(&format!("cluster restore c b --until {between} --yes"));
+    let restore = format!("cluster restore c b --until {between}");
+    shell.fails(2, &restore, "the erasure of 2 objects stays");
+    shell.fails(2, &format!("{restore} --undo-erasure 99"), "no erasure in file 99");
+    shell.run(&format!("{restore} --undo-erasure {mistaken} --yes"));
     shell.run("cluster open c");
     enrol(&shell, "ben", "north");
     let is_back = shell.command(&format!("get {wanted} --device ben")).output().unwrap().status.success();
@@ -204,6 +206,6 @@ fn opening_deletes_no_restored_space_for_an_entry_that_the_restore_has_not_seen(
 
     let _nodes = rebuild(&shell, &addresses(&shell), &start);
     shell.run("cluster restore c d0 d1 --yes");
-    in_shell(&shell, "mv journal c");
+    in_shell(&shell, "rm -r c/journal; mv journal c");
     shell.fails(1, "cluster open c", "the journal has the deletion of the space");
 }

@@ -57,7 +57,7 @@ impl Client {
     /// A repeat changes nothing.
     pub async fn delete_space(&self, space: SpaceId) -> Result<ChangeId, ClientError> {
         match self.extend(space, &Extension::DeleteSpace).await {
-            Err(ClientError::Deleted(id)) => Ok(id),
+            Err(ClientError::Deleted(deletion)) => Ok(deletion.id()),
             outcome => outcome,
         }
     }
@@ -178,7 +178,7 @@ pub(super) fn ended(members: &Members, why: End) -> ClientError {
         End::NotAMember => ClientError::NoSuchSpace,
         End::Closed => ClientError::Closed,
         End::Deleted(body) => match members.checked_deletion(&body) {
-            Some(deletion) => ClientError::Deleted(deletion.id()),
+            Some(deletion) => ClientError::Deleted(deletion.into()),
             None => Malformed("a deletion that the cluster's admin has not signed").into(),
         },
         _ => ClientError::Unavailable,

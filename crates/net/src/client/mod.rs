@@ -60,7 +60,7 @@ pub enum ClientError {
     NoSuchSpace,
     /// The space has been deleted, by this change.
     #[error("the space has been deleted, and its name cannot be used again")]
-    Deleted(ChangeId),
+    Deleted(Box<instep_model::Change>),
     /// A grant names devices that have been revoked, so it has changed nothing.
     #[error("{} of the devices have been revoked, which only a reinstatement undoes", .0.len())]
     Revoked(Vec<DeviceId>),

@@ -4,7 +4,6 @@
 //! the driver what they have asked for.
 
 mod adopting;
-mod deletion_times;
 mod installing;
 mod outputs;
 mod rebuilding;
@@ -43,6 +42,7 @@ use crate::{
         room_watch::RoomWatch,
     },
     intake::Intake,
+    journal_copies::JournalCopies,
     ledger::{Closure, Ledger},
     log::Log,
     losses::retired::RetiredKeys,
@@ -89,7 +89,7 @@ pub struct Saver {
     audit: Audit,
     backups: Backups,
     retired_keys: RetiredKeys,
-    deletion_times: deletion_times::DeletionTimes,
+    journal_copies: JournalCopies,
     map_change: MapChange,
     superseded: Superseded,
     sightings: Sightings,
@@ -135,7 +135,7 @@ impl Saver {
             audit: Audit::default(),
             backups: Backups::default(),
             retired_keys: RetiredKeys::at_start(&ledger, &config.map),
-            deletion_times: Default::default(),
+            journal_copies: JournalCopies::new(disk.clone()),
             map_change: MapChange::default(),
             superseded: Superseded::default(),
             sightings: Sightings::new(disk.clone(), config.wall_clock),

@@ -327,9 +327,7 @@ impl Saver {
             Ok(AdminRequest::Safeguards) => Ok(AdminReply::Safeguards(self.intake.stranded.safeguards.clone())),
             Ok(AdminRequest::PastLosses) => Ok(AdminReply::PastLosses(self.ledger.losses.past())),
             Ok(AdminRequest::LogHistory) => Ok(AdminReply::LogHistory(self.ledger.log_history(self.log.synced()))),
-            Ok(AdminRequest::DeletionAges(space)) => {
-                Ok(AdminReply::DeletionAges(self.deletion_times.ages(space, self.now)))
-            }
+            Ok(AdminRequest::DeletionAges(_)) => Err("this node keeps no times of deletions".into()),
             Ok(AdminRequest::NotReplaced(keys)) => Ok(AdminReply::KeptOut(self.retired_keys.pardon(&keys))),
             Ok(AdminRequest::HighestNode) => Ok(AdminReply::HighestNode(self.ledger.highest_node)),
             Ok(_) if self.is_stuck() => Err("this node's disk does not answer; ask another".into()),
@@ -338,6 +336,10 @@ impl Saver {
                 self.sightings.ask(conn, after);
                 return None;
             }
+            Ok(AdminRequest::Journal(request)) => match self.journal_copies.ask(conn, request) {
+                Ok(()) => return None,
+                Err(why) => Err(why),
+            },
             Ok(AdminRequest::Roster { spaces, after }) => {
                 Ok(AdminReply::Roster(roster(&mut self.log, &self.ledger, &self.replication, &spaces, after)))
             }

@@ -61,5 +61,8 @@ impl Saver {
         for (conn, reply) in self.backups.advance(log, ledger, ready, replication, barriers, self.now) {
             self.replies.admin(conn, instep_wire::encode(&AdminReply::Backup(reply)));
         }
+        for (conn, answer) in self.journal_copies.advance(ready, &ledger.layout.map) {
+            self.replies.admin(conn, answer);
+        }
     }
 }

@@ -144,9 +144,6 @@ impl Saver {
     pub(super) fn tell_of_deletions(&mut self, first: usize) {
         let mut reset = BTreeSet::new();
         for Listed { space, cause, .. } in &self.log.store.deletions()[first..] {
-            if let Cause::Signed(deletion) = cause {
-                self.deletion_times.note(*space, deletion, self.now);
-            }
             match cause.clone() {
                 Cause::Signed(Deletion::Cutoff { ty, end_ms }) => {
                     self.serving.tell(&self.ledger, Notice::CutOff { space: *space, ty, end_ms });

@@ -19,6 +19,7 @@ mod getting_in_step;
 mod groups;
 mod hidden_deletions;
 mod homes;
+mod journals;
 mod large_data;
 mod links;
 mod maps;

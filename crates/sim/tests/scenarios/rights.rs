@@ -2,7 +2,7 @@
 
 use instep_model::Heads;
 use instep_replica::{Error, SaveState, Target, Written};
-use instep_sim::{Crash, Link, Options, Tablet, World, ms, restore, secs};
+use instep_sim::{Crash, Link, Options, Tablet, World, ms, secs};
 
 use crate::cluster;
 
@@ -273,7 +273,7 @@ fn a_saved_signoff_comes_back_after_a_restore_although_its_name_has_been_taken_s
 
 /// Loses the cluster and the author of a saved sign-off, has its name taken, and then restores from a copy of its owner's folder.
 /// That is from when the put was logged, or from just after its verdict. Says whether the put is back.
-fn comes_back_from_a_folder(is_after_verdict: bool) -> bool {
+fn comes_back_from_a_folder(is_after_verdict: bool, takes_rival_puts: bool) -> bool {
     let (mut world, [ada, ben]) = crew();
     let [home, ..] = world.owners(ada.space);
     let backups = world.back_up_cluster();
@@ -297,20 +297,23 @@ fn comes_back_from_a_folder(is_after_verdict: bool) -> bool {
     world.restore_cluster(&backups);
     world.reconnect(ben);
     world.wait_until("the rival is saved", secs(200), |world| world.is_saved(rival.change));
-    let restored = restore(&mut world, &[&folder]).unwrap();
+    let mut plan = instep_sim::plan_restore(&world, &[&folder], u64::MAX).unwrap();
+    plan.takes_rival_puts = takes_rival_puts;
+    let restored = instep_sim::carry_out(&mut world, &plan).unwrap();
+    assert!(world.has_two_copies(rival.change));
     assert_eq!(restored.outrun.is_empty(), world.has_two_copies(put.change));
     restored.outrun.is_empty()
 }
 
 #[test]
 fn a_restore_has_a_signoff_that_a_folder_has_just_indexed_although_its_name_is_taken() {
-    assert!(comes_back_from_a_folder(true));
+    assert!(comes_back_from_a_folder(true, false));
 }
 
 #[test]
-#[should_panic(expected = "a saved sign-off is left out")]
-fn a_restore_has_a_signoff_that_a_folder_had_only_logged_although_its_name_is_taken() {
-    assert!(comes_back_from_a_folder(false), "a saved sign-off is left out");
+fn a_restore_names_a_signoff_that_a_folder_had_only_logged_and_takes_it_if_the_operator_says_so() {
+    assert!(!comes_back_from_a_folder(false, false));
+    assert!(comes_back_from_a_folder(false, true), "a saved sign-off is left out");
 }
 
 #[test]

@@ -16,6 +16,7 @@ use serde_json::json;
 
 use super::{Folder, admin_client};
 use crate::operate::connections::with_connections;
+use crate::operate::journal::handing::back_up_journal;
 use crate::operate::survey::{Depth, Survey, ask_each};
 use crate::output::{Format, count, note, spinner};
 
@@ -61,6 +62,7 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
         Ok(back_up_and_prune(network, disk, &ids, &options, DAY * undo_days.into(), &mut watch)?)
     });
     let (done, pruned) = working.await.with_context(|| format!("cannot back up to {}", dest.display()))?;
+    back_up_journal(&folder.files(), &client, &dest).await;
 
     if !done.lost_packs.is_empty() {
         note(format_args!("warning: the backup had lost {}, so this run was a full one", done.lost_packs.join(", ")));

@@ -26,6 +26,7 @@ pub mod space_move;
 mod status;
 mod stranded;
 mod timelines;
+mod undoing;
 mod unfinished;
 mod up;
 mod watching;

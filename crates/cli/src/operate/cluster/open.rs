@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use instep_backup::{Intent, Journal};
+use instep_backup::{Intent, Journal, Scope};
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS};
 use instep_net::{Client, ClientError, ClusterFolder, LinkError, Stopwatch, read_cluster, read_key, write_cluster};
 use instep_node::{AdminReply, AdminRequest, Status};
@@ -17,7 +17,7 @@ use super::retirement::{Retirement, numbers_in, settle_doubts};
 use super::timelines::Timelines;
 use super::watching::watch;
 use super::{admin_client, rollbacks, unfinished};
-use crate::operate::journal::{self, audit::Audit};
+use crate::operate::journal::{self, audit::Audit, handing};
 use crate::operate::retain::date;
 use crate::operate::survey::{Depth, Survey, ask_each};
 use crate::output::note;
@@ -77,6 +77,8 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
             note(format_args!("Node {} had been removed, and the restore has brought it back.", node.index));
         }
     }
+    Journal::accept_copies(&folder.0)?;
+    handing::make_due(&folder.0, Scope::AllFiles);
     unfinished::forget(folder)?;
     rollbacks::forget(folder)?;
     Ok(writeln!(io::stdout(), "the cluster is open to devices; spaces that were closed: {}", closed.len())?)
@@ -98,10 +100,18 @@ async fn spare_what_is_newer(
 
 /// A machine that was given only the key and the cluster file would repeat nothing, in silence.
 fn ensure_journal(folder: &ClusterFolder, journal: &Journal, survey: &Survey) -> Result<()> {
-    // Up to 0.9.0, the folder that `cluster init` wrote had no journal until there was an entry for it.
-    let has_never_had_one = folder.node_key(0).exists() && !Journal::was_begun(&folder.0)?;
+    if survey.closure().is_empty() {
+        return Ok(());
+    }
     ensure!(
-        journal.latest_ms().is_some() || has_never_had_one || survey.closure().is_empty(),
+        !Journal::is_from_copies(&folder.0)?,
+        "nothing was opened: {} has no journal of its own, only the copies from the restore's sources, and a newer copy may \
+         have been deleted. Repeat by hand whatever was revoked or deleted after the dates that the restore has shown, and \
+         give --accept-loss",
+        folder.0.display()
+    );
+    ensure!(
+        !Journal::is_missing(&folder.0, journal)?,
         "nothing was opened: {} has no journal, so no revocation or deletion can be repeated; copy journal/ from the folder \
          in which those were made. If it is lost, or none has been made, repeat them by hand, and give --accept-loss",
         folder.0.display()

@@ -8,21 +8,22 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use instep_backup::{Entry, Intent, Journal, Plan, Reach, Restored, Source};
+use instep_backup::{Intent, Journal, Plan, Reach, Restored, Source};
 use instep_disk::ShadowDisk;
-use instep_model::{Deletion, DeviceId, Members, Root, SpaceId};
-use instep_net::{Client, ClusterFolder, clock_ms};
+use instep_model::{Deletion, DeviceId, Members, SpaceId};
+use instep_net::{Client, ClusterFolder};
 use instep_wire::Record;
 
 use super::listing::Listing;
 use super::open::{settled, started};
 use super::timelines::Timelines;
+use super::undoing::{self, Erasure};
 use super::unfinished::Undertaking;
 use super::{Folder, admin_client};
 use crate::exit::bad_input;
 use crate::operate::connections::with_connections;
 use crate::operate::journal::{self, Comparison, Membership, SPACES_AT_ONCE, memberships};
-use crate::operate::retain::{date, span};
+use crate::operate::retain::span;
 use crate::operate::survey::{Depth, Survey};
 use crate::output::{count, is_answered_yes, note, print, spinner};
 
@@ -42,6 +43,12 @@ pub struct Restore {
     /// In a separate cluster, leave out the backups' runs after this time in UTC, such as "2027-03-01 14:00:00"
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<u64>,
+    /// With --until, bring back an erased object, or all of the erasure in the journal's file with this number; repeatable
+    #[arg(long = "undo-erasure", value_name = "OBJECT|NUMBER", requires = "until")]
+    erasures: Vec<Erasure>,
+    /// Also restore the puts that a node had only logged, and whose create-only names are taken. Their objects get a conflict
+    #[arg(long)]
+    take_rival_puts: bool,
     /// Also restore the changes whose large payloads a backup had yet to fetch. Devices wait for those payloads
     #[arg(long)]
     without_payloads: bool,
@@ -65,11 +72,12 @@ pub async fn run(restore: Restore) -> Result<()> {
              objects there, and import them here"
         )
     );
-    let mut journal = journal::read(&folder)?;
     let sources = restore.sources.iter().map(|path| open_source(path, client.id(), restore.until));
     let sources = sources.collect::<Result<Vec<_>>>()?;
     let survey = started(&client).await?;
     client.go_by(survey.in_force().context("no node answers")?);
+    journal::merge_copies(&folder, &client.map(), &restore.sources)?;
+    let mut journal = journal::read(&folder)?;
 
     let bar = spinner("reading the sources");
     let id_of = |given: &String| given.parse().unwrap_or_else(|_| SpaceId::named(&client.id(), given));
@@ -80,6 +88,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     if restore.without_payloads {
         plan.unfetched.clear();
     }
+    plan.takes_rival_puts = restore.take_rival_puts;
     let others = choose_spaces(&mut plan, &chosen)?;
     let present = memberships(&client, plan.spaces.keys().copied()).await?;
     for (space, _) in plan.spaces.extract_if(.., |space, _| !present.contains_key(space)) {
@@ -87,15 +96,8 @@ pub async fn run(restore: Restore) -> Result<()> {
     }
     let mut undoings = Vec::new();
     if let Some(until_ms) = restore.until {
-        for (&space, membership) in &present {
-            ensure_nothing_is_later(&client, &journal, space, membership, until_ms).await?;
-            undoings.extend(undoing(&journal, space, until_ms));
-            for Entry { name, intent, time_ms, .. } in journal.made_after(space, until_ms) {
-                let (what, when) = (journal::describe(intent), date(*time_ms));
-                note(format_args!("In {name:?} this undoes {what}, which reached the journal at {when}."));
-            }
-        }
-        journal.suppose(undoings.clone());
+        let named = restore.erasures.iter().copied().collect();
+        undoings = undoing::suppose(&client, &mut journal, &present, until_ms, &named).await?;
     }
     let timelines = Timelines::read(&folder, &client, &survey, &journal, &plan.versions, &present).await?;
     timelines.ensure_no_deleted_space_is_alive(&folder, &journal).context("nothing was restored")?;
@@ -209,45 +211,6 @@ fn members_from(space: SpaceId, edits: &[Record], client: &Client) -> Members {
 
 pub(super) fn label(space: SpaceId, members: &Members) -> String {
     members.name().map_or(space.to_string(), |name| format!("{name:?}"))
-}
-
-/// A restore takes nothing away, so the journal must not forget what the cluster still has.
-async fn ensure_nothing_is_later(
-    client: &Client,
-    journal: &Journal,
-    space: SpaceId,
-    Membership { members, edits }: &Membership,
-    until_ms: u64,
-) -> Result<()> {
-    if members.name().is_none() {
-        return Ok(());
-    }
-    for Entry { intent, changes, .. } in journal.made_after(space, until_ms) {
-        let is_in_force = match intent {
-            Intent::CutOff { ty, end_ms } => members.has_expired(&ty.in_period(*end_ms)),
-            Intent::Erase(roots) => {
-                let found = client.find_objects(space, &roots.iter().map(Root::id).collect()).await?;
-                found.values().any(|object| object.is_erased)
-            }
-            _ => changes.iter().any(|change| edits.contains(change)),
-        };
-        ensure!(
-            !is_in_force,
-            bad_input(format!(
-                "nothing was restored: {} already has {} from after that time, and a restore takes nothing away; \
-                 restore into a new cluster from `instep cluster rebuild --separate`",
-                label(space, members),
-                journal::describe(intent)
-            ))
-        );
-    }
-    Ok(())
-}
-
-/// Without this entry, the journal would delete again what `--until` has brought back.
-fn undoing(journal: &Journal, space: SpaceId, until_ms: u64) -> Option<Entry> {
-    let name = journal.names_of(space).next()?;
-    Some(Entry::new(space, name, clock_ms(), Intent::RestoredTo { until_ms }, Vec::new()))
 }
 
 /// Shows what each space would gain, from the sources and from the journal.
@@ -364,7 +327,7 @@ fn report(
     ensure!(
         outrun.is_empty(),
         "all was restored but {}, whose create-only names are taken. No source shows that they were saved, but they may have \
-         been; a `cluster rebuild --separate` can show them. Check the members, and then run `instep cluster open`",
+         been; --take-rival-puts saves them too, as conflicts. Check the members, and then run `instep cluster open`",
         count(outrun.len() as u64, "rival put")
     );
     note("Check the members, and then let devices in with `instep cluster open`.");

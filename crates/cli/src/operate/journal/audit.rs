@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
-use instep_backup::{Entry, Gap, Intent, Journal, Reach};
+use instep_backup::{Entry, Gap, Intent, Journal, Reach, Scope};
 use instep_model::{Ban, ChangeId, DeviceId, Members, SpaceId};
 use instep_net::{Client, ClientError, ClusterFolder, clock_ms};
 use serde::{Deserialize, Serialize};
 
-use super::dating::{DeletionTimes, logs_of_owners};
-use super::{Comparison, SPACES_AT_ONCE, describe, read};
+use super::dating::logs_of_owners;
+use super::{Comparison, SPACES_AT_ONCE, describe, handing, read};
 use crate::operate::bans;
 use crate::operate::cluster::notes;
 use crate::operate::survey::{SpaceSummary, Survey};
@@ -108,6 +108,7 @@ impl<'a> Audit<'a> {
 
     /// Repeats the lost revocations and limits, and copies what the journal lacks. It deletes nothing.
     pub async fn mend(mut self) -> Result<Findings> {
+        handing::make_due(&self.folder.0, Scope::AllFiles);
         for _ in 1..PASSES {
             if let (findings, true) = self.mend_once().await? {
                 return Ok(findings);
@@ -236,8 +237,8 @@ impl<'a> Audit<'a> {
         for space in self.deleted.iter().filter(|space| space.can_be_checked() && !self.journal.deletes(space.id)) {
             if let Err(ClientError::Deleted(change)) = self.client.members_among(space.id, &[]).await {
                 let name = space.name.as_deref().unwrap_or_default();
-                let time_ms = DeletionTimes::read(&self.client, space.id).await.of(None);
-                let copy = Entry::new(space.id, name, time_ms, Intent::DeleteSpace, vec![change]);
+                let time_ms = change.time_ms.min(clock_ms());
+                let copy = Entry::new(space.id, name, time_ms, Intent::DeleteSpace, vec![change.id()]);
                 copies.push(Entry { logs: logs_of_owners(&self.client, space.id).await, ..copy });
             }
         }
@@ -251,14 +252,12 @@ impl<'a> Audit<'a> {
             return Ok(Vec::new());
         }
         let found = self.client.find_objects(space, &unrecorded).await?;
-        let (times, mut by_time) = (DeletionTimes::read(&self.client, space).await, BTreeMap::<_, Vec<_>>::new());
-        for (id, object) in found.into_iter().filter(|(_, object)| object.is_erased) {
-            by_time.entry(times.of(Some(id))).or_default().push(object.root);
+        let roots = Vec::from_iter(found.into_values().filter(|object| object.is_erased).map(|object| object.root));
+        if roots.is_empty() {
+            return Ok(Vec::new());
         }
         let members = self.client.members_among(space, &[]).await?;
-        let name = members.name().unwrap_or_default();
-        let copy = |(time_ms, roots)| Entry::new(space, name, time_ms, Intent::Erase(roots), Vec::new());
-        Ok(by_time.into_iter().map(copy).collect())
+        Ok(vec![Entry::new(space, members.name().unwrap_or_default(), clock_ms(), Intent::Erase(roots), Vec::new())])
     }
 
     fn loss(&self, space: &SpaceSummary, gap: Gap) -> Loss {

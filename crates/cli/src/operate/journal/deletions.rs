@@ -4,12 +4,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use instep_backup::{Entry, Intent, Journal, Pending};
+use instep_backup::{Entry, Intent, Journal, Pending, Scope};
 use instep_model::{Root, SpaceId};
 use instep_net::{Client, ClientError, ClusterFolder, clock_ms, fresh_random};
 
 use super::dating::logs_of_owners;
-use super::{JournalFolder, describe, is_read_only};
+use super::{JournalFolder, describe, handing, is_read_only};
 use crate::operate::retain::date;
 use crate::operate::survey::ClusterClock;
 use crate::output::note;
@@ -101,6 +101,7 @@ pub async fn settle(folder: &ClusterFolder, client: &Client) -> Result<Vec<Strin
             Ok(Some(intent)) => {
                 let outcome = format!("{} has taken effect", describe(&intent));
                 Journal::record(&folder.0, &[Entry { intent, ..entry.clone() }])?;
+                handing::make_due(&folder.0, Scope::NewFiles);
                 outcome
             }
             Ok(None) => "nothing has come of it".into(),

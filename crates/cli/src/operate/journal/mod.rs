@@ -2,24 +2,29 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `dating` | asking the owners when a deletion was made |
+//! | `dating` | asking the owners where in their logs a deletion is made |
 //! | `deletions` | noting a deletion before it is sent, and learning what came of an interrupted one |
+//! | `handing` | handing it to the nodes, from which backups fetch it |
+//! | `merging` | taking in the copies that a restore's sources have |
 //! | `replay` | signing afresh what a space lacks |
 //! | `audit` | comparing the open spaces with the journal, in both directions |
 
 pub mod audit;
 pub mod dating;
 pub mod deletions;
+pub mod handing;
+mod merging;
 mod replay;
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use instep_backup::{Entry, Intent, Journal};
+use instep_backup::{Entry, Intent, Journal, Scope};
 use instep_disk::durable;
 use instep_model::{ChangeId, SpaceId};
 use instep_net::{Client, ClusterFolder, clock_ms, read_cluster, read_key};
+pub use merging::merge_copies;
 pub use replay::{Comparison, Membership, describe, memberships, replay};
 
 use crate::output::note;
@@ -63,6 +68,7 @@ impl JournalFolder {
             Self::At(folder) => match Journal::record(folder, entries) {
                 Err(error) if is_read_only(&error) => format!("{} is read-only", folder.display()),
                 outcome => {
+                    handing::make_due(folder, Scope::NewFiles);
                     let folder = folder.display();
                     return outcome
                         .with_context(|| format!("it is saved, but not in the journal in {folder}; run this again"));

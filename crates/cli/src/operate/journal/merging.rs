@@ -1,0 +1,40 @@
+//! Taking the copies of the journal in a restore's sources into the cluster's folder.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use instep_backup::{Journal, JournalCopy, Scope, Signer};
+use instep_disk::ShadowDisk;
+use instep_model::ClusterMap;
+use instep_net::{ClusterFolder, clock_ms, fresh_random, read_key};
+
+use super::{handing, read};
+use crate::operate::retain::date;
+use crate::output::{count, note};
+
+pub fn merge_copies(folder: &ClusterFolder, map: &ClusterMap, sources: &[PathBuf]) -> Result<()> {
+    let is_missing = Journal::is_missing(&folder.0, &read(folder)?)? || Journal::is_from_copies(&folder.0)?;
+    let mut copies = Vec::new();
+    for path in sources {
+        let name = path.display();
+        let found = JournalCopy::all_on(Arc::new(ShadowDisk::over(path)?), map);
+        let (sound, damaged) = found.with_context(|| format!("cannot read the copies of the journal in {name}"))?;
+        if damaged > 0 {
+            note(format_args!("warning: {name} has {} of the journal", count(damaged as u64, "damaged version")));
+        }
+        for JournalCopy { label, .. } in sound.iter().filter(|_| is_missing) {
+            note(format_args!("{name} has a copy of a journal as of {}.", date(label.terms.time_ms)));
+        }
+        copies.extend(sound);
+    }
+    let key = &read_key(&folder.admin_key())?;
+    let signer =
+        Signer { folder: &folder.0, key, scope: Scope::AllFiles, time_ms: clock_ms(), spare_id: fresh_random() };
+    let added = Journal::merge_copies(signer, map, copies).context("nothing was restored: cannot write the journal")?;
+    if added > 0 {
+        note(format_args!("The journal has gained {} from the sources' copies.", count(added as u64, "line")));
+    }
+    handing::make_due(&folder.0, Scope::AllFiles);
+    Ok(())
+}

@@ -1,0 +1,34 @@
+//! The journal's way from a cluster's folder through the nodes into a backup, and back into a folder.
+
+use std::path::Path;
+
+use instep_backup::{Handed, Journal, JournalCopy, JournalFetcher, Result, Scope, Signer};
+use instep_disk::SimDisk;
+use rand::Rng;
+
+use crate::{Stage, World, command::Command};
+
+/// Hands over the journal in a cluster's `folder`, as a command does at its end.
+pub fn hand_over_journal(stage: &mut dyn Stage, folder: &Path) -> Result<Handed> {
+    let world = stage.world();
+    let (key, time_ms, spare_id) = (world.admin.clone(), world.now.as_millis() as u64, world.random.random());
+    let signer = Signer { folder, key: &key, scope: Scope::NewFiles, time_ms, spare_id };
+    instep_backup::hand_over(&mut Command::start(stage), signer)
+}
+
+/// Fetches the nodes' copies into a backup, whose disk then loses power. Gives why not, if no keeper has answered.
+pub fn back_up_journals(stage: &mut dyn Stage, dest: &SimDisk) -> Result<Option<String>> {
+    let outcome = JournalFetcher::new(dest.shared()).fetch(&mut Command::start(stage));
+    dest.power_loss();
+    outcome
+}
+
+/// Merges the copies in a `source` into the journal of a cluster's `folder`, as a restore does. None may be damaged.
+pub fn restore_journal(world: &mut World, source: &SimDisk, folder: &Path) -> Result<Journal> {
+    let (copies, damaged) = JournalCopy::all_on(source.snapshot().shared(), world.map())?;
+    assert_eq!(damaged, 0, "a copy of the journal is damaged");
+    let spare_id = world.random.random();
+    let signer = Signer { folder, key: &world.admin, scope: Scope::AllFiles, time_ms: 0, spare_id };
+    Journal::merge_copies(signer, world.map(), copies)?;
+    Ok(Journal::read(folder)?)
+}
