@@ -21,3 +21,4 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `erasing::only_a_separate_cluster…`, `timelines::a_restore_to_a_time_undoes_only…` in the command's tests, and the case in `leads` that restores to two times | By design `--until` undoes only the erasures that are named, so they name the mistaken one. Their assertions stay, and the variant with a restart is no longer expected to fail | |
 | `rights::a_restore_has_a_signoff_that_a_folder_had_only_logged…` | It was expected to fail. It now checks that a plain restore names the put, and that the operator's flag brings it back | |
 | `timelines::opening_deletes_no_restored_space…`, and its case in `rescued_spaces` | The restore now makes a journal of the sources' copies, so they remove that before they put the real one back | |
+| two whole runs in the runner's `runs` | They call `ensure_sound`, which is what `ensure_counts` was. That now also fails on a busy machine, which a test must not | |

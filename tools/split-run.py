@@ -14,9 +14,12 @@ import subprocess
 import sys
 import threading
 import time
+import tomllib
 import urllib.error
 import urllib.request
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import contextmanager, nullcontext
 from http.client import HTTPException
 from pathlib import Path
 
@@ -26,6 +29,7 @@ FILES_PORT = 8000
 VANISHED_AFTER_S = 60
 START_AHEAD_S = 10
 CALLED_OFF = "0"
+FORWARDING = Path("/proc/sys/net/ipv4/ip_forward")
 # The first parts have the devices that select everything. These join the large spaces on behalf of all later ones.
 GIVERS = range(2, 8)
 
@@ -59,6 +63,20 @@ def fetch(machine: str, name: str, target: Path) -> bool:
         time.sleep(1)
     print(f"{machine} has vanished", flush=True)
     return False
+
+
+@contextmanager
+def forwarding() -> Iterator[None]:
+    """Has this machine forward packets, which its sites need to reach the nodes."""
+    before = FORWARDING.read_text()
+    try:
+        FORWARDING.write_text("1")
+    except OSError as error:
+        sys.exit(f"a run with sites needs root, to set {FORWARDING}: {error.strerror}")
+    try:
+        yield
+    finally:
+        FORWARDING.write_text(before)
 
 
 class Machine:
@@ -113,6 +131,8 @@ class Machine:
         command += ["--record", self.folder / "results/record"]
         if self.options.seed is not None:
             command.append(f"--seed={self.options.seed}")
+        if self.options.no_boxes:
+            command.append("--no-boxes")
         if self.name in self.nodes:
             command.append(f"--host={self.nodes.index(self.name)}")
         if self.name in self.parts:
@@ -209,6 +229,7 @@ def main() -> int:
     parser.add_argument("--dir", required=True, type=Path, help="a new folder for data, records, traces and the report")
     parser.add_argument("--programs", type=Path, default=TOOLS.parent / "target/release")
     parser.add_argument("--seed", type=int)
+    parser.add_argument("--no-boxes", action="store_true", help="plays the sites without their boxes")
     parser.add_argument("--skew-ms", type=int, default=30, help="how far the clocks may differ")
     parser.add_argument("--profile-s", type=int, default=0, help="samples stacks with perf for so much of play")
     options = parser.parse_args()
@@ -216,8 +237,13 @@ def main() -> int:
         parser.error(f"{options.machine} is in neither --nodes nor --parts")
     if options.dir.exists():
         parser.error(f"{options.dir} exists")
-    options.dir.mkdir(parents=True)
-    return Machine(options).run()
+    try:
+        has_sites = "site" in tomllib.loads(options.workload.read_text())
+    except (OSError, ValueError) as error:
+        parser.error(f"cannot read {options.workload}: {error}")
+    with forwarding() if has_sites and options.machine in options.parts.split(",") else nullcontext():
+        options.dir.mkdir(parents=True)
+        return Machine(options).run()
 
 
 if __name__ == "__main__":

@@ -6,14 +6,16 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Parser, Subcommand};
 use instep_fleet::check::{Merged, check};
 use instep_fleet::cluster::{Placement, write_files};
+use instep_fleet::cores::{self, Cores};
 use instep_fleet::plan::workload::Workload;
 use instep_fleet::plan::{Part, Plan};
 use instep_fleet::play::{Cache, Role, Scratch, Start, Stores, play};
 use instep_fleet::report::{Report, Summary, plot, pool};
+use instep_fleet::site::leave_machines_network;
 use instep_net::ClusterFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -99,6 +101,9 @@ struct WorkloadArgs {
     /// Use this seed for the keys and the preloaded objects, so that runs with other seeds can share a cache
     #[arg(long, value_name = "SEED")]
     preload_seed: Option<u64>,
+    /// Play the sites without their boxes, and pass over the faults of those
+    #[arg(long)]
+    no_boxes: bool,
 }
 
 #[derive(Args)]
@@ -112,6 +117,12 @@ struct ScratchArgs {
     /// The program to run nodes with [default: the `instep` beside this program]
     #[arg(long, value_name = "FILE")]
     instep: Option<PathBuf>,
+    /// Run the nodes on these cores alone, such as 0-7,16 [default: those that --runner-cores leaves]
+    #[arg(long, value_name = "LIST")]
+    node_cores: Option<Cores>,
+    /// Run the devices and their links on these cores alone [default: those that --node-cores leaves]
+    #[arg(long, value_name = "LIST")]
+    runner_cores: Option<Cores>,
 }
 
 #[derive(Args)]
@@ -187,7 +198,7 @@ impl Command {
                 if let Some(folder) = path.as_deref().and_then(Path::parent).filter(|it| !it.as_os_str().is_empty()) {
                     std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
                 }
-                let report = run(workload.plan()?, &scratch, cache.as_deref())?;
+                let report = run(workload.playable_plan()?, &scratch, cache.as_deref())?;
                 return publish(&report, path.as_deref(), summary);
             }
             Self::Merge { records, report, skew_ms, summary } => {
@@ -214,7 +225,12 @@ impl Command {
 }
 
 fn run(plan: Arc<Plan>, scratch: &ScratchArgs, cache: Option<&Path>) -> Result<Report> {
-    let mut placement = Placement::local(&plan, scratch.program()?)?;
+    let cores = scratch.divide_cores()?;
+    if !plan.sites.is_empty() {
+        // The machine's own network then gets no devices or routes, and its TCP remembers nothing of earlier runs.
+        leave_machines_network()?;
+    }
+    let mut placement = Placement { cores, ..Placement::local(&plan, scratch.program()?)? };
     let cache = cache.map(|folder| Cache::new(folder, &plan));
     if let Some(cache) = &cache {
         placement.addresses = cache.addresses()?.unwrap_or(placement.addresses);
@@ -263,9 +279,21 @@ impl WorkloadArgs {
             .map(Arc::new)
             .with_context(|| format!("{} is not a valid workload", self.workload.display()))
     }
+
+    fn playable_plan(&self) -> Result<Arc<Plan>> {
+        let plan = self.plan()?;
+        if let Some(site) = plan.workload.sites.iter().find(|site| site.has_box && !self.no_boxes) {
+            bail!("the site {:?} has a box, and instep has no site relay yet: play it with --no-boxes", site.name);
+        }
+        Ok(plan)
+    }
 }
 
 impl ScratchArgs {
+    fn divide_cores(&self) -> Result<Cores> {
+        cores::divide(self.node_cores.clone(), self.runner_cores.clone())
+    }
+
     fn program(&self) -> Result<PathBuf> {
         let program =
             self.instep.clone().map_or_else(|| std::env::current_exe().map(|own| own.with_file_name("instep")), Ok)?;
@@ -282,11 +310,13 @@ impl ScratchArgs {
 
 impl PartArgs {
     fn play(self) -> Result<()> {
-        let (plan, count) = (self.workload.plan()?, self.parts as usize);
+        let (plan, count) = (self.workload.playable_plan()?, self.parts as usize);
         ensure!(self.index.is_none_or(|index| index < count), "--index must be less than --parts");
         let part = Part { index: self.index.unwrap_or_else(|| count.saturating_add(self.host[0])), count };
         let program = if self.host.is_empty() { PathBuf::new() } else { self.scratch.program()? };
-        let placement = Placement { addresses: self.nodes, hosted: self.host, program, reserved: Arc::default() };
+        let cores = self.scratch.divide_cores()?;
+        let placement =
+            Placement { addresses: self.nodes, hosted: self.host, program, cores, reserved: Arc::default() };
         let stores = self.give_stores.map(Stores::Give).or(self.take_stores.map(Stores::Take)).unwrap_or_default();
         let start_at = self.start_at.unwrap_or_default();
         let start = self.start_file.map_or(Start::At(start_at), Start::InFile);
@@ -299,7 +329,11 @@ impl PoolArgs {
     fn pool(&self) -> Result<pool::Pooled> {
         let read = |path: &PathBuf| {
             let report = Report::read(path)?;
-            pool::ensure_counts(&report).with_context(|| format!("in {}", path.display())).map(|()| report)
+            pool::ensure_sound(&report).with_context(|| format!("in {}", path.display()))?;
+            for shortage in &report.short_of_cores {
+                eprintln!("{} does not count, since {shortage}", path.display());
+            }
+            Ok(report)
         };
         pool::pool(&self.reports.iter().map(read).collect::<Result<Vec<_>>>()?, self.group.as_deref())
     }

@@ -1,39 +1,130 @@
 //! Sorts the returns into crowds, and sets each return and widening beside what its link and its machine did meanwhile.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::Merged;
 use super::waits::Life;
+use super::{Merged, machines};
 use crate::plan::{DevicePlan, schedule};
 use crate::record::Time;
-use crate::report::{Crowd, Distribution, Visit, Wait, milliseconds};
+use crate::report::{Crowd, Distribution, Measure, Phases, Visit, Wait, milliseconds};
 
 /// A return is recorded no sooner than it was due, but for rounding.
 pub(super) const ROUNDING: Duration = Duration::from_millis(1);
 /// How long after a late timer its part may come to record it.
 const LATENESS_TOLD_WITHIN: Duration = Duration::from_millis(600);
 
-/// Every crowd, in order of time. A device that another fault holds for longer counts with its next return.
-pub(super) fn crowds(run: &Merged, lives: &[Life]) -> Vec<Crowd> {
-    let sum_up = |crowd: schedule::Crowd| {
-        let mut ms = [Vec::new(), Vec::new()];
-        for (device, due) in crowd.members {
-            let life = &lives[device];
-            if let Some(time) = life.returns(run).find(|time| time.start + ROUNDING >= due) {
-                ms[usize::from(life.was_widening_around(&time))].push(milliseconds(life.present_in(time)));
+/// The crowds of a run, in order of time, while the samples of their bystanders are gathered.
+pub(super) struct Crowds {
+    crowds: Vec<Gathering>,
+    /// For each space, the crowds that have devices in it.
+    by_space: Vec<Vec<usize>>,
+}
+
+struct Gathering {
+    planned: schedule::Crowd,
+    step_ms: Vec<f64>,
+    widening_step_ms: Vec<f64>,
+    first_return: Time,
+    /// When each of those that were not widening was in step, in order.
+    ends: Vec<Time>,
+    /// The sites that its devices came back to.
+    sites: BTreeSet<usize>,
+    bystander_save_ms: Vec<f64>,
+    bystander_lag_ms: Vec<f64>,
+}
+
+impl Crowds {
+    pub fn new(run: &Merged, lives: &[Life]) -> Self {
+        // A run whose events cannot be unrolled has not begun.
+        let planned = schedule::crowds(&run.plan).unwrap_or_default().into_iter();
+        let returns = planned.filter(|crowd| crowd.cause == schedule::Cause::Return);
+        let crowds: Vec<_> = returns.map(|crowd| Gathering::new(run, lives, crowd)).collect();
+        let mut by_space = vec![Vec::new(); run.plan.spaces.len()];
+        for (index, crowd) in crowds.iter().enumerate() {
+            for space in
+                BTreeSet::from_iter(crowd.planned.members.iter().map(|(device, _)| run.plan.devices[*device].space))
+            {
+                by_space[space].push(index);
             }
         }
-        let [step_ms, widening_step_ms] = ms.map(|mut ms| Distribution::of(&mut ms));
-        Crowd { devices: crowd.group, at_s: crowd.back.as_secs_f64(), step_ms, widening_step_ms }
-    };
-    // A run whose events cannot be unrolled has not begun.
-    schedule::crowds(&run.plan)
-        .unwrap_or_default()
-        .into_iter()
-        .filter(|crowd| crowd.cause == schedule::Cause::Return)
-        .map(sum_up)
-        .collect()
+        Self { crowds, by_space }
+    }
+
+    /// Takes a save or a content lag of a real device that was in step `at` its beginning.
+    pub fn note_bystander(&mut self, device: &DevicePlan, measure: Measure, at: Time, waited: Duration) {
+        for &crowd in &self.by_space[device.space] {
+            let crowd = &mut self.crowds[crowd];
+            if crowd.time_until(100).contains(&at) {
+                let ms =
+                    if measure == Measure::Save { &mut crowd.bystander_save_ms } else { &mut crowd.bystander_lag_ms };
+                ms.push(milliseconds(waited));
+            }
+        }
+    }
+
+    pub fn sum_up(self, run: &Merged) -> Vec<Crowd> {
+        self.crowds.into_iter().map(|crowd| crowd.sum_up(run)).collect()
+    }
+}
+
+impl Gathering {
+    /// A device that another fault holds for longer counts with its next return.
+    fn new(run: &Merged, lives: &[Life], planned: schedule::Crowd) -> Self {
+        let (mut step_ms, mut widening_step_ms, mut ends) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut first_return, mut sites) = (Time::MAX, BTreeSet::new());
+        for &(device, due) in &planned.members {
+            let life = &lives[device];
+            let Some(time) = life.returns(run).find(|time| time.start + ROUNDING >= due) else { continue };
+            let ms = milliseconds(life.present_in(time.clone()));
+            first_return = first_return.min(time.start);
+            sites.extend(run.plan.place_at(device, time.start).site());
+            if life.was_widening_around(&time) {
+                widening_step_ms.push(ms);
+            } else {
+                step_ms.push(ms);
+                ends.push(time.end);
+            }
+        }
+        ends.sort_unstable();
+        Self {
+            planned,
+            step_ms,
+            widening_step_ms,
+            first_return,
+            ends,
+            sites,
+            bystander_save_ms: Vec::new(),
+            bystander_lag_ms: Vec::new(),
+        }
+    }
+
+    /// The time from its first return until so many percent of its devices were in step.
+    fn time_until(&self, percent: usize) -> Range<Time> {
+        let last = (self.ends.len() * percent).div_ceil(100).checked_sub(1);
+        self.first_return..last.map_or(self.first_return, |last| self.ends[last])
+    }
+
+    fn sum_up(mut self, run: &Merged) -> Crowd {
+        let [half, ninety, last] = [50, 90, 100].map(|percent| self.time_until(percent));
+        let ms = |time: &Range<Time>| milliseconds(time.end - time.start);
+        let busy = |time: &Range<Time>| machines::busy(run, &self.sites, time);
+        let groups = self.planned.groups(&run.plan).into_iter().map(|group| &*run.plan.workload.groups[group].name);
+        Crowd {
+            devices: Vec::from_iter(groups).join(", "),
+            at_s: self.planned.back.as_secs_f64(),
+            half_ms: ms(&half),
+            ninety_ms: ms(&ninety),
+            last_ms: ms(&last),
+            busy: Phases { to_half: busy(&half), to_ninety: busy(&ninety), to_last: busy(&last) },
+            site: self.planned.site,
+            step_ms: Distribution::of(&mut self.step_ms),
+            widening_step_ms: Distribution::of(&mut self.widening_step_ms),
+            bystander_save_ms: Distribution::of(&mut self.bystander_save_ms),
+            bystander_lag_ms: Distribution::of(&mut self.bystander_lag_ms),
+        }
+    }
 }
 
 /// Every return, and every widening, in order of time.
@@ -65,7 +156,7 @@ fn wait(run: &Merged, device: &DevicePlan, life: &Life, time: Range<Time>) -> Wa
     let turns = run.turns[device.index].iter().filter(|turn| time.start < turn.at && turn.at <= time.end);
     let received_bytes = turns.map(|turn| turn.received_bytes).sum();
     let ms = milliseconds(life.present_in(time.clone()));
-    let rate = run.plan.shape_of(device.index).bytes_per_s;
+    let rate = run.plan.shape_at(device.index, time.start).bytes_per_s;
     let part = run.part_of(device.index);
     let machine = run.machines.get(&part);
     let busy =

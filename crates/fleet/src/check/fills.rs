@@ -49,7 +49,7 @@ pub(super) fn list(run: &Merged, device: &DevicePlan, life: &Life, stock: &[Stoc
         let is_join = life.joined == Some(stretch.time.start);
         let (trees, floor_bytes) = brought(life, pair, stock, saves);
         let (took, bytes) = (stretch.time.end.saturating_sub(stretch.time.start), stretch.bytes);
-        let rate = run.plan.shape_of(device.index).bytes_per_s;
+        let rate = run.plan.shape_at(device.index, stretch.time.start).bytes_per_s;
         (trees > 0).then(|| Fill {
             device: device.index,
             is_join,

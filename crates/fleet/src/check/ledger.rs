@@ -20,10 +20,19 @@ pub(super) struct Change<'a> {
     pub acknowledged: Option<Time>,
     /// No earlier than the moment at which the cluster had saved it.
     pub saved: Option<Time>,
+    /// When another device first showed it as a head, if that is known.
+    shown: Time,
     /// Whether it has to exist at the end. Only a write that a crash caught before its fsync need not.
     pub exists: bool,
     /// Its parents among the tree's other changes of this run.
     parents: SmallVec<[u32; 2]>,
+}
+
+impl Change<'_> {
+    /// When its lags begin. The checks of claims go by `saved` alone, which does not rest on what devices show.
+    pub fn lags_from(&self) -> Option<Time> {
+        self.saved.map(|saved| saved.min(self.shown))
+    }
 }
 
 /// A tree, with its changes since the preload.
@@ -67,6 +76,7 @@ impl<'a> Ledger<'a> {
             }
         }
         ledger.settle_doubts(run);
+        ledger.date_by_sightings(run);
         ledger
     }
 
@@ -83,12 +93,39 @@ impl<'a> Ledger<'a> {
         let durable = run.durable.contains(&mark);
         let heard = run.saved.get(&mark).copied();
         // A crash can swallow the news of a save. The next claim to be current then stands for it.
-        let acknowledged = heard.or_else(|| author.current_after_crash(wrote.made).filter(|_| durable));
-        let way_back = self.plan.shape_of(wrote.device).one_way;
+        let acknowledged = heard.or_else(|| author.saved_after_crash(wrote).filter(|_| durable));
+        let way_back = self.plan.least_one_way(wrote.device);
         let saved = acknowledged.map(|at| at.saturating_sub(way_back));
         self.places.insert(mark, (prefix, tree.changes.len() as u32));
         let exists = durable || heard.is_some();
-        tree.changes.push(Change { wrote, mark, acknowledged, saved, exists, parents: SmallVec::new() });
+        tree.changes.push(Change {
+            wrote,
+            mark,
+            acknowledged,
+            saved,
+            shown: Time::MAX,
+            exists,
+            parents: SmallVec::new(),
+        });
+    }
+
+    /// At a site, the news of a save can stand in the uplink's queue for seconds, which would hide as much of each lag.
+    /// A change was saved no later than another device showed it.
+    fn date_by_sightings(&mut self, run: &Merged) {
+        let plan = self.plan;
+        if plan.sites.is_empty() {
+            return;
+        }
+        for (device, sightings) in plan.devices.iter().zip(&run.sightings) {
+            for (at, head) in sightings.iter().flat_map(|(at, seen)| seen.known.iter().map(move |head| (*at, head))) {
+                let Some((prefix, place)) = self.places.get(head) else { continue };
+                let Some(tree) = self.spaces[device.space].get_mut(prefix) else { continue };
+                let change = &mut tree.changes[*place as usize];
+                if change.wrote.device != device.index && !plan.keeps_own_link(change.wrote.device) {
+                    change.shown = change.shown.min(at);
+                }
+            }
+        }
     }
 
     /// A write in doubt counts as made if any replica ended up with it, and so do the ancestors of all that count.

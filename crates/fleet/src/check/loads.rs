@@ -10,7 +10,7 @@ use super::crowds::ROUNDING;
 use super::fills::{self, Stock};
 use super::traffic::{Save, floor};
 use super::waits::{Doing, Life, Stretch};
-use crate::plan::schedule::{self, Cause};
+use crate::plan::schedule::{self, Cause, Crowd};
 use crate::record::Time;
 use crate::report::{Load, Second, Share};
 
@@ -40,7 +40,7 @@ pub(super) fn list(run: &Merged, saves: &[Vec<Save>], lives: &[Life], timeline: 
     let mut stocks = BTreeMap::new();
     let mut loads = Vec::new();
     // A run whose events cannot be unrolled has not begun.
-    for crowd in schedule::crowds(&run.plan).unwrap_or_default() {
+    for crowd in schedule::crowds(&run.plan).unwrap_or_default().iter().flat_map(|crowd| by_group(run, crowd)) {
         for &(device, _) in &crowd.members {
             let space = run.plan.devices[device].space;
             stocks.entry(space).or_insert_with(|| Stock::of(&run.plan, space));
@@ -63,10 +63,20 @@ pub(super) fn list(run: &Merged, saves: &[Vec<Save>], lives: &[Life], timeline: 
             [false, true].map(|light| catches.iter().filter(|it| it.light == light).map(|it| it.share).sum());
         let (node_cpu_s, calm_cpu_s) = node_work(run, timeline, start..end);
         let group = run.plan.group_of(crowd.members[0].0);
-        let is_faithful = is_faithful(real, light, group.writes == group.light_writes);
-        loads.push(Load::new(&crowd, [real, light], is_faithful, node_cpu_s, calm_cpu_s));
+        // How much of a backlog goes out before its device is in step is a matter of chance.
+        let is_faithful = is_faithful(real, light, group.writes == group.light_writes && group.backlog.is_none());
+        loads.push(Load::new(&group.name, &crowd, [real, light], is_faithful, node_cpu_s, calm_cpu_s));
     }
     loads
+}
+
+/// Light devices are held against real ones of their own group.
+fn by_group(run: &Merged, crowd: &Crowd) -> Vec<Crowd> {
+    let of_group = |group| {
+        let members = crowd.members.iter().filter(|(device, _)| run.plan.devices[*device].group == group);
+        Crowd { members: members.copied().collect(), site: crowd.site.clone(), ..*crowd }
+    };
+    crowd.groups(&run.plan).into_iter().map(of_group).collect()
 }
 
 /// The stretch in which a device caught up with what was `due`, and the one before it.

@@ -13,9 +13,10 @@ use crate::link::Trace;
 use crate::plan::workload::Workload;
 use crate::plan::{Part, Plan};
 use crate::record::{
-    self, Difference, Entry, Happening, Mark, Probe, Refill, Replica, Sighting, Time, Turn, Usage, View, Violation,
-    Worker, Wrote,
+    self, CoreShares, Difference, Entry, Happening, Mark, Probe, Refill, Replica, Sighting, Time, Turn, Usage, View,
+    Violation, Worker, Wrote,
 };
+use crate::site::{BothWays, Counts};
 
 /// What one part ran, and how busy its machine was.
 #[derive(Default)]
@@ -28,6 +29,8 @@ pub struct Machine {
     pub busy: Vec<(Range<Time>, f64)>,
     /// How late its timers were, at worst, in the moments before each time.
     pub late: Vec<(Time, Time)>,
+    /// How busy its own cores and its nodes' were between two readings.
+    pub cores: Vec<(Range<Time>, CoreShares)>,
 }
 
 /// Everything that the parts of one run wrote down.
@@ -56,6 +59,12 @@ pub struct Merged {
     pub(super) traces: Vec<Vec<(Time, Trace)>>,
     /// For each device, the waits of its app for an object that it named.
     pub(super) fetches: Vec<Vec<Range<Time>>>,
+    /// For each site, what its uplink did between two readings.
+    pub(super) uplinks: Vec<Vec<(Range<Time>, BothWays<Counts>)>>,
+    /// The devices that said at the end that they were not in step.
+    pub(super) behind: BTreeSet<usize>,
+    /// When the first part stopped waiting.
+    pub(super) first_ended: Time,
     /// The nodes that some part has given up on.
     vanished: BTreeSet<usize>,
     pub(super) writes: Vec<Wrote>,
@@ -111,6 +120,9 @@ impl Merged {
             hang_ups: vec![Vec::new(); plan.devices.len()],
             traces: vec![Vec::new(); plan.devices.len()],
             fetches: vec![Vec::new(); plan.devices.len()],
+            uplinks: vec![Vec::new(); plan.sites.len()],
+            behind: BTreeSet::new(),
+            first_ended: Time::MAX,
             vanished: BTreeSet::new(),
             writes: Vec::new(),
             durable: HashSet::default(),
@@ -131,7 +143,10 @@ impl Merged {
     }
 
     pub(super) fn add(&mut self, entry: Entry) -> Result<()> {
-        ensure!(self.fits(&entry), "an entry names a device, node, space or type that the workload does not have");
+        ensure!(
+            self.fits(&entry),
+            "an entry names a device, node, site, space or type that the workload does not have"
+        );
         match entry {
             Entry::Begin { workload, part } => {
                 ensure!(workload == self.plan.workload.to_json(), "it is of another workload or seed");
@@ -176,7 +191,11 @@ impl Merged {
             Entry::HungUp { device, during } => self.hang_ups[device].push(during),
             Entry::Fetched { device, during } => self.fetches[device].push(during),
             Entry::Vanished { nodes } => self.vanished.extend(nodes),
+            Entry::Uplink { site, during, counts } => self.uplinks[site].push((during, counts)),
+            Entry::Cores { during, shares } => self.machine().cores.push((during, shares)),
+            Entry::Behind { device } => drop(self.behind.insert(device)),
             Entry::End { at } => {
+                self.first_ended = self.first_ended.min(at);
                 self.parts.insert(self.part.index, true);
                 self.ended = self.ended.max(at);
             }
@@ -190,7 +209,7 @@ impl Merged {
     }
 
     pub(super) fn part_of(&self, device: usize) -> usize {
-        self.plan.devices[device].number % self.part.count
+        self.plan.devices[device].lot % self.part.count
     }
 
     fn fits(&self, entry: &Entry) -> bool {
@@ -203,12 +222,17 @@ impl Merged {
             Entry::Turn(Turn { device, .. })
             | Entry::HungUp { device, .. }
             | Entry::Fetched { device, .. }
+            | Entry::Behind { device }
             | Entry::Trace { device, .. } => *device < devices,
+            Entry::Uplink { site, .. } => *site < self.plan.sites.len(),
             Entry::Sighting { device, sighting, .. } => *device < devices && seen(sighting),
             Entry::Probe(probe) => probe.device < devices && probe.sightings.iter().all(seen),
             Entry::Digest { replica, space, .. } => known(replica) && *space < spaces,
             Entry::View(view) => known(&view.replica) && view.space < spaces && view.kind < kinds,
-            Entry::Busy { worker: Worker::Node(node) | Worker::CoreThread(node) | Worker::Sending(node), .. }
+            Entry::Busy {
+                worker: Worker::Node(node) | Worker::CoreThread(node) | Worker::Sending(node) | Worker::Disk(node),
+                ..
+            }
             | Entry::Usage { node, .. } => *node < self.plan.all_nodes(),
             _ => true,
         }

@@ -9,6 +9,7 @@ mod fills;
 mod ledger;
 mod live;
 mod loads;
+mod machines;
 mod merged;
 mod sightings;
 mod traffic;
@@ -18,8 +19,8 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use self::{crowds::Crowds, ledger::Ledger, waits::Life};
 pub use self::{endings::SETTLE_LIMIT, merged::Machine, merged::Merged};
-use self::{ledger::Ledger, waits::Life};
 use crate::record::{Broken, Time, Violation};
 use crate::report::{Report, Tally};
 
@@ -66,12 +67,13 @@ pub fn check(run: &Merged, skew: Duration) -> Report {
     let lives: Vec<Life> = (0..run.plan.devices.len()).map(|device| Life::of(run, device)).collect();
     let ledger = Ledger::new(run, &lives);
     let mut tally = Tally::new(run);
+    let mut crowds = Crowds::new(run, &lives);
 
     waits::tally(run, &lives, &mut tally, judged);
-    waits::tally_saves(run, &ledger, &lives, &mut tally, judged);
+    waits::tally_saves(run, &ledger, &lives, &mut tally, &mut crowds, judged);
     let saves = traffic::saves(&ledger);
     traffic::tally(run, &saves, &lives, &mut tally);
-    sightings::follow(run, &ledger, &lives, &mut tally, judged);
+    sightings::follow(run, &ledger, &lives, &mut tally, &mut crowds, judged);
     let mut settle = Duration::ZERO;
     if gaps.is_empty() {
         sightings::check_probes(run, &ledger, skew, &findings);
@@ -79,9 +81,11 @@ pub fn check(run: &Merged, skew: Duration) -> Report {
         settle = endings::check_digests(run, &findings);
     }
     let [returns, widenings] = crowds::explain(run, &lives);
-    tally.keep_waits(crowds::crowds(run, &lives), returns, widenings);
+    tally.keep_waits(crowds.sum_up(run), returns, widenings);
     let mut report = tally.into_report(run, settle, findings.into_list());
     report.loads = loads::list(run, &saves, &lives, &report.timeline);
+    report.sites = machines::sites(run);
+    report.short_of_cores = machines::shortages(run);
     report.incomplete = gaps;
     report
 }

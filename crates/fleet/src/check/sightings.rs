@@ -8,6 +8,7 @@ use instep_model::Prefix;
 use rayon::prelude::*;
 
 use super::arrivals::Arrivals;
+use super::crowds::Crowds;
 use super::ledger::{Change, Cover, Ledger, Tree};
 use super::live::{self, LIVE_WITHIN, Late};
 use super::waits::Life;
@@ -38,13 +39,13 @@ pub(super) fn check_probes(run: &Merged, ledger: &Ledger, skew: Duration, findin
 }
 
 /// A device that joins gets a selected tree change by change, and may write on what it has so far. This is the history that
-/// the seen tree was preloaded with, or nothing for a device that has begun with all of it.
-fn passing_preload(run: &Merged, device: usize, seen: &Sighting) -> Vec<Mark> {
-    let (plan, kind, space) = (&run.plan, usize::from(seen.kind), run.plan.devices[device].space);
+/// the tree was preloaded with, or nothing for a device that has begun with all of it.
+pub(super) fn passing_preload(run: &Merged, device: usize, kind: usize, tree: Prefix) -> Vec<Mark> {
+    let (plan, space) = (&run.plan, run.plan.devices[device].space);
     if plan.group_of(device).start != Start::Empty {
         return Vec::new();
     }
-    let Some(preloaded) = plan.find_preloaded(space, kind, seen.tree) else { return Vec::new() };
+    let Some(preloaded) = plan.find_preloaded(space, kind, tree) else { return Vec::new() };
     plan.object(space, kind, preloaded.index, false).changes.iter().map(|(change, _)| change.id().into()).collect()
 }
 
@@ -83,7 +84,7 @@ fn identify<'l, 'a>(
     let tree = ledger.tree(run.plan.devices[device].space, kind, sighting.tree);
     let stranger = tree.as_ref().map_or(sighting.known.first().copied(), |tree| ledger.stranger(tree, &sighting.known));
     let is_passing = |head| {
-        let preload = passing_preload(run, device, sighting);
+        let preload = passing_preload(run, device, kind, sighting.tree);
         tree.as_ref().is_some_and(|tree| is_passing_head(ledger, tree, device, &preload, head, &sighting.known))
     };
     if let Some(head) = stranger.filter(|head| !is_passing(*head)) {
@@ -97,7 +98,14 @@ fn identify<'l, 'a>(
 }
 
 /// Follows the watched trees on every real device: heads may only advance, and each change gives a sample of lag.
-pub(super) fn follow(run: &Merged, ledger: &Ledger, lives: &[Life], tally: &mut Tally, findings: &Findings) {
+pub(super) fn follow(
+    run: &Merged,
+    ledger: &Ledger,
+    lives: &[Life],
+    tally: &mut Tally,
+    crowds: &mut Crowds,
+    findings: &Findings,
+) {
     // The devices of a busy space stand together, and must not all fall to one thread.
     let real = run
         .plan
@@ -126,6 +134,9 @@ pub(super) fn follow(run: &Merged, ledger: &Ledger, lives: &[Life], tally: &mut 
     for (device, (lags, arrivals)) in followers.collect::<Vec<_>>() {
         for (measure, saved, lag) in lags {
             tally.sample(device, measure, saved, lag);
+            if measure == Measure::ContentLag {
+                crowds.note_bystander(device, measure, saved, lag);
+            }
         }
         arrivals.tally(device, &lives[device.index], tally);
     }
@@ -161,7 +172,11 @@ impl Follower<'_, '_> {
             gone.retain(|head| !change.wrote.parents.contains(head));
             self.time(Measure::StubLag, change, at);
         });
-        let preload = if gone.is_empty() { Vec::new() } else { passing_preload(self.run, self.device.index, sighting) };
+        let preload = if gone.is_empty() {
+            Vec::new()
+        } else {
+            passing_preload(self.run, self.device.index, tree.kind, sighting.tree)
+        };
         if !preload.is_empty()
             && let Some(last) = reach(ledger, &tree, &preload, &sighting.known)
         {
@@ -200,7 +215,7 @@ impl Follower<'_, '_> {
 
     /// Takes a sample if the device was in step when another's change was saved, counting until it no longer was.
     fn time(&mut self, measure: Measure, change: &Change, seen: Time) {
-        let Some(saved) = change.saved.filter(|_| change.wrote.device != self.device.index) else { return };
+        let Some(saved) = change.lags_from().filter(|_| change.wrote.device != self.device.index) else { return };
         if seen > saved + LIVE_WITHIN {
             let (kind, content) = (change.wrote.kind, measure == Measure::ContentLag);
             self.late.push(Late { saved, shown: seen, kind, content });

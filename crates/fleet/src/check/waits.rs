@@ -1,11 +1,13 @@
 //! Each device's life, rebuilt from its turns: when it was away, what it waited for, and when it was in step.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::crowds::{Crowds, ROUNDING};
 use super::ledger::Ledger;
 use super::{Findings, Merged, seconds};
 use crate::plan::workload::TypeSet;
-use crate::record::{Broken, Happening, Time, Turn};
+use crate::record::{Broken, Happening, Time, Turn, Wrote};
 use crate::report::{Measure, Save, Tally, milliseconds};
 
 /// What a device was doing for a while.
@@ -47,6 +49,8 @@ pub(super) struct Life {
     waits: Vec<Wait>,
     /// The widenings that were wholly withdrawn before their end.
     withdrawn: Vec<Range<Time>>,
+    /// Each claim that a backlog was saved, from the return before it.
+    backlog_claims: Vec<Range<Time>>,
 }
 
 impl Life {
@@ -91,6 +95,7 @@ impl Life {
                     doing = Doing::InStep;
                 }
                 Happening::PlayEnded => {}
+                Happening::BacklogSaved => life.backlog_claims.extend(life.away.last().map(|away| away.end..at)),
             }
             if doing != stretch.doing
                 || (doing == Doing::InStep && (types != stretch.types || what == Happening::PlayEnded))
@@ -181,14 +186,17 @@ impl Life {
         widenings.any(|widening| widening.start < wait.end && left < widening.end)
     }
 
-    /// When the device first claimed that all its writes from before `at` were saved.
-    fn current_after(&self, at: Time) -> Option<Time> {
+    /// When the device first claimed that all its writes from before `at` were saved: those of its backlog, or the others.
+    fn current_after(&self, at: Time, is_backlog: bool) -> Option<Time> {
+        if is_backlog {
+            return self.backlog_claims.iter().find(|claim| claim.start > at).map(|claim| claim.end);
+        }
         self.waits.iter().filter(|wait| wait.began > at).find_map(|wait| wait.ended)
     }
 
-    /// The same, counted from its first crash after `at`.
-    pub fn current_after_crash(&self, at: Time) -> Option<Time> {
-        self.current_after(*self.crashes.iter().find(|&&crash| crash >= at)?)
+    /// When it first claimed that a write was saved, counted from its first crash after making that.
+    pub fn saved_after_crash(&self, wrote: &Wrote) -> Option<Time> {
+        self.current_after(*self.crashes.iter().find(|&&crash| crash >= wrote.made)?, wrote.is_backlog)
     }
 }
 
@@ -222,7 +230,16 @@ pub(super) fn tally(run: &Merged, lives: &[Life], tally: &mut Tally, findings: &
 }
 
 /// Times every save, and checks that no device claimed to be in step before its earlier writes were saved.
-pub(super) fn tally_saves(run: &Merged, ledger: &Ledger, lives: &[Life], tally: &mut Tally, findings: &Findings) {
+pub(super) fn tally_saves(
+    run: &Merged,
+    ledger: &Ledger,
+    lives: &[Life],
+    tally: &mut Tally,
+    crowds: &mut Crowds,
+    findings: &Findings,
+) {
+    // When the last of each backlog was saved, by its device and the return that brought it.
+    let mut backlogs = BTreeMap::<(usize, Time), Time>::new();
     for change in ledger.spaces.iter().flat_map(|trees| trees.values()).flat_map(|tree| &tree.changes) {
         let (author, Some(planned)) = (change.wrote.device, change.wrote.planned) else { continue };
         let life = &lives[author];
@@ -235,9 +252,24 @@ pub(super) fn tally_saves(run: &Merged, ledger: &Ledger, lives: &[Life], tally: 
         }
         let acknowledged = change.acknowledged.unwrap_or(run.ended);
         let lost_in_crash = change.acknowledged.is_none() && !run.durable.contains(&change.mark);
+        if change.wrote.is_backlog
+            && !lost_in_crash
+            && let Some(back) = life.returns(run).map(|time| time.start).find(|back| *back + ROUNDING >= planned)
+        {
+            let last = backlogs.entry((author, back)).or_default();
+            *last = acknowledged.max(*last);
+        }
         if change.wrote.online && !lost_in_crash {
-            let waited = life.present_in(planned..acknowledged);
-            tally.sample(&run.plan.devices[author], Measure::Save, planned, waited);
+            let (device, waited) = (&run.plan.devices[author], life.present_in(planned..acknowledged));
+            tally.sample(device, Measure::Save, planned, waited);
+            let was_in_step = life.in_step_at(planned).is_some();
+            if run.plan.shape_at(author, planned).is_shaped() {
+                let measure = if was_in_step { Measure::SaveInStep } else { Measure::SaveCatchingUp };
+                tally.sample(device, measure, planned, waited);
+            }
+            if was_in_step && !device.light {
+                crowds.note_bystander(device, Measure::Save, planned, waited);
+            }
             let submitting = life.present_in(planned..change.wrote.made);
             tally.sample(&run.plan.devices[author], Measure::Submit, planned, submitting);
             let away = life.away.iter().filter(|away| away.start < acknowledged && away.end > planned);
@@ -252,12 +284,16 @@ pub(super) fn tally_saves(run: &Merged, ledger: &Ledger, lives: &[Life], tally: 
         }
         if change.acknowledged.is_none() && !lost_in_crash {
             findings.add(Broken::TimedOut, || format!("{} was fsynced and never saved", ledger.describe(change)));
-        } else if let Some(claim) =
-            life.current_after(change.wrote.made).filter(|&at| at < acknowledged && !lost_in_crash)
+        } else if let Some(claim) = life
+            .current_after(change.wrote.made, change.wrote.is_backlog)
+            .filter(|&at| at < acknowledged && !lost_in_crash)
         {
             findings.add(Broken::FalseStep, || {
                 format!("its author claimed to be in step at {} before {}", seconds(claim), ledger.describe(change))
             });
         }
+    }
+    for ((device, back), saved) in backlogs {
+        tally.sample(&run.plan.devices[device], Measure::Backlog, back, lives[device].present_in(back..saved));
     }
 }

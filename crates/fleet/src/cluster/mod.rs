@@ -22,6 +22,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::faults::{Aftermath, Faults};
 pub use self::process::{NodeProcess, cpu_s, peak_rss_mb, remove_folder};
+use crate::cores::Cores;
 use crate::link::{Gate, Link, Shape, passable};
 use crate::plan::Plan;
 use crate::plan::event::{CutFrom, Verb};
@@ -38,6 +39,8 @@ pub struct Placement {
     pub hosted: Vec<usize>,
     /// The `instep` program.
     pub program: PathBuf,
+    /// The cores for the nodes that this part runs.
+    pub cores: Cores,
     /// Keeps other runs off the addresses, if they were chosen here.
     pub reserved: Arc<LocalPorts>,
 }
@@ -46,7 +49,8 @@ impl Placement {
     /// All nodes on this machine, on free loopback ports.
     pub fn local(plan: &Plan, program: PathBuf) -> Result<Self> {
         let reserved = Arc::new(LocalPorts::reserve(plan.all_nodes(), &[])?);
-        Ok(Self { addresses: reserved.addresses.clone(), hosted: (0..plan.all_nodes()).collect(), program, reserved })
+        let (hosted, cores) = ((0..plan.all_nodes()).collect(), Cores::of_this_thread()?);
+        Ok(Self { addresses: reserved.addresses.clone(), hosted, program, cores, reserved })
     }
 }
 
@@ -62,6 +66,8 @@ struct Node {
 pub struct Cluster {
     /// Speaks with the admin key, and remembers the newest map known to be in force.
     pub admin: Client,
+    /// The cores for the nodes that this part runs.
+    pub cores: Cores,
     folder: ClusterFolder,
     nodes: Vec<Node>,
     _ports: [Arc<LocalPorts>; 2],
@@ -86,13 +92,19 @@ impl Cluster {
             let peers = nodes.iter().filter(|peer| cuts_nodes && usize::from(peer.info.index) != index);
             let routes: Vec<_> = peers.map(|peer| proxy(&nodes[index], peer)).collect::<Result<_>>()?;
             let (key, data) = (files.node_key(index as NodeIndex), folder.join(format!("node-{index}")));
-            let mut process = NodeProcess::new(&placement.program, &key, data, http, &routes);
+            let mut process = NodeProcess::new(placement, &key, data, http, &routes);
             process.arguments.extend(plan.workload.history_kib.map(|kib| format!("--history-kib={kib}")));
             nodes[index].process = Some(process);
         }
         let mut admin = Client::new(plan.admin.clone(), map);
         admin.patience = Duration::from_secs(120);
-        Ok(Self { admin, folder: files, nodes, _ports: [placement.reserved.clone(), http_ports.into()] })
+        Ok(Self {
+            admin,
+            cores: placement.cores.clone(),
+            folder: files,
+            nodes,
+            _ports: [placement.reserved.clone(), http_ports.into()],
+        })
     }
 
     /// The newest map that is known to be in force.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
@@ -10,6 +11,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::Placement;
+use crate::cores::Cores;
 use crate::record::Usage;
 
 /// Linux reports a process's CPU time in hundredths of a second.
@@ -22,6 +25,7 @@ const LOG_TAIL_LINES: usize = 8;
 /// How to run one node.
 pub struct NodeProcess {
     program: PathBuf,
+    cores: Cores,
     data: PathBuf,
     http: String,
     /// Its arguments, apart from the cluster file.
@@ -54,12 +58,13 @@ pub struct Reading {
 
 impl NodeProcess {
     /// `routes` are pairs of a peer's address and the address to dial in its place.
-    pub fn new(program: &Path, key: &Path, data: PathBuf, http: String, routes: &[(String, String)]) -> Self {
+    pub fn new(placement: &Placement, key: &Path, data: PathBuf, http: String, routes: &[(String, String)]) -> Self {
         let mut arguments = vec![format!("--key={}", key.display()), format!("--data={}", data.display())];
         // With its input a pipe from here, a node ends even if the runner is killed outright.
         arguments.extend([format!("--http={http}"), "--stop-with-stdin".into()]);
         arguments.extend(routes.iter().map(|(peer, via)| format!("--route={peer}={via}")));
-        Self { program: program.into(), data, http, arguments, state: Mutex::default() }
+        let (program, cores) = (placement.program.clone(), placement.cores.clone());
+        Self { program, cores, data, http, arguments, state: Mutex::default() }
     }
 
     fn state(&self) -> std::sync::MutexGuard<'_, State> {
@@ -73,7 +78,10 @@ impl NodeProcess {
             let log = fs::File::options().create(true).append(true).open(self.data.with_extension("log"))?;
             let mut command = Command::new(&self.program);
             command.args(["node", "run", "--cluster"]).arg(cluster_file).args(&self.arguments);
-            let child = command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).spawn();
+            // A paused node cannot notice that a killed runner has closed its input. But its group of processes is then
+            // an orphan, and the kernel wakes those.
+            command.process_group(0).stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
+            let child = self.cores.lend(|| command.spawn())?;
             state.child = Some(child.with_context(|| format!("cannot start {}", self.program.display()))?);
             state.paused = false;
             state.last = Usage::default();

@@ -6,14 +6,14 @@ use std::thread::{JoinHandle, sleep};
 use std::time::Duration;
 
 use rustix::process::Pid;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_setaffinity};
 
 use super::Cluster;
 
 /// The node runs once in this time. It is well below every time-out, so the node is slow and never looks dead.
 const PERIOD: Duration = Duration::from_millis(10);
 
-/// Dropping this gives the node all cores back.
+/// Dropping this gives the node all its cores back.
 pub(super) struct Throttle {
     stop: mpsc::Sender<()>,
     thread: Option<JoinHandle<()>>,
@@ -22,10 +22,7 @@ pub(super) struct Throttle {
 impl Throttle {
     /// Gives `node`, which this part runs, the share `cores` of one core.
     pub fn start(cluster: Arc<Cluster>, node: usize, cores: f64) -> io::Result<Self> {
-        let all = sched_getaffinity(None)?;
-        let allowed: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| all.is_set(core)).collect();
-        let mut one = CpuSet::new();
-        one.set(allowed[node % allowed.len()]);
+        let (all, one) = (cluster.cores.to_set(), cluster.cores.one(node).to_set());
         let (stop, stopped) = mpsc::channel();
         let thread = std::thread::Builder::new().name("fleet-throttle".into()).spawn(move || {
             let Some(process) = &cluster.nodes[node].process else { return };

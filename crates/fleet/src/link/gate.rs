@@ -26,7 +26,8 @@ impl Gate {
         }
     }
 
-    fn is_shut(&self) -> bool {
+    /// Whether it has a cut.
+    pub fn is_shut(&self) -> bool {
         self.cuts.load(SeqCst) > 0
     }
 }

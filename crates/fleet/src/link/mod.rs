@@ -6,11 +6,12 @@
 mod alarm;
 mod ends;
 mod gate;
+mod lane;
 mod trace;
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -24,7 +25,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use self::alarm::Alarm;
 use self::ends::{Inlet, OnEnd, Outlet, receive_buffer};
 pub use self::gate::{Gate, passable};
+pub use self::lane::Radio;
+use self::lane::{Lanes, Way};
 pub use self::trace::{Tap, Trace, Tracer, Visit};
+use crate::site::Site;
 
 /// How much link time is moved in one piece.
 const PIECE: Duration = Duration::from_millis(10);
@@ -32,12 +36,16 @@ const PIECE: Duration = Duration::from_millis(10);
 const COARSE_PIECE: Duration = Duration::from_millis(40);
 /// How far the link may be booked ahead: enough to keep it busy over a late wake-up.
 const BOOK_AHEAD: Duration = Duration::from_millis(20);
-/// The most link time that is made up after a late wake-up.
-const MOST_MADE_UP: Duration = Duration::from_millis(200);
 /// The queue in front of the link, as a router or a modem would have.
 const QUEUE: Duration = Duration::from_millis(50);
 const LEAST_PIECE_BYTES: usize = 1_460;
 const MOST_PIECE_BYTES: usize = 64 << 10;
+/// The largest piece at a site. Real and light devices share a radio piece by piece, so theirs must be alike.
+const SITE_PIECE_BYTES: usize = 16 << 10;
+/// What a device at a site can write ahead of its link. Its queue has to form in the socket, as on a real tablet.
+const SITE_WRITE_BYTES: usize = 4 << 10;
+/// How long a piece may wait for the runner on its way to a site's socket without lowering the rate.
+const SITE_SLACK: Duration = Duration::from_millis(4);
 const LEAST_QUEUE_BYTES: usize = 16 << 10;
 const MOST_QUEUE_BYTES: usize = 1 << 20;
 /// The receive window of a link with no rate of its own: Linux's largest by default.
@@ -53,6 +61,25 @@ pub struct Shape {
 }
 
 impl Shape {
+    /// The shape with this round trip and rate, as workloads give them.
+    pub fn of(rtt_ms: f64, mbit_s: Option<f64>) -> Self {
+        Self {
+            one_way: Duration::from_secs_f64(rtt_ms / 2_000.0),
+            bytes_per_s: mbit_s.map(|mbit_s| mbit_s * 125_000.0),
+        }
+    }
+
+    /// This link and `next` in a row.
+    pub fn then(self, next: Self) -> Self {
+        let bytes_per_s = self.bytes_per_s.into_iter().chain(next.bytes_per_s).reduce(f64::min);
+        Self { one_way: self.one_way + next.one_way, bytes_per_s }
+    }
+
+    /// Whether it has a delay or a rate.
+    pub fn is_shaped(&self) -> bool {
+        self.bytes_per_s.is_some() || !self.one_way.is_zero()
+    }
+
     fn bytes_in(&self, time: Duration, least: usize, most: usize) -> usize {
         self.bytes_per_s.map_or(most, |rate| ((rate * time.as_secs_f64()) as usize).clamp(least, most))
     }
@@ -64,15 +91,24 @@ impl Shape {
 }
 
 /// One device's link, shared by all its connections.
-#[derive(Debug)]
 pub struct Link {
     shape: Shape,
     shaping: AtomicBool,
     exact: bool,
     /// The link time in a piece, and the most bytes.
     piece: (Duration, usize),
-    down: Lane,
-    up: Lane,
+    lanes: Lanes,
+    /// The bytes delivered, by [`Way`]. They go on counting on the device's next link.
+    delivered: Arc<[AtomicU64; 2]>,
+    access: Option<Access>,
+}
+
+/// How a link leads into a site.
+pub struct Access {
+    /// The site, in which the link's sockets are made.
+    pub site: Arc<Site>,
+    /// The radio that it shares, if that has a rate.
+    pub radio: Option<Arc<Radio>>,
 }
 
 /// Who hears what becomes of one connection.
@@ -84,30 +120,6 @@ pub struct Watchers {
     pub tap: Option<Tap>,
 }
 
-/// One direction of a link.
-#[derive(Debug)]
-struct Lane {
-    booked_until: Mutex<Instant>,
-    delivered: AtomicU64,
-}
-
-impl Lane {
-    fn new() -> Self {
-        Self { booked_until: Mutex::new(Instant::now()), delivered: AtomicU64::new(0) }
-    }
-
-    /// Books `bytes`, and says when the last of them has left. If they were `queued`, they follow straight on the bytes
-    /// before them, even if the timer was late to fetch them.
-    fn book(&self, bytes: usize, bytes_per_s: Option<f64>, queued: bool) -> Instant {
-        let now = Instant::now();
-        let Some(rate) = bytes_per_s else { return now };
-        let mut booked_until = self.booked_until.lock().expect("no panic while booking");
-        let earliest = now.checked_sub(MOST_MADE_UP).filter(|_| queued).unwrap_or(now);
-        *booked_until = earliest.max(*booked_until) + Duration::from_secs_f64(bytes as f64 / rate);
-        *booked_until
-    }
-}
-
 impl Link {
     /// A link with no limit on its rate until [`Link::start_shaping`]. It has its delay from the start, since a device
     /// sizes its windows by the quickest answer that a connection has given.
@@ -117,8 +129,9 @@ impl Link {
             shaping: AtomicBool::new(false),
             exact: false,
             piece: (PIECE, MOST_PIECE_BYTES),
-            down: Lane::new(),
-            up: Lane::new(),
+            lanes: Lanes::new(),
+            delivered: Arc::default(),
+            access: None,
         }
     }
 
@@ -133,6 +146,12 @@ impl Link {
         Self { piece: (COARSE_PIECE, 2 * MOST_PIECE_BYTES), ..Self::new(shape) }
     }
 
+    /// The link that the same device has at another place.
+    pub fn elsewhere(&self, shape: Shape, access: Option<Access>) -> Self {
+        let shaping = self.shaping.load(Relaxed).into();
+        Self { shape, shaping, lanes: Lanes::new(), delivered: self.delivered.clone(), access, ..*self }
+    }
+
     /// Its delay and rate.
     pub fn shape(&self) -> Shape {
         self.shape
@@ -145,12 +164,12 @@ impl Link {
 
     /// The bytes delivered so far, both ways.
     pub fn bytes(&self) -> u64 {
-        self.down.delivered.load(Relaxed) + self.up.delivered.load(Relaxed)
+        self.received_bytes() + self.delivered[Way::Up as usize].load(Relaxed)
     }
 
     /// Those of them that went to the device.
     pub fn received_bytes(&self) -> u64 {
-        self.down.delivered.load(Relaxed)
+        self.delivered[Way::Down as usize].load(Relaxed)
     }
 
     /// Opens a TCP connection over the link and through `gates`, which takes a round trip.
@@ -160,12 +179,17 @@ impl Link {
         gates: Vec<Arc<Gate>>,
         watchers: Option<Watchers>,
     ) -> io::Result<Stream> {
+        let gates: Arc<[_]> = gates.into();
         passable(&gates).await;
         sleep(self.present_shape().one_way * 2).await;
         passable(&gates).await;
-        let socket = TcpStream::connect(address).await?;
+        let socket = match &self.access {
+            Some(access) => access.site.connect(address, &gates).await?,
+            None => TcpStream::connect(address).await?,
+        };
         instep_net::tune(&socket)?;
-        if self.shape.bytes_per_s.is_some() {
+        // Behind an uplink, the buffer is also TCP's window for that, and the kernel sizes it.
+        if self.shape.bytes_per_s.is_some() && self.access.is_none() {
             // The socket's buffer is the queue in front of the link. Below two loopback segments TCP stalls.
             SockRef::from(&socket).set_recv_buffer_size(self.shape.queue_bytes().max(96 << 10))?;
         }
@@ -173,9 +197,11 @@ impl Link {
     }
 
     /// Starts to carry a connection to `far`, and returns the device's end of it.
-    fn attach(self: &Arc<Self>, far: (impl Inlet, impl Outlet), gates: Vec<Arc<Gate>>, watchers: Watchers) -> Stream {
-        let (sending, from_device) = tokio::io::duplex(self.shape.queue_bytes());
-        let (to_device, mut arrivals) = receive_buffer(self.shape.queue_bytes());
+    fn attach(self: &Arc<Self>, far: (impl Inlet, impl Outlet), gates: Arc<[Arc<Gate>]>, watchers: Watchers) -> Stream {
+        let queue_bytes = self.with_radio().queue_bytes();
+        let (sending, from_device) =
+            tokio::io::duplex(if self.access.is_some() { SITE_WRITE_BYTES } else { queue_bytes });
+        let (to_device, mut arrivals) = receive_buffer(queue_bytes);
         arrivals.on_end = watchers.on_end;
         self.carry_halves((from_device, to_device), far, gates, watchers.tap);
         Box::new(tokio::io::join(arrivals, sending))
@@ -183,7 +209,7 @@ impl Link {
 
     /// Starts to carry one connection, until both directions have ended or the near end is gone.
     pub fn carry(self: &Arc<Self>, near: TcpStream, far: TcpStream, gates: Vec<Arc<Gate>>) {
-        self.carry_halves(near.into_split(), far.into_split(), gates, None);
+        self.carry_halves(near.into_split(), far.into_split(), gates.into(), None);
     }
 
     /// Each direction is a task, so that a piece going one way does not poll the other.
@@ -191,15 +217,15 @@ impl Link {
         self: &Arc<Self>,
         (from_near, to_near): (impl Inlet, impl Outlet),
         (from_far, to_far): (impl Inlet, impl Outlet),
-        gates: Vec<Arc<Gate>>,
+        gates: Arc<[Arc<Gate>]>,
         tap: Option<Tap>,
     ) {
         let (link, up_gates) = (self.clone(), gates.clone());
         // When the far end stops reading, what it has already sent must still arrive, and then its end.
-        let up = tokio::spawn(async move { link.pipe(from_near, to_far, &link.up, &up_gates, None).await });
+        let up = tokio::spawn(async move { link.pipe(from_near, to_far, Way::Up, &up_gates, None).await });
         let link = self.clone();
         tokio::spawn(async move {
-            if link.pipe(from_far, to_near, &link.down, &gates, tap).await.is_err() {
+            if link.pipe(from_far, to_near, Way::Down, &gates, tap).await.is_err() {
                 up.abort();
             }
         });
@@ -209,23 +235,57 @@ impl Link {
         if self.shaping.load(Relaxed) { self.shape } else { Shape { bytes_per_s: None, ..self.shape } }
     }
 
+    fn radio(&self) -> Option<&Radio> {
+        self.access.as_ref()?.radio.as_deref()
+    }
+
+    /// Its delay and rate as far as the socket, if nobody else uses its radio.
+    fn with_radio(&self) -> Shape {
+        self.radio().map_or(self.shape, |radio| self.shape.then(radio.shape()))
+    }
+
+    /// The most bytes of one connection that are between the device and the socket.
+    fn window_bytes(&self, way: Way) -> usize {
+        match (&self.access, way) {
+            (Some(access), Way::Up) => {
+                let time = 2 * (self.shape.one_way + SITE_SLACK);
+                self.with_radio().then(access.site.up()).bytes_in(time, 2 * SITE_WRITE_BYTES, MOST_WINDOW_BYTES)
+            }
+            _ => self.with_radio().bytes_in(4 * (self.shape.one_way + BOOK_AHEAD), 4 * self.piece.1, MOST_WINDOW_BYTES),
+        }
+    }
+
+    fn piece_bytes(&self, way: Way) -> usize {
+        match (&self.access, way) {
+            (Some(_), Way::Up) => self.with_radio().bytes_in(PIECE, LEAST_PIECE_BYTES, SITE_WRITE_BYTES),
+            (Some(_), Way::Down) => self.with_radio().bytes_in(PIECE, LEAST_PIECE_BYTES, SITE_PIECE_BYTES),
+            (None, _) => self.present_shape().bytes_in(self.piece.0, LEAST_PIECE_BYTES, self.piece.1),
+        }
+    }
+
+    /// Books a piece on the link and its radio, and says when it has left both.
+    fn book(&self, way: Way, bytes: usize, queued: bool) -> Instant {
+        let left = self.lanes.book(way, bytes, self.present_shape().bytes_per_s, queued);
+        let radio = self.radio().filter(|_| self.shaping.load(Relaxed));
+        radio.map_or(left, |radio| left.max(radio.book(way, bytes, queued)))
+    }
+
     async fn pipe(
         &self,
         mut from: impl Inlet,
         mut to: impl Outlet,
-        lane: &Lane,
+        way: Way,
         gates: &[Arc<Gate>],
         tap: Option<Tap>,
     ) -> io::Result<()> {
-        let window = self.shape.bytes_in(4 * (self.shape.one_way + BOOK_AHEAD), 4 * self.piece.1, MOST_WINDOW_BYTES);
-        let window = Semaphore::new(window);
+        let window = Semaphore::new(self.window_bytes(way));
         // Bounded by `window`.
         let (send, mut in_flight) = mpsc::unbounded_channel::<(Instant, Bytes, _)>();
         let take = async {
             let send = send;
             let (mut buffer, mut queued) = (BytesMut::new(), false);
             loop {
-                let piece_bytes = self.present_shape().bytes_in(self.piece.0, LEAST_PIECE_BYTES, self.piece.1);
+                let piece_bytes = self.piece_bytes(way);
                 if buffer.capacity() < piece_bytes / 2 {
                     buffer = BytesMut::with_capacity(piece_bytes);
                 }
@@ -234,11 +294,10 @@ impl Link {
                 let read = from.read_buf(&mut piece).await.unwrap_or(0);
                 passable(gates).await;
                 let room = window.acquire_many(read as u32).await;
-                let shape = self.present_shape();
                 // Any wait for data, a gate or the receiver means that the link was idle.
                 queued &= asked.elapsed() < Duration::from_millis(1);
-                let left = lane.book(read, shape.bytes_per_s, queued);
-                if send.send((left + shape.one_way, buffer.split().freeze(), room)).is_err() || read == 0 {
+                let left = self.book(way, read, queued);
+                if send.send((left + self.shape.one_way, buffer.split().freeze(), room)).is_err() || read == 0 {
                     return Ok(());
                 }
                 if left > Instant::now() + BOOK_AHEAD {
@@ -254,7 +313,7 @@ impl Link {
                 passable(gates).await;
                 let bytes = piece.len() as u64;
                 to.deliver(piece).await?;
-                lane.delivered.fetch_add(bytes, Relaxed);
+                self.delivered[way as usize].fetch_add(bytes, Relaxed);
                 if let Some(tap) = &tap {
                     tap.arrived(bytes);
                 }
@@ -292,7 +351,7 @@ mod tests {
 
     fn connect(link: &Arc<Link>, gate: &Arc<Gate>) -> (Stream, Stream) {
         let (far, node) = duplex(SHAPE.queue_bytes());
-        (link.attach(split(far), vec![gate.clone()], Watchers::default()), Box::new(node))
+        (link.attach(split(far), [gate.clone()].into(), Watchers::default()), Box::new(node))
     }
 
     async fn transfer(mut from: impl AsyncWrite + Unpin, mut to: impl AsyncRead + Unpin, bytes: usize) {
@@ -323,7 +382,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn late_timers_do_not_lower_the_rate() {
         let ((device, near), (far, node)) = (duplex(8 << 20), duplex(8 << 20));
-        shaped().carry_halves(split(near), split(far), Vec::new(), None);
+        shaped().carry_halves(split(near), split(far), Arc::default(), None);
         let began = Instant::now();
         let stalls = async {
             for _ in 0..10 {
@@ -355,7 +414,7 @@ mod tests {
         for device_leaves in [false, true] {
             let ((far, node), (tell, told)) = (duplex(64), tokio::sync::oneshot::channel());
             let watchers = Watchers { on_end: Some(Box::new(|| tell.send(()).unwrap())), tap: None };
-            let device = shaped().attach(split(far), Vec::new(), watchers);
+            let device = shaped().attach(split(far), Arc::default(), watchers);
             drop(node);
             if let Some(mut device) = Some(device).filter(|_| !device_leaves) {
                 assert_eq!(device.read(&mut [0]).await.unwrap(), 0);

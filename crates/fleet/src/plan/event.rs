@@ -18,7 +18,9 @@ pub struct Event {
     pub verb: Verb,
     /// The group that it reaches.
     pub devices: Option<String>,
-    /// The share of that group.
+    /// The `[[site]]` table that it strikes, or that devices move to.
+    pub site: Option<String>,
+    /// The share of that group, or else of that table's sites.
     pub share: Option<f64>,
     /// The devices act at random moments within this time.
     pub spread_s: Option<f64>,
@@ -60,6 +62,11 @@ pub enum Verb {
     SlowNode,
     AddNode,
     RemoveNode,
+    CutUplink,
+    KillBox,
+    PauseBox,
+    WipeBox,
+    Move,
 }
 
 /// Which node an event strikes.
@@ -114,7 +121,14 @@ impl Verb {
             Self::SlowNode => (&["node", "cores"], &["zone", "for_s"]),
             Self::AddNode => (&[], &[]),
             Self::RemoveNode => (&["node"], &[]),
+            Self::CutUplink | Self::KillBox | Self::PauseBox | Self::WipeBox => (&["site"], &["share", "for_s"]),
+            Self::Move => (&["devices", "site"], &["share", "spread_s"]),
         }
+    }
+
+    /// Whether it strikes a site's box.
+    pub fn strikes_box(self) -> bool {
+        matches!(self, Self::KillBox | Self::PauseBox | Self::WipeBox)
     }
 }
 
@@ -129,6 +143,7 @@ impl Event {
     pub(super) fn validate(&self, workload: &Workload) -> Result<()> {
         let given = [
             ("devices", self.devices.is_some()),
+            ("site", self.site.is_some()),
             ("share", self.share.is_some()),
             ("spread_s", self.spread_s.is_some()),
             ("for_s", self.for_s.is_some()),
@@ -162,6 +177,11 @@ impl Event {
         self.devices.as_deref().map(|name| workload.group(name)).transpose()?;
         self.space.as_deref().map(|name| workload.space_table(name)).transpose()?;
         self.types.as_ref().map(|types| workload.selection(types)).transpose()?;
+        let leaves_sites = |name: &&str| name.is_empty() && self.verb == Verb::Move;
+        if let Some(name) = self.site.as_deref().filter(|name| !leaves_sites(name)) {
+            let table = &workload.sites[workload.site_table(name)?];
+            ensure!(table.has_box || !self.verb.strikes_box(), "the site {name:?} has no box");
+        }
         if let Some(NodePick::Index(index)) = self.node {
             let nodes = workload.nodes + workload.nodes_added_by(self.at_s);
             ensure!(index < nodes, "there is no node {index}: by then the nodes are 0 to {}", nodes - 1);

@@ -2,10 +2,12 @@
 //!
 //! Every part of a split run, and the checker, derives the same plan on its own.
 
+mod absences;
 pub mod event;
 pub mod json;
 pub mod objects;
 pub mod schedule;
+pub mod sites;
 pub mod workload;
 
 use std::ops::Range;
@@ -21,8 +23,8 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 
 use self::json::Schema;
 use self::objects::Preloaded;
+use self::sites::{SitePlan, Stay};
 use self::workload::{GroupTable, Payloads, TypeSet, Workload};
-use crate::link::Shape;
 
 /// The seeded generator behind every draw.
 pub type Rng = Xoshiro256PlusPlus;
@@ -41,6 +43,7 @@ pub(crate) enum Stream {
     DeviceKey,
     Schema,
     MoreSpaces,
+    Loss,
 }
 
 /// One of the processes that share a run.
@@ -63,7 +66,7 @@ impl Part {
 
     /// Whether this part plays `device`.
     pub fn plays(self, device: &DevicePlan) -> bool {
-        self.has(device.number)
+        self.has(device.lot)
     }
 }
 
@@ -102,8 +105,10 @@ impl SpacePlan {
 pub struct DevicePlan {
     /// Its place in [`Plan::devices`]; real devices come first.
     pub index: usize,
-    /// The number of the device itself, which gives its key and its part.
+    /// The number of the device itself, which gives its key.
     pub number: usize,
+    /// The number that gives its part: that of its sites, or else its own.
+    pub lot: usize,
     /// Which of the device's spaces this is, from 0.
     pub slot: usize,
     /// Its `[[devices]]` table.
@@ -126,6 +131,10 @@ pub struct Plan {
     pub spaces: Vec<SpacePlan>,
     /// All devices.
     pub devices: Vec<DevicePlan>,
+    /// All sites.
+    pub sites: Vec<SitePlan>,
+    /// Where each device is when, by its number.
+    stays: Vec<Vec<Stay>>,
     /// The cluster's admin key, which also signs the preloaded objects.
     pub admin: SecretKey,
     /// The fields of each type, if payloads are JSON.
@@ -137,7 +146,16 @@ impl Plan {
     pub fn new(workload: Workload) -> Result<Self> {
         let types = workload.types.iter().map(|t| TypeName::new(&t.name)).collect::<Result<_, _>>()?;
         let admin = SecretKey::from_seed(derive(&workload, Stream::AdminKey, 0));
-        let mut plan = Self { workload, types, spaces: Vec::new(), devices: Vec::new(), admin, schemas: Vec::new() };
+        let mut plan = Self {
+            workload,
+            types,
+            spaces: Vec::new(),
+            devices: Vec::new(),
+            sites: Vec::new(),
+            stays: Vec::new(),
+            admin,
+            schemas: Vec::new(),
+        };
         if plan.workload.payloads == Payloads::Json {
             let types = (0..).zip(&plan.workload.types);
             plan.schemas =
@@ -149,6 +167,7 @@ impl Plan {
                 plan.add_devices(group, light)?;
             }
         }
+        plan.add_sites()?;
         Ok(plan)
     }
 
@@ -158,7 +177,7 @@ impl Plan {
             let rates = self.workload.events.iter().filter(|event| event.space.as_ref() == Some(&spec.name));
             let top_rate = rates.filter_map(|event| event.changes_per_s).fold(spec.changes_per_s, f64::max);
             for k in 0..spec.count {
-                let name = if spec.count == 1 { spec.name.clone() } else { format!("{}-{}", spec.name, k + 1) };
+                let name = member_name(&spec.name, spec.count, k);
                 let scale = spec.scale(k);
                 self.spaces.push(SpacePlan {
                     id: SpaceId::named(&self.admin.id(), &name),
@@ -197,7 +216,7 @@ impl Plan {
                 let number = self.devices.last().map_or(0, |last| last.number + 1);
                 for (slot, space) in spaces.into_iter().enumerate() {
                     let index = self.devices.len();
-                    self.devices.push(DevicePlan { index, number, slot, group, space, light, types });
+                    self.devices.push(DevicePlan { index, number, lot: number, slot, group, space, light, types });
                     self.spaces[space].devices.push(index);
                 }
             }
@@ -254,18 +273,25 @@ impl Plan {
         if self.devices[device].light { group.light_writes } else { group.writes }
     }
 
+    /// The type of a device's backlog and the objects in it, if it has one in this space.
+    pub fn backlog_of(&self, device: usize) -> Option<(usize, usize)> {
+        let backlog = self.group_of(device).backlog.as_ref().filter(|_| self.devices[device].slot == 0)?;
+        Some((self.workload.kind(&backlog.ty).ok()?, backlog.count))
+    }
+
+    /// The type that a device has on demand while it selects `types`.
+    pub fn on_demand(&self, device: usize, types: TypeSet) -> Option<&TypeName> {
+        self.backlog_of(device).filter(|(kind, _)| !types.has(*kind)).map(|(kind, _)| &self.types[kind])
+    }
+
+    /// Whether a device makes any changes: as a writer, or for its backlog.
+    pub fn is_author(&self, device: usize) -> bool {
+        self.is_writer(device) || self.backlog_of(device).is_some()
+    }
+
     /// Whether a type's payloads may be too large to travel with their changes.
     pub fn may_be_large(&self, kind: usize) -> bool {
         self.workload.types[kind].bytes[1] > INLINE_PAYLOAD_BYTES as u64
-    }
-
-    /// A device's link.
-    pub fn shape_of(&self, device: usize) -> Shape {
-        let group = self.group_of(device);
-        Shape {
-            one_way: Duration::from_secs_f64(group.rtt_ms / 2_000.0),
-            bytes_per_s: group.mbit_s.map(|mbit_s| mbit_s * 125_000.0),
-        }
     }
 
     /// How evidence names a device.
@@ -288,6 +314,11 @@ impl Plan {
     }
 }
 
+/// What the `k`-th (from 0) of the `count` spaces or sites of a table is called.
+fn member_name(table: &str, count: usize, k: usize) -> String {
+    if count == 1 { table.to_owned() } else { format!("{table}-{}", k + 1) }
+}
+
 fn derive(workload: &Workload, stream: Stream, index: u64) -> [u8; 32] {
     let seed = match stream {
         Stream::Object
@@ -296,7 +327,9 @@ fn derive(workload: &Workload, stream: Stream, index: u64) -> [u8; 32] {
         | Stream::AdminKey
         | Stream::NodeKey
         | Stream::DeviceKey => workload.preload_seed(),
-        Stream::Event | Stream::NodePick | Stream::Writes | Stream::Local | Stream::Payloads => workload.seed,
+        Stream::Event | Stream::NodePick | Stream::Writes | Stream::Local | Stream::Payloads | Stream::Loss => {
+            workload.seed
+        }
     };
     blake3::hash([seed.to_le_bytes(), (stream as u64).to_le_bytes(), index.to_le_bytes()].as_flattened()).into()
 }

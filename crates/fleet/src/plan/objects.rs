@@ -132,7 +132,8 @@ pub(super) fn log_uniform([low, high]: [u64; 2], rng: &mut impl Rng) -> u64 {
     ((exact + rng.random::<f64>()) as u64).clamp(low, high)
 }
 
-fn payload_of(bytes: &Bytes) -> Payload {
+/// How a change names these bytes.
+pub fn payload_of(bytes: &Bytes) -> Payload {
     if bytes.len() <= INLINE_PAYLOAD_BYTES {
         return Payload::Inline(bytes.clone());
     }

@@ -1,5 +1,6 @@
 //! Unrolls a workload's events into one list of moments. It depends on the seed alone, so every part has the same.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -8,10 +9,11 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::event::{CutFrom, Event, NodePick, Verb};
+use super::sites::Place;
 use super::workload::{Start, TypeSet};
-use super::{Plan, Stream};
+use super::{DevicePlan, Plan, Stream, absences};
 
-const MAX_MOMENTS: usize = 20_000_000;
+pub(super) const MAX_MOMENTS: usize = 20_000_000;
 
 /// Something that happens at a time of play.
 #[derive(Clone, Debug, PartialEq)]
@@ -31,6 +33,28 @@ pub enum Action {
     Rate(usize, f64),
     /// Acts on the cluster.
     Node(NodeAction),
+    /// Acts on the uplink of the site with this index.
+    Uplink(usize, UplinkAction),
+    /// The device with this index creates one object of its backlog.
+    Backlog(usize),
+}
+
+/// What happens to a site's uplink. Cuts may overlap.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum UplinkAction {
+    /// It goes silent.
+    Cut,
+    /// One `Cut` ends.
+    Mend,
+}
+
+impl std::fmt::Display for UplinkAction {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Cut => "cut",
+            Self::Mend => "back",
+        })
+    }
 }
 
 /// What happens to one device. Faults may overlap, and each beginning has its own end.
@@ -48,6 +72,12 @@ pub enum DeviceAction {
     Forget,
     /// It selects these types.
     Select(TypeSet),
+    /// It goes to another place.
+    Move(Place),
+    /// The uplink of its site is cut, or it has moved to a site where that is so.
+    CutOff,
+    /// That is no longer so.
+    Reconnected,
 }
 
 impl std::fmt::Display for DeviceAction {
@@ -59,6 +89,9 @@ impl std::fmt::Display for DeviceAction {
             Self::Restart => "restart",
             Self::Forget => "forget",
             Self::Select(_) => "select",
+            Self::Move(_) => "move",
+            Self::CutOff => "are cut off",
+            Self::Reconnected => "are reconnected",
         })
     }
 }
@@ -109,7 +142,7 @@ pub enum NodeFault {
 #[derive(Clone, Copy, Debug, serde::Deserialize, PartialEq, Eq, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
-    /// They come back from an `offline` event.
+    /// They come back from an `offline` event, or their uplink does.
     Return,
     /// They come back from a `crash`.
     Restart,
@@ -122,8 +155,8 @@ pub enum Cause {
 /// The devices that one occurrence of an event, or the start of play, sends to catch up.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Crowd {
-    /// The name of their group.
-    pub group: String,
+    /// The `[[site]]` table, if the event cut its uplinks.
+    pub site: Option<String>,
     /// Why.
     pub cause: Cause,
     /// When they begin to come back.
@@ -132,13 +165,20 @@ pub struct Crowd {
     pub members: Vec<(usize, Duration)>,
 }
 
+impl Crowd {
+    /// The indexes of its devices' groups. Only the cut of an uplink can strike several.
+    pub fn groups(&self, plan: &Plan) -> BTreeSet<usize> {
+        self.members.iter().map(|(device, _)| plan.devices[*device].group).collect()
+    }
+}
+
 /// Lists the crowds of `plan` in the order in which they come back.
 pub fn crowds(plan: &Plan) -> Result<Vec<Crowd>> {
     let mut crowds = List::of(plan)?.crowds;
-    for (index, group) in plan.workload.groups.iter().enumerate().filter(|(_, group)| group.start == Start::Empty) {
+    for (index, _) in plan.workload.groups.iter().enumerate().filter(|(_, group)| group.start == Start::Empty) {
         let devices = plan.devices.iter().filter(|device| device.group == index);
         let members = devices.map(|device| (device.index, Duration::ZERO)).collect();
-        crowds.push(Crowd { group: group.name.clone(), cause: Cause::Join, back: Duration::ZERO, members });
+        crowds.push(Crowd { site: None, cause: Cause::Join, back: Duration::ZERO, members });
     }
     crowds.sort_by_key(|crowd| crowd.back);
     Ok(crowds)
@@ -161,7 +201,7 @@ pub fn unroll(plan: &Plan) -> Result<Vec<Moment>> {
             moment.at
         );
     }
-    Ok(list.moments)
+    absences::add_backlogs(plan, absences::add_cut_offs(plan, list.moments))
 }
 
 struct List<'a> {
@@ -173,7 +213,10 @@ struct List<'a> {
 impl<'a> List<'a> {
     fn of(plan: &'a Plan) -> Result<Self> {
         let mut list = Self { plan, moments: Vec::new(), crowds: Vec::new() };
-        for (index, event) in plan.workload.events.iter().enumerate() {
+        list.add_moves();
+        // No run has boxes, so their faults strike nothing.
+        let is_left = |event: &Event| event.verb != Verb::Move && !event.verb.strikes_box();
+        for (index, event) in plan.workload.events.iter().enumerate().filter(|(_, event)| is_left(event)) {
             let mut rng = plan.rng(Stream::Event, index as u64);
             for at_s in event.occurrences(plan.workload.duration_s) {
                 list.add(event, at_s, &mut rng)?;
@@ -191,43 +234,70 @@ impl<'a> List<'a> {
         self.moments.push(Moment { at: self.within_play(at_s), action });
     }
 
+    /// Moves are in the plan already, since they decide which part plays a device.
+    fn add_moves(&mut self) {
+        for device in &self.plan.devices {
+            for stay in &self.plan.stays(device.index)[1..] {
+                let action = Action::Device(device.index, DeviceAction::Move(stay.place));
+                self.moments.push(Moment { at: stay.since, action });
+            }
+        }
+    }
+
+    fn add_for_devices(&mut self, event: &Event, at_s: f64, rng: &mut impl Rng) -> Result<()> {
+        let lasts_s = event.for_s.unwrap_or(f64::INFINITY);
+        let (begin, end) = match (event.verb, &event.types) {
+            (Verb::Offline, _) => (DeviceAction::Offline, Some(DeviceAction::Online)),
+            (Verb::Crash, _) => (DeviceAction::Crash, Some(DeviceAction::Restart)),
+            (_, Some(types)) => (DeviceAction::Select(self.plan.workload.selection(types)?), None),
+            (_, None) => (DeviceAction::Forget, None),
+        };
+        let (cause, let_go_after_s) = match begin {
+            DeviceAction::Offline => (Cause::Return, lasts_s),
+            DeviceAction::Crash => (Cause::Restart, lasts_s),
+            _ => (Cause::Widening, 0.0),
+        };
+        let mut members = Vec::new();
+        for (first, at_s) in reached_devices(self.plan, event, at_s, rng)? {
+            for device in self.plan.siblings(first) {
+                self.push(at_s, Action::Device(device, begin));
+                if let Some(end) = end {
+                    self.push(at_s + lasts_s, Action::Device(device, end));
+                }
+                members.push((device, self.within_play(at_s + let_go_after_s)));
+            }
+        }
+        if begin != DeviceAction::Forget && !members.is_empty() {
+            self.crowds.push(Crowd { site: None, cause, back: self.within_play(at_s + let_go_after_s), members });
+        }
+        Ok(())
+    }
+
+    fn add_cuts(&mut self, event: &Event, table: &str, at_s: f64, rng: &mut impl Rng) -> Result<()> {
+        let plan = self.plan;
+        let sites = draw_share(&Vec::from_iter(plan.sites_of(table)?), event.share, rng);
+        let end_s = at_s + event.for_s.unwrap_or(f64::INFINITY);
+        for &site in &sites {
+            self.push(at_s, Action::Uplink(site, UplinkAction::Cut));
+            self.push(end_s, Action::Uplink(site, UplinkAction::Mend));
+        }
+        let back = self.within_play(end_s);
+        let is_there = |device: &usize| plan.place_at(*device, back).site().is_some_and(|site| sites.contains(&site));
+        let members: Vec<_> = (0..plan.devices.len()).filter(is_there).map(|device| (device, back)).collect();
+        if !members.is_empty() {
+            self.crowds.push(Crowd { site: Some(table.to_owned()), cause: Cause::Return, back, members });
+        }
+        Ok(())
+    }
+
     fn add(&mut self, event: &Event, at_s: f64, rng: &mut impl Rng) -> Result<()> {
         let workload = &self.plan.workload;
         let lasts_s = event.for_s.unwrap_or(f64::INFINITY);
         let id = self.moments.len();
-        if let Some(group) = &event.devices {
-            let (begin, end) = match (event.verb, &event.types) {
-                (Verb::Offline, _) => (DeviceAction::Offline, Some(DeviceAction::Online)),
-                (Verb::Crash, _) => (DeviceAction::Crash, Some(DeviceAction::Restart)),
-                (_, Some(types)) => (DeviceAction::Select(workload.selection(types)?), None),
-                (_, None) => (DeviceAction::Forget, None),
-            };
-            for first in self.pick(workload.group(group)?, event.share.unwrap_or(1.0), rng) {
-                let at_s = at_s + rng.random::<f64>() * event.spread_s.unwrap_or(0.0);
-                if at_s >= workload.duration_s {
-                    continue;
-                }
-                for device in self.plan.siblings(first) {
-                    self.push(at_s, Action::Device(device, begin));
-                    if let Some(end) = end {
-                        self.push(at_s + lasts_s, Action::Device(device, end));
-                    }
-                }
-            }
-            let (cause, back_s) = match begin {
-                DeviceAction::Offline => (Cause::Return, at_s + lasts_s),
-                DeviceAction::Crash => (Cause::Restart, at_s + lasts_s),
-                _ => (Cause::Widening, at_s),
-            };
-            let members = self.moments[id..].iter().filter_map(|moment| match moment.action {
-                Action::Device(device, DeviceAction::Online | DeviceAction::Restart | DeviceAction::Select(_)) => {
-                    Some((device, moment.at))
-                }
-                _ => None,
-            });
-            let crowd =
-                Crowd { group: group.clone(), cause, back: self.within_play(back_s), members: members.collect() };
-            self.crowds.extend(Some(crowd).filter(|crowd| !crowd.members.is_empty()));
+        if let Some(table) = &event.site {
+            self.add_cuts(event, table, at_s, rng)?;
+        } else if event.devices.is_some() {
+            self.add_for_devices(event, at_s, rng)?;
         } else if let (Some(name), Some(changes_per_s)) = (&event.space, event.changes_per_s) {
             let table = workload.space_table(name)?;
             for (index, space) in self.plan.spaces.iter().enumerate().filter(|(_, space)| space.table == table) {
@@ -256,20 +326,27 @@ impl<'a> List<'a> {
         }
         Ok(())
     }
+}
 
-    /// Draws `share` of a group's real devices and of its light ones, each rounded up.
-    fn pick(&self, group: usize, share: f64, rng: &mut impl Rng) -> Vec<usize> {
-        // Keeps 0.07 × 100 = 7.000000000000001 from rounding up to 8.
-        const ROUNDING_SLACK: f64 = 1e-9;
-        let mut picked = Vec::new();
-        for light in [false, true] {
-            let devices = self.plan.devices.iter().filter(|device| device.slot == 0);
-            let pool: Vec<usize> = devices.filter(|d| d.group == group && d.light == light).map(|d| d.index).collect();
-            let count = (pool.len() as f64 * share - ROUNDING_SLACK).ceil() as usize;
-            picked.extend(pool.choose_multiple(rng, count));
-        }
-        picked
+/// The devices that one occurrence of an event reaches within play, each by its first entry and with its time.
+pub(super) fn reached_devices(plan: &Plan, event: &Event, at_s: f64, rng: &mut impl Rng) -> Result<Vec<(usize, f64)>> {
+    let group = plan.workload.group(event.devices.as_deref().unwrap_or_default())?;
+    let mut picked = Vec::new();
+    for light in [false, true] {
+        let devices = plan.devices.iter().filter(|device| device.slot == 0);
+        let pool: Vec<usize> = devices.filter(|d| d.group == group && d.light == light).map(|d| d.index).collect();
+        picked.extend(draw_share(&pool, event.share, rng));
     }
+    let scatter = |device| (device, at_s + rng.random::<f64>() * event.spread_s.unwrap_or(0.0));
+    Ok(picked.into_iter().map(scatter).filter(|(_, at_s)| *at_s < plan.workload.duration_s).collect())
+}
+
+/// Draws a `share` of `pool`, rounded up, or else all of it.
+fn draw_share(pool: &[usize], share: Option<f64>, rng: &mut impl Rng) -> Vec<usize> {
+    // Keeps 0.07 × 100 = 7.000000000000001 from rounding up to 8.
+    const ROUNDING_SLACK: f64 = 1e-9;
+    let count = (pool.len() as f64 * share.unwrap_or(1.0) - ROUNDING_SLACK).ceil() as usize;
+    pool.choose_multiple(rng, count).copied().collect()
 }
 
 /// Which faults are upon a device, and what it selects.
@@ -277,14 +354,21 @@ impl<'a> List<'a> {
 pub struct Condition {
     offline: u32,
     crashed: u32,
+    is_cut_off: bool,
+    /// Where it is.
+    pub place: Place,
     /// Its present selection.
     pub types: TypeSet,
 }
 
 impl Condition {
-    /// A healthy device that selects `types`.
-    pub fn new(types: TypeSet) -> Self {
-        Self { offline: 0, crashed: 0, types }
+    /// Those of all devices when play begins.
+    pub fn at_start(plan: &Plan) -> Vec<Self> {
+        let healthy = |device: &DevicePlan| {
+            let place = plan.stays(device.index)[0].place;
+            Self { offline: 0, crashed: 0, is_cut_off: false, place, types: device.types }
+        };
+        plan.devices.iter().map(healthy).collect()
     }
 
     /// Takes `action` into account.
@@ -295,6 +379,9 @@ impl Condition {
             DeviceAction::Crash => self.crashed += 1,
             DeviceAction::Restart => self.crashed -= 1,
             DeviceAction::Select(types) => self.types = types,
+            DeviceAction::Move(place) => self.place = place,
+            DeviceAction::CutOff => self.is_cut_off = true,
+            DeviceAction::Reconnected => self.is_cut_off = false,
             DeviceAction::Forget => {}
         }
     }
@@ -304,13 +391,18 @@ impl Condition {
         self.crashed == 0
     }
 
-    /// Whether its link carries anything.
+    /// Whether its own link carries anything.
     pub fn is_linked(&self) -> bool {
         self.offline == 0
     }
 
-    /// Whether it runs and has its link.
+    /// Whether it has a way to the cluster: its own link, and the uplink if it is at a site.
+    pub fn has_way(&self) -> bool {
+        self.is_linked() && !self.is_cut_off
+    }
+
+    /// Whether it runs and has that way.
     pub fn is_online(&self) -> bool {
-        self.is_alive() && self.is_linked()
+        self.is_alive() && self.has_way()
     }
 }

@@ -6,6 +6,7 @@ use proptest::prelude::*;
 
 use super::objects::log_uniform;
 use super::schedule::{Action, DeviceAction, unroll};
+use super::sites::Place;
 use super::*;
 
 const SMOKE: &str = include_str!("../../../../workloads/smoke.toml");
@@ -58,7 +59,7 @@ fn a_device_in_several_spaces_has_one_key_and_one_part() {
         let siblings = &plan.devices[plan.siblings(first.index)];
         let spaces: std::collections::BTreeSet<_> = siblings.iter().map(|device| device.space).collect();
         assert_eq!(spaces.len(), 1 + plan.group_of(first.index).more_spaces);
-        let part = Part { index: first.number % 5, count: 5 };
+        let part = Part { index: first.lot % 5, count: 5 };
         let key = plan.device_key(first.index).id();
         assert!(siblings.iter().all(|device| part.plays(device) && plan.device_key(device.index).id() == key));
     }
@@ -179,4 +180,111 @@ fn every_preloaded_object_is_found_and_no_other() {
         }
         assert_eq!([0, u64::MAX].map(find), [None; 2]);
     }
+}
+
+const SITES: &str = include_str!("../../tests/workloads/sites.toml");
+
+#[test]
+fn a_mistake_about_a_site_or_a_backlog_is_named() {
+    for (from, to, named) in [
+        ("down_mbit_s = 20, ", "", "down_mbit_s"),
+        ("up_mbit_s = 10", "up_mbit_s = 0", "in site \"yard\": `up_mbit_s` must be from"),
+        ("loss = 0.01", "loss = 2", "`loss` must be from 0 to 1"),
+        ("radios = 2", "radios = 0", "`radios` must be from 1"),
+        ("count = 2, down", "count = 5000, down", "`count` must be from 1 to 1000"),
+        ("name = \"van\"", "name = \"yard\"", "are called \"yard\""),
+        ("name = \"van\"", "name = \"\"", "`name` must not be empty"),
+        ("box = true, ", "", "`box_types` needs `box = true`"),
+        ("box_types = [\"work_order\"]", "box_types = [\"poem\"]", "no type \"poem\""),
+        ("site = \"yard\", count", "site = \"port\", count", "no site \"port\""),
+        ("type = \"photo\", count = 2", "type = \"poem\", count = 2", "in `backlog`: there is no type"),
+        ("type = \"photo\", count = 2", "type = \"photo\"", "count"),
+        ("\"kill_box\", site = \"van\"", "\"wipe_box\", site = \"yard\"", "the site \"yard\" has no box"),
+        ("\"cut_uplink\", site = \"van\"", "\"cut_uplink\", site = \"\"", "no site \"\""),
+        ("\"cut_uplink\", site = \"van\"", "\"cut_uplink\"", "needs the key `site`"),
+        ("site = \"\"", "site = \"\", for_s = 1", "does not take the key `for_s`"),
+    ] {
+        let refusal = refusal(&SITES.replacen(from, to, 1));
+        assert!(refusal.contains(named), "{refusal}");
+    }
+}
+
+/// Three yards with two radios each, seven devices that are dealt out to them, and a van.
+fn yards(events: &str) -> Plan {
+    let site = "down_mbit_s = 1, up_mbit_s = 1, rtt_ms = 10";
+    let text = format!(
+        r#"duration_s = 100
+        nodes = 3
+        types_from = "types.toml"
+        space = [{{ name = "north" }}]
+        site = [{{ name = "yard", count = 3, radios = 2, {site} }}, {{ name = "van", {site} }}]
+        devices = [
+            {{ name = "crew", space = "north", site = "yard", count = 4, light = 3, types = [] }},
+            {{ name = "solo", space = "north", count = 1, types = [], backlog = {{ type = "photo", count = 4 }} }},
+        ]
+        event = [{events}]"#
+    );
+    plan_of(&text).unwrap()
+}
+
+#[test]
+fn devices_are_dealt_out_to_sites_and_radios_in_turn_and_a_part_plays_whole_sites() {
+    let plan = yards("");
+    let crew = || plan.devices.iter().filter(|device| device.group == 0);
+    let places = [(0, 0), (1, 0), (2, 0), (0, 1), (1, 1), (2, 1), (0, 0)];
+    let places = places.map(|(site, radio)| Place::Site { site, radio });
+    assert_eq!(Vec::from_iter(crew().map(|device| plan.place_at(device.index, Duration::ZERO))), places);
+    assert_eq!(Vec::from_iter(crew().map(|device| device.lot)), [0, 1, 2, 0, 1, 2, 0]);
+    assert_eq!(Vec::from_iter(plan.sites.iter().map(|site| &*site.name)), ["yard-1", "yard-2", "yard-3", "van"]);
+
+    let plan = yards(r#"{ at_s = 5, do = "move", devices = "crew", share = 0.1, site = "van" }"#);
+    for device in &plan.devices {
+        let mut sites = plan.stays(device.index).iter().filter_map(|stay| stay.place.site());
+        assert!(sites.all(|site| plan.sites[site].lot == device.lot));
+    }
+    assert!(
+        plan.sites.iter().any(|site| site.lot != plan.sites[3].lot),
+        "two movers cannot tie three yards to the van"
+    );
+}
+
+/// What happens to the one device of `solo`, by the second.
+fn story_of_solo(plan: &Plan) -> Vec<(f64, String)> {
+    let tell = |moment: schedule::Moment| match moment.action {
+        Action::Device(4, action) => Some((moment.at.as_secs_f64(), action.to_string())),
+        Action::Backlog(4) => Some((moment.at.as_secs_f64(), "work".to_owned())),
+        _ => None,
+    };
+    unroll(plan).unwrap().into_iter().filter_map(tell).collect()
+}
+
+#[test]
+fn a_device_is_cut_off_for_as_long_as_it_is_behind_a_cut_and_its_end_makes_a_crowd() {
+    let plan = yards(
+        r#"{ at_s = 10, do = "cut_uplink", site = "van", for_s = 30 },
+        { at_s = 35, do = "cut_uplink", site = "van", for_s = 15 },
+        { at_s = 15, do = "move", devices = "solo", site = "van", every_s = 15 },
+        { at_s = 20, do = "move", devices = "solo", site = "" },
+        { at_s = 70, do = "cut_uplink", site = "yard", share = 0.5, for_s = 1 }"#,
+    );
+    let mut story = story_of_solo(&plan);
+    story.retain(|(_, what)| what != "move");
+    let (off, on) = ("are cut off", "are reconnected");
+    assert_eq!(story, [(15.0, off), (20.0, on), (30.0, off), (50.0, on)].map(|(at, what)| (at, what.to_owned())));
+    let crowds = schedule::crowds(&plan).unwrap();
+    assert_eq!(Vec::from_iter(crowds.iter().map(|crowd| crowd.back.as_secs())), [40, 50, 71]);
+    let sites = crowds[2].members.iter().filter_map(|(device, due)| plan.place_at(*device, *due).site());
+    assert_eq!(std::collections::BTreeSet::from_iter(sites).len(), 2);
+}
+
+#[test]
+fn a_backlog_is_spread_over_each_whole_absence() {
+    let plan = yards(
+        r#"{ at_s = 10, do = "offline", devices = "solo", for_s = 5 },
+        { at_s = 12, do = "offline", devices = "solo", for_s = 6 },
+        { at_s = 30, do = "crash", devices = "solo", for_s = 6 },
+        { at_s = 92, do = "offline", devices = "solo" }"#,
+    );
+    let work = story_of_solo(&plan).into_iter().filter(|(_, what)| what == "work").map(|(at, _)| at);
+    assert_eq!(Vec::from_iter(work), [11.0, 13.0, 15.0, 17.0, 93.0, 95.0, 97.0, 99.0]);
 }

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::event::{Event, Verb};
+use super::sites::SiteTable;
 
 /// The longest time that any key may name: a week.
 const MAX_SECONDS: f64 = 604_800.0;
@@ -21,6 +22,7 @@ const MAX_OBJECTS: u64 = 1_000_000_000;
 const MAX_RATE: f64 = 10_000_000.0;
 const MAX_PAYLOAD_BYTES: u64 = 1 << 32;
 const MAX_HISTORY: u64 = 1_000_000;
+const MAX_BACKLOG: usize = 1_000_000;
 
 /// Everything that a run plays.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -60,6 +62,9 @@ pub struct Workload {
     /// The spaces, or families of them.
     #[serde(default, rename = "space")]
     pub spaces: Vec<SpaceTable>,
+    /// The places whose devices share an uplink, or families of them.
+    #[serde(default, rename = "site")]
+    pub sites: Vec<SiteTable>,
     /// The groups of devices.
     #[serde(default, rename = "devices")]
     pub groups: Vec<GroupTable>,
@@ -167,6 +172,21 @@ pub struct GroupTable {
     /// Whether a device is told when its link returns.
     #[serde(default = "default_wake")]
     pub wake: bool,
+    /// The `[[site]]` table that its devices are dealt out to.
+    pub site: Option<String>,
+    /// What each of its devices creates in each absence.
+    pub backlog: Option<Backlog>,
+}
+
+/// The work that a device brings back from an `offline` absence.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Backlog {
+    /// The type of the objects.
+    #[serde(rename = "type")]
+    pub ty: String,
+    /// How many there are.
+    pub count: usize,
 }
 
 /// A selection as written: a list of names, or the word `all`.
@@ -209,7 +229,7 @@ fn default_history() -> [u64; 2] {
     [1, 1]
 }
 
-fn default_count() -> usize {
+pub(super) fn default_count() -> usize {
     1
 }
 
@@ -300,6 +320,8 @@ impl Workload {
         distinct("type", self.types.iter().map(|t| &t.name))?;
         distinct("space", self.spaces.iter().map(|s| &s.name))?;
         distinct("devices", self.groups.iter().map(|g| &g.name))?;
+        distinct("site", self.sites.iter().map(|s| &s.name))?;
+        self.validate_sites()?;
         for kind in &self.types {
             kind.validate().with_context(|| format!("in type {:?}", kind.name))?;
         }
@@ -377,6 +399,11 @@ impl GroupTable {
         ensure!(self.more_spaces <= most, "`more_spaces` must be at most {most}");
         workload.selection(&self.types)?;
         self.validate_fetches(workload)?;
+        self.site.as_deref().map(|name| workload.site_table(name)).transpose()?;
+        if let Some(backlog) = &self.backlog {
+            workload.kind(&backlog.ty).context("in `backlog`")?;
+            ensure!(backlog.count <= MAX_BACKLOG, "the `count` of `backlog` must be at most {MAX_BACKLOG}");
+        }
         ensure!(self.count.max(self.light) <= MAX_DEVICES, "more than {MAX_DEVICES} devices");
         rate("offline_writes_per_s", self.offline_writes_per_s)?;
         within("rtt_ms", self.rtt_ms, 0.0, 60_000.0)?;

@@ -2,7 +2,7 @@
 //!
 //! A reading is recorded as its differences from the preload, and replicas that show the same share one listing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::io::Read;
 use std::ops::Range;
@@ -42,16 +42,18 @@ pub struct Audit<'a> {
     authors: HashMap<(DeviceId, SpaceId), usize>,
     /// In a part that died and was started again, the changes that are on record.
     recorded: Option<Mutex<HashSet<ChangeId>>>,
+    /// The devices that are still behind, and so may have pending trees.
+    behind: BTreeSet<usize>,
 }
 
 impl<'a> Audit<'a> {
     /// `recorded` gives the changes on record, if the part may have died before recording others.
-    pub fn new(stage: &'a Stage, recorded: Option<HashSet<ChangeId>>) -> Self {
+    pub fn new(stage: &'a Stage, recorded: Option<HashSet<ChangeId>>, behind: BTreeSet<usize>) -> Self {
         let plan = &stage.plan;
-        let own = plan.devices.iter().filter(|device| plan.is_writer(device.index) && stage.part.plays(device));
+        let own = plan.devices.iter().filter(|device| plan.is_author(device.index) && stage.part.plays(device));
         let name = |device: &DevicePlan| (plan.device_key(device.index).id(), plan.spaces[device.space].id);
         let authors = own.map(|device| (name(device), device.index)).collect();
-        Self { stage, listings: Mutex::default(), authors, recorded: recorded.map(Mutex::new) }
+        Self { stage, listings: Mutex::default(), authors, recorded: recorded.map(Mutex::new), behind }
     }
 
     /// Reads a real device that selects `types`.
@@ -78,7 +80,7 @@ impl<'a> Audit<'a> {
                 let Some(next) = page.next else { break };
                 query.after = Some(next);
             }
-            if let Some((tree, state)) = misplaced.first() {
+            if let Some((tree, state)) = misplaced.first().filter(|_| !self.behind.contains(&device)) {
                 let (name, count) = (plan.device_name(device), misplaced.len());
                 let evidence = format!(
                     "{name} has {count} trees of {} that are not {due:?}, such as {tree}: {state:?}",
@@ -125,6 +127,7 @@ impl<'a> Audit<'a> {
                 planned: None,
                 made: self.stage.recorder.now(),
                 online: false,
+                is_backlog: false,
             }));
         }
     }

@@ -1,66 +1,135 @@
 //! Watching the machine during a run: whether the nodes live, how busy they and the runner are, and how late timers fire.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Result;
 use foldhash::HashMap;
+use rustix::fs::{major, minor};
 
 use super::Stage;
 use crate::cluster::cpu_s;
-use crate::record::{Entry, Recorder, Time, Worker};
+use crate::cores::{Cores, Ticks};
+use crate::record::{CoreShares, Entry, Recorder, Time, Worker};
 
 const READ_EVERY: Duration = Duration::from_millis(500);
 const METRICS_PATIENCE: Duration = Duration::from_millis(100);
 
-/// Notices nodes that end by themselves, measures the others, and keeps a sign of life on record.
-pub fn watch_processes(stage: &Arc<Stage>) {
+/// Notices nodes that end by themselves, measures the others and the uplinks, and keeps a sign of life on record.
+pub fn watch_processes(stage: &Arc<Stage>) -> Result<()> {
+    let mut gauges = Gauges {
+        totals: HashMap::default(),
+        runner_cores: Cores::of_this_thread()?,
+        disk_stat: disk_stat(&stage.folder),
+        last: None,
+        uplinks_read_at: stage.recorder.now(),
+    };
     let stage = Arc::downgrade(stage);
     std::thread::spawn(move || {
-        // By process, since a node that is started again counts from zero.
-        let mut totals = HashMap::<(Worker, u32), (Time, f64)>::default();
-        let mut machine = None;
         while let Some(stage) = stage.upgrade() {
-            let mut note = |worker, pid, total_s: Option<f64>| {
-                let now = stage.recorder.now();
-                if let Some(total_s) = total_s
-                    && let Some((then, before_s)) = totals.insert((worker, pid), (now, total_s))
-                    && stage.is_playing()
-                {
-                    stage.recorder.note(&Entry::Busy { worker, during: then..now, busy_s: total_s - before_s });
-                }
-            };
-            for (node, process) in stage.cluster.processes() {
-                if let Some(how) = process.unexpected_end() {
-                    stage.fail(format!("node {node} ended by itself with {how}"));
-                } else if let Some(reading) = process.measure(METRICS_PATIENCE) {
-                    note(Worker::Node(node), reading.pid, Some(reading.cpu_s));
-                    note(Worker::CoreThread(node), reading.pid, reading.core_busy_s);
-                    note(Worker::Sending(node), reading.pid, reading.sent_bytes);
-                }
-            }
-            note(Worker::Runner, std::process::id(), cpu_s(std::process::id()));
-            let reading = machine_ticks().map(|ticks| (stage.recorder.now(), ticks));
-            if let (Some((then, before)), Some((now, after))) = (std::mem::replace(&mut machine, reading), reading)
-                && stage.is_playing()
-            {
-                let [idle, all] = [0, 1].map(|which| after[which].saturating_sub(before[which]) as f64);
-                stage.recorder.note(&Entry::Machine { during: then..now, busy: 1.0 - idle / all.max(1.0) });
-            }
+            let nodes_cpu_s = gauges.read_processes(&stage);
+            gauges.read_cores(&stage, nodes_cpu_s);
             if stage.is_playing() {
+                gauges.read_uplinks(&stage);
                 stage.recorder.note(&Entry::Alive { at: stage.recorder.now() });
             }
             std::thread::sleep(READ_EVERY);
         }
     });
+    Ok(())
 }
 
-/// The time that all this machine's processors have been idle, and have existed. What a hypervisor took is not idle.
-fn machine_ticks() -> Option<[u64; 2]> {
-    let stat = std::fs::read_to_string("/proc/stat").ok()?;
-    let fields = stat.split_whitespace().skip(1).take(8).map(|ticks| ticks.parse().ok());
-    let ticks: Vec<u64> = fields.collect::<Option<_>>()?;
-    // The fourth is idle, and the fifth waits for a disk.
-    Some([ticks.get(3..5)?.iter().sum(), ticks.iter().sum()])
+struct Gauges {
+    /// By process, since a node that is started again counts from zero.
+    totals: HashMap<(Worker, u32), (Time, f64)>,
+    runner_cores: Cores,
+    /// The kernel's counters for the disk that has the nodes' data.
+    disk_stat: Option<PathBuf>,
+    last: Option<CoreReading>,
+    uplinks_read_at: Time,
+}
+
+#[derive(Clone, Copy)]
+struct CoreReading {
+    at: Time,
+    machine: Ticks,
+    runner: Ticks,
+    nodes: Ticks,
+}
+
+impl Gauges {
+    /// Records how much a total has grown, and returns that.
+    fn note(&mut self, stage: &Stage, worker: Worker, pid: u32, total_s: Option<f64>) -> f64 {
+        let now = stage.recorder.now();
+        if let Some(total_s) = total_s
+            && let Some((then, before_s)) = self.totals.insert((worker, pid), (now, total_s))
+            && stage.is_playing()
+        {
+            stage.recorder.note(&Entry::Busy { worker, during: then..now, busy_s: total_s - before_s });
+            return total_s - before_s;
+        }
+        0.0
+    }
+
+    /// Returns the CPU time that the nodes have used since the last reading.
+    fn read_processes(&mut self, stage: &Stage) -> f64 {
+        let mut nodes_cpu_s = 0.0;
+        for (node, process) in stage.cluster.processes() {
+            if let Some(how) = process.unexpected_end() {
+                stage.fail(format!("node {node} ended by itself with {how}"));
+            } else if let Some(reading) = process.measure(METRICS_PATIENCE) {
+                nodes_cpu_s += self.note(stage, Worker::Node(node), reading.pid, Some(reading.cpu_s));
+                self.note(stage, Worker::CoreThread(node), reading.pid, reading.core_busy_s);
+                self.note(stage, Worker::Sending(node), reading.pid, reading.sent_bytes);
+                self.note(stage, Worker::Disk(node), reading.pid, self.disk_stat.as_deref().and_then(disk_busy_s));
+            }
+        }
+        self.note(stage, Worker::Runner, std::process::id(), cpu_s(std::process::id()));
+        nodes_cpu_s
+    }
+
+    fn read_cores(&mut self, stage: &Stage, nodes_cpu_s: f64) {
+        let Ok(stat) = std::fs::read_to_string("/proc/stat") else { return };
+        let node_cores = &stage.cluster.cores;
+        let now = CoreReading {
+            at: stage.recorder.now(),
+            machine: Ticks::of_machine(&stat),
+            runner: self.runner_cores.ticks(&stat),
+            nodes: node_cores.ticks(&stat),
+        };
+        let Some(last) = self.last.replace(now).filter(|last| stage.is_playing() && last.at < now.at) else { return };
+        let during = last.at..now.at;
+        stage.recorder.note(&Entry::Machine { during: during.clone(), busy: now.machine.busy_since(last.machine) });
+        let shares = CoreShares {
+            runner: now.runner.needed_since(last.runner),
+            nodes: now.nodes.needed_since(last.nodes),
+            nodes_own: nodes_cpu_s / (now.at - last.at).as_secs_f64() / node_cores.count() as f64,
+        };
+        stage.recorder.note(&Entry::Cores { during, shares });
+    }
+
+    fn read_uplinks(&mut self, stage: &Stage) {
+        let now = stage.recorder.now();
+        let during = std::mem::replace(&mut self.uplinks_read_at, now)..now;
+        for (site, uplink) in stage.sites.uplinks() {
+            let counts = uplink.take_counts();
+            stage.recorder.note(&Entry::Uplink { site, during: during.clone(), counts });
+            stage.recorder.note(&Entry::Late { at: now, by: counts.down.late.max(counts.up.late) });
+        }
+    }
+}
+
+/// The file of counters for the block device that `folder` is on, if it is on one.
+fn disk_stat(folder: &Path) -> Option<PathBuf> {
+    let device = std::fs::metadata(folder).ok()?.dev();
+    Some(PathBuf::from(format!("/sys/dev/block/{}:{}/stat", major(device), minor(device)))).filter(|path| path.exists())
+}
+
+/// For how long a disk has had requests. That is the tenth counter, in milliseconds.
+fn disk_busy_s(stat: &Path) -> Option<f64> {
+    Some(std::fs::read_to_string(stat).ok()?.split_whitespace().nth(9)?.parse::<f64>().ok()? / 1_000.0)
 }
 
 /// Records how late timers fire, which shows when the runner, and not the product, is short of CPU.

@@ -86,7 +86,7 @@ async fn create(stage: &Stage, space: usize) -> Result<()> {
     let space = &plan.spaces[space];
     admin.create_space(&space.name).await.with_context(|| format!("cannot create {}", space.name))?;
     for (role, writes) in [(Role::Writer, true), (Role::Reader, false)] {
-        let devices = space.devices.iter().filter(|&&device| plan.is_writer(device) == writes);
+        let devices = space.devices.iter().filter(|&&device| plan.is_author(device) == writes);
         let ids: Vec<_> = devices.map(|&device| plan.device_key(device).id()).collect();
         if !ids.is_empty() {
             admin.set_role(space.id, &ids, Some(role)).await.with_context(|| format!("cannot grant {}", space.name))?;

@@ -4,12 +4,13 @@ mod audit;
 mod cache;
 mod chronicle;
 mod downloads;
+mod fleet;
 mod gauges;
 mod joins;
 mod light;
 mod load;
 mod owner;
-mod priority;
+mod progress;
 mod ratio;
 mod reads;
 mod real;
@@ -18,30 +19,32 @@ mod scratch;
 mod settle;
 mod start;
 mod station;
+mod way;
 mod writes;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use instep_model::{ChangeId, Heads, NodeIndex, TreeId};
 use rayon::prelude::*;
 use tokio::sync::watch;
 
 use self::chronicle::Chronicle;
 use self::settle::Outcome;
-use self::station::{Cue, Station};
-use self::{audit::Audit, light::Light, reads::Trail, real::Real, runtimes::Runtimes, writes::Job, writes::Writes};
+use self::station::Cue;
+use self::{audit::Audit, fleet::Fleet, reads::Trail, real::Real, writes::Job, writes::Writes};
 pub use self::{cache::Cache, joins::Stores, scratch::Scratch, start::Start};
 use crate::cluster::{Cluster, Faults, Placement};
 use crate::plan::event::{NodePick, Verb};
-use crate::plan::schedule::{self, Action, Condition, DeviceAction, Moment};
-use crate::plan::{DevicePlan, Part, Plan, Rng, Stream};
+use crate::plan::schedule::{self, Action, Condition, DeviceAction, Moment, UplinkAction};
+use crate::plan::{Part, Plan, Rng, Stream};
 use crate::record::{Broken, Entry, Mark, Recorder, Time, Wrote};
+use crate::site::Sites;
 
 /// The longest that loading may take when no start time is set.
 const LOAD_LIMIT: Duration = Duration::from_secs(3_600);
@@ -78,12 +81,11 @@ pub struct Stage {
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) recorder: Arc<Recorder>,
     pub(crate) runtime: tokio::runtime::Handle,
+    sites: Sites,
     folder: PathBuf,
     trails: Vec<Trail>,
     /// For each space in which this part has light devices, or apps that fetch.
     chronicles: Vec<Option<Arc<Chronicle>>>,
-    /// The writes that light devices have been given, and have not seen decided.
-    light_unsaved: AtomicU64,
     blocks: ratio::Blocks,
     playing: AtomicBool,
     /// The first failure of a node or a device.
@@ -139,6 +141,7 @@ impl Stage {
             planned: Some(job.planned),
             made: self.recorder.now(),
             online: job.online,
+            is_backlog: job.is_backlog(),
         }));
         self.blocks.add(job.kind, payload, &self.recorder);
     }
@@ -158,6 +161,23 @@ impl Stage {
             chronicle.touch(at, kind, tree);
         }
         self.trails[space].touch(at, kind, tree);
+    }
+
+    /// From now on, the uplinks are as the workload says, and what devices do goes on record.
+    fn begin_play(&self) {
+        for (_, uplink) in self.sites.uplinks() {
+            uplink.start_shaping();
+        }
+        self.playing.store(true, SeqCst);
+    }
+
+    /// Cuts or mends a site's uplink, if this part plays that site.
+    fn strike_uplink(&self, site: usize, action: UplinkAction) {
+        match (self.sites.get(site), action) {
+            (Some(site), UplinkAction::Cut) => site.uplink.cut(),
+            (Some(site), UplinkAction::Mend) => site.uplink.mend(),
+            (None, _) => {}
+        }
     }
 
     fn device_folder(&self, device: usize) -> PathBuf {
@@ -198,73 +218,6 @@ impl Stage {
     }
 }
 
-/// This part's devices.
-struct Fleet {
-    real: Vec<Real>,
-    light: HashMap<usize, Light>,
-    light_runtimes: Runtimes,
-    /// Writes that a device could not make.
-    returned: mpsc::Receiver<Job>,
-    /// Keeps that channel open in a part without real devices.
-    _returning: mpsc::Sender<Job>,
-}
-
-impl Fleet {
-    fn spawn(stage: &Arc<Stage>, conditions: &[Condition]) -> Result<Self> {
-        let (returning, returned) = mpsc::channel();
-        let own = stage.plan.devices.iter().filter(|device| device.slot == 0 && stage.part.plays(device));
-        let (own_light, own_real): (Vec<&DevicePlan>, Vec<_>) = own.partition(|device| device.light);
-        let stations = |device: &DevicePlan| Station::all_of(stage, *device, conditions[device.index]);
-        let mut real = Vec::new();
-        for device in own_real {
-            real.extend(Real::spawn(stations(device), returning.clone())?);
-        }
-        let links = own_light.iter().map(|device| stage.plan.shape_of(device.index));
-        let light_runtimes = Runtimes::start(links, !stage.has_nodes())?;
-        let mut light = HashMap::default();
-        for (device, runtime) in own_light.into_iter().zip(light_runtimes.handles().cycle()) {
-            light.extend(Light::spawn(stations(device), runtime)?.into_iter().map(|light| (light.index, light)));
-        }
-        Ok(Self { real, light, light_runtimes, returned, _returning: returning })
-    }
-
-    fn real(&self, device: usize) -> Option<&Real> {
-        self.real.binary_search_by_key(&device, |real| real.index).ok().map(|at| &self.real[at])
-    }
-
-    fn cue(&self, device: usize, cue: Cue) {
-        self.real(device).inspect(|real| real.cue(cue));
-        self.light.get(&device).inspect(|light| light.cue(cue));
-    }
-
-    fn cue_all(&self, cue: Cue) {
-        for real in &self.real {
-            real.cue(cue);
-        }
-        for light in self.light.values() {
-            light.cue(cue);
-        }
-    }
-
-    fn write(&self, job: Option<Job>) {
-        let Some(job) = job else { return };
-        if let Some(real) = self.real(job.device) {
-            real.write(job);
-        } else if let Some(light) = self.light.get(&job.device) {
-            light.write(job);
-        }
-    }
-
-    /// Stops the light devices.
-    fn into_real(self) -> Vec<Real> {
-        self.real
-    }
-
-    fn in_step(&self) -> impl Iterator<Item = &watch::Receiver<bool>> {
-        self.real.iter().map(|real| &real.in_step).chain(self.light.values().map(|light| &light.in_step))
-    }
-}
-
 /// What the record of a part that died says.
 #[derive(Default)]
 struct Past {
@@ -278,18 +231,19 @@ struct Past {
 pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle) -> Result<()> {
     let _in_runtime = runtime.enter();
     let moments = schedule::unroll(&role.plan)?;
+    let sites = Sites::start(&role.plan, role.part, &role.placement.addresses)?;
     let (recorder, past) = open_record(&role)?;
     let cluster = Arc::new(Cluster::new(&role.plan, &role.placement, scratch.path())?);
     scratch.guard(&cluster);
     let stage = Arc::new(Stage {
         trails: (0..role.plan.spaces.len()).map(|_| Trail::new(&role.plan)).collect(),
         chronicles: (0..role.plan.spaces.len()).map(|space| chronicle_for(&role.plan, role.part, space)).collect(),
-        light_unsaved: AtomicU64::new(0),
         blocks: ratio::Blocks::new(&role.plan),
         plan: role.plan,
         part: role.part,
         alone: role.start == Start::WhenLoaded,
         cluster,
+        sites,
         recorder,
         runtime: runtime.clone(),
         folder: scratch.path().into(),
@@ -301,7 +255,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         stage.recorder.begin_play(start);
         std::thread::sleep(start.saturating_duration_since(Instant::now()));
     }
-    gauges::watch_processes(&stage);
+    gauges::watch_processes(&stage)?;
     // Worked out once, ahead of the threads that need it.
     let is_needed = |&space: &usize| stage.part.has(space) || stage.follows_writes(space);
     for space in stage.spaces().into_iter().filter(is_needed) {
@@ -328,8 +282,8 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     stage.blocks.finish(&stage);
     let real = fleet.into_real();
     // Replicas that have not settled show nothing that could be judged.
-    if outcome == Outcome::Settled {
-        read_replicas(&stage, &real, &writes, past.map(|past| past.changes));
+    if let Outcome::Settled { behind } = outcome {
+        read_replicas(&stage, &real, &writes, Audit::new(&stage, past.map(|past| past.changes), behind));
     }
     stop_devices(&stage, real);
     eprintln!("reading every replica: {:.1} s", (stage.recorder.now() - ended).as_secs_f64());
@@ -389,11 +343,9 @@ fn load(
             process.snapshot().with_context(|| format!("cannot copy the disk of node {node}"))?;
         }
     }
-    let conditions: Vec<_> = plan.devices.iter().map(|device| Condition::new(device.types)).collect();
-    let fleet = Fleet::spawn(stage, &conditions)?;
+    let fleet = Fleet::spawn(stage, &Condition::at_start(plan))?;
     stage.step("bringing devices into step", deadline, async {
-        let real = fleet.real.iter().map(|real| (real.index, &real.in_step));
-        for (device, in_step) in real.chain(fleet.light.iter().map(|(device, light)| (*device, &light.in_step))) {
+        for (device, in_step) in fleet.in_step() {
             // A device that is gone has reported why, which ends the step.
             if station::starts_in_step(plan, device) && in_step.clone().wait_for(|in_step| *in_step).await.is_err() {
                 std::future::pending::<()>().await;
@@ -408,7 +360,7 @@ fn load(
     }
     stage.recorder.begin_play(if stage.alone { Instant::now() } else { start });
     stage.recorder.note(&Entry::Begin { workload: plan.workload.to_json(), part: stage.part });
-    stage.playing.store(true, SeqCst);
+    stage.begin_play();
     std::thread::sleep(start.saturating_duration_since(Instant::now()));
     fleet.cue_all(Cue::Play);
     eprintln!("playing for {} s", plan.workload.duration_s);
@@ -426,10 +378,10 @@ fn resume(
     let (plan, now) = (&stage.plan, stage.recorder.now());
     eprintln!("resuming at {:.1} s, after dying at about {:.1} s", now.as_secs_f64(), past.alive.as_secs_f64());
     stage.recorder.note(&Entry::Resumed);
-    stage.playing.store(true, SeqCst);
+    stage.begin_play();
     let (done, rest) = moments.split_at(moments.partition_point(|moment| moment.at <= past.alive));
     *moments = rest;
-    let mut conditions: Vec<_> = plan.devices.iter().map(|device| Condition::new(device.types)).collect();
+    let mut conditions = Condition::at_start(plan);
     faults.replaying = true;
     for moment in done {
         while writes.next_at().is_some_and(|at| at < moment.at) {
@@ -442,6 +394,8 @@ fn resume(
             }
             Action::Rate(space, per_s) => writes.set_rate(moment.at, space, per_s),
             Action::Node(action) => faults.apply(action)?,
+            Action::Uplink(site, action) => stage.strike_uplink(site, action),
+            Action::Backlog(_) => {}
         }
     }
     faults.replaying = false;
@@ -488,6 +442,14 @@ fn conduct(
                 Action::Rate(space, per_s) => writes.set_rate(at, space, per_s),
                 Action::Node(action) if strike.send(action).is_err() => break,
                 Action::Node(_) => {}
+                Action::Uplink(site, action) => {
+                    stage.strike_uplink(site, action);
+                    if stage.sites.get(site).is_some() {
+                        let what = format!("uplink of {} {action}", stage.plan.sites[site].name);
+                        recorder.note(&Entry::Fault { at, what });
+                    }
+                }
+                Action::Backlog(device) => fleet.write(writes.backlog(at, device)),
             }
         } else if write_at.is_some() {
             fleet.write(writes.draw());
@@ -517,8 +479,8 @@ fn conduct(
 }
 
 /// Reads this part's real devices, and the owners of the spaces that fall to it.
-fn read_replicas(stage: &Stage, real: &[Real], writes: &Writes, recorded: Option<HashSet<ChangeId>>) {
-    let (plan, audit) = (&stage.plan, Audit::new(stage, recorded));
+fn read_replicas(stage: &Stage, real: &[Real], writes: &Writes, audit: Audit) {
+    let plan = &stage.plan;
     let devices: Vec<_> =
         real.iter().filter_map(|real| Some((real.index, real.space()?, writes.types_of(real.index)))).collect();
     let map = stage.cluster.map_in_force();

@@ -12,9 +12,9 @@ use instep_model::{ChangeId, Heads, TreeId};
 use rand::seq::IndexedRandom;
 
 use super::Stage;
-use super::priority::Priority;
 use super::station::starts_in_step;
 use super::writes::Job;
+use crate::cores::Priority;
 use crate::plan::workload::TypeSet;
 use crate::plan::{DevicePlan, Plan};
 use crate::record::{Entry, Mark, Probe, Sighting, Time};

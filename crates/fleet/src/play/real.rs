@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -12,10 +13,11 @@ use instep_model::{ChangeId, Kind, TreeId};
 use tokio::sync::watch;
 
 use super::Stage;
-use super::priority::Priority;
+use super::progress::{LOOK_EVERY, Progress};
 use super::reads::{self, Claim};
 use super::station::{Cue, Duties, Station};
 use super::writes::Job;
+use crate::cores::Priority;
 use crate::plan::Rng;
 use crate::plan::workload::TypeSet;
 use crate::record::{Broken, Entry, Time};
@@ -134,14 +136,29 @@ struct Member {
     epoch: Arc<AtomicU64>,
     /// Set once the run is over, which ends the app's fetches.
     is_over: Arc<AtomicBool>,
-    /// The sync that it is waiting for, and when that began.
-    sync: Option<(SyncId, Time)>,
+    /// The sync that it is waiting for.
+    sync: Option<AwaitedSync>,
     /// Its last claim to be in step, which has to survive a crash.
     proven: Option<Claim>,
     unsaved: HashMap<ChangeId, (Job, Written)>,
     /// Writes that it has yet to make, being busy or dead.
     due: Vec<Job>,
     probes: Vec<JoinHandle<()>>,
+}
+
+struct AwaitedSync {
+    id: SyncId,
+    began: Time,
+    phase: Phase,
+}
+
+enum Phase {
+    /// The device is in step when the sync ends.
+    Plain,
+    /// The sync waits for a backlog too, so the device may be in step sooner.
+    BesideBacklog(Progress),
+    /// The device is in step, and only its backlog is left.
+    BacklogAlone,
 }
 
 impl Actor {
@@ -160,6 +177,7 @@ impl Actor {
         if self.members[0].station.starts_early() {
             self.perform(Duties { start: true, sync: Some(Time::ZERO), ..Duties::default() })?;
         }
+        let mut look_at = Instant::now();
         loop {
             let waiting = inbox.try_recv().ok();
             // Writes gather for as long as more of them, or news of saves, are already waiting.
@@ -167,7 +185,21 @@ impl Actor {
             for member in self.members.iter_mut().filter(|member| !gathers || member.due.len() >= LONGEST_BATCH) {
                 member.write_due();
             }
-            let (slot, command) = waiting.map_or_else(|| inbox.recv(), Ok)?;
+            // Only a device's first space has a backlog.
+            let is_looking = self.members[0].progress().is_some();
+            let (slot, command) = match waiting {
+                Some(command) => command,
+                None if !is_looking => inbox.recv()?,
+                None if Instant::now() >= look_at => {
+                    self.members[0].look_at_progress()?;
+                    look_at = Instant::now() + LOOK_EVERY;
+                    continue;
+                }
+                None => match inbox.recv_timeout(look_at.saturating_duration_since(Instant::now())) {
+                    Err(mpsc::RecvTimeoutError::Timeout) => continue,
+                    command => command?,
+                },
+            };
             match command {
                 Command::Cue(cue) => {
                     // The stations are all in one condition, so the duties of the first hold for the others.
@@ -201,8 +233,8 @@ impl Actor {
         if duties.start {
             self.start()?;
         }
-        for space in self.members.iter().filter_map(|member| member.space.as_ref()).filter(|_| duties.select) {
-            space.select(self.stage.plan.selection(condition.types))?;
+        if let Some(device) = self.open.as_ref().filter(|_| duties.select) {
+            self.members.iter().try_for_each(|member| member.join(device).map(drop))?;
         }
         // A connected device would have new cursors at once, so it loses them while it is away.
         if let Some(device) = &self.open
@@ -242,8 +274,8 @@ impl Actor {
         };
         let device = Device::open_with(&folder, options)?;
         for (member, to_read) in self.members.iter_mut().zip(to_read) {
-            let (plan, types) = (member.station.device, member.station.types());
-            let space = device.join(stage.plan.spaces[plan.space].id, stage.plan.selection(types))?;
+            let space = member.join(&device)?;
+            member.forget_settled_writes(&space);
             let reader = member.reader(&space);
             if let Some(claim) = member.proven {
                 member.probes.push(reader.clone().probe(claim, member.epoch.clone()));
@@ -289,6 +321,23 @@ impl Member {
         reads::Reader { stage: self.station.stage.clone(), device: self.station.device, space: space.clone() }
     }
 
+    /// Joins its space, or changes the selection, as the station says.
+    fn join(&self, device: &Device) -> Result<Space> {
+        let (plan, own, types) = (&self.station.stage.plan, self.station.device, self.station.types());
+        let on_demand = Vec::from_iter(plan.on_demand(own.index, types).map(ToString::to_string));
+        Ok(device.join_with_on_demand(plan.spaces[own.space].id, plan.selection(types), &on_demand)?)
+    }
+
+    /// A crash can swallow the news of a save, or the write itself. No [`Progress`] may wait for either.
+    fn forget_settled_writes(&mut self, space: &Space) {
+        if self.station.stage.plan.backlog_of(self.station.device.index).is_some() {
+            self.unsaved.retain(|change, (_, written)| {
+                let history = space.history(written.id, None, usize::MAX);
+                history.is_ok_and(|history| history.items.iter().any(|it| it.id == *change && !it.saved))
+            });
+        }
+    }
+
     /// Gives up the claims and waits that `duties` will undo.
     fn prepare_for(&mut self, duties: Duties) {
         if duties.die || duties.select {
@@ -307,8 +356,15 @@ impl Member {
 
     fn start_sync(&mut self, began: Time, is_back: bool) -> Result<()> {
         let Some(space) = &self.space else { return Ok(()) };
-        self.sync = Some((space.start_sync()?, began));
         let (stage, device) = (&self.station.stage, self.station.device);
+        let phase = if self.unsaved.values().any(|(job, _)| job.is_backlog()) {
+            let others = self.unsaved.iter().filter(|(_, (job, _))| !job.is_backlog()).map(|(change, _)| *change);
+            let round_trip = 2 * stage.plan.whole_shape(device.index, self.station.condition.place).one_way;
+            Phase::BesideBacklog(Progress::new(began, round_trip, others.collect()))
+        } else {
+            Phase::Plain
+        };
+        self.sync = Some(AwaitedSync { id: space.start_sync()?, began, phase });
         if let Some(name) = stage.plan.group_of(device.index).fetches.as_ref().filter(|_| is_back)
             && let Some((tree, change)) = stage.chronicle(device.space)?.latest(stage.plan.workload.kind(name)?)
         {
@@ -325,6 +381,9 @@ impl Member {
             Event::Synced { sync } => (sync, true),
             Event::Saved { change, .. } => {
                 stage.recorder.note(&Entry::Saved { change: change.into(), at });
+                if let Some(progress) = self.progress() {
+                    progress.note_saved(&change);
+                }
                 if let Some((job, written)) = self.unsaved.remove(&change) {
                     stage.saved(at, &job, written.id, written.change, &written.parents);
                 }
@@ -332,20 +391,52 @@ impl Member {
             }
             _ => return,
         };
-        let (Some(space), Some((_, as_of))) = (&self.space, self.sync.filter(|sync| sync.0 == id && is_of_this_life))
-        else {
-            return;
-        };
-        self.station.claim(at, in_step);
-        if stage.is_playing() {
-            let content = self.station.types();
-            let types = if in_step { TypeSet::ALL.without(content) } else { content };
-            let claim = Claim { as_of, since: self.station.behind_since, types, content, latest_only: false };
-            self.probes.push(self.reader(space).probe(claim, self.epoch.clone()));
-            if in_step {
-                self.proven = Some(Claim { types: TypeSet::ALL, latest_only: true, ..claim });
-            }
+        let Some(sync) = self.sync.as_ref().filter(|sync| sync.id == id && is_of_this_life) else { return };
+        let (as_of, content) = (sync.began, self.station.types());
+        if !matches!(sync.phase, Phase::BacklogAlone) {
+            self.station.claim(at, in_step);
+            self.probe(as_of, if in_step { TypeSet::ALL.without(content) } else { content });
         }
+        if in_step {
+            self.sync = None;
+            if stage.plan.backlog_of(self.station.device.index).is_some() {
+                self.station.claim_backlog_saved(at);
+            }
+            self.proven = stage.is_playing().then(|| Claim { latest_only: true, ..self.claim(as_of, TypeSet::ALL) });
+        }
+    }
+
+    fn claim(&self, as_of: Time, types: TypeSet) -> Claim {
+        Claim { as_of, since: self.station.behind_since, types, content: self.station.types(), latest_only: false }
+    }
+
+    /// Tests the claim to have all of `types` that was saved before `as_of`.
+    fn probe(&mut self, as_of: Time, types: TypeSet) {
+        if let Some(space) = self.space.as_ref().filter(|_| self.station.stage.is_playing()) {
+            self.probes.push(self.reader(space).probe(self.claim(as_of, types), self.epoch.clone()));
+        }
+    }
+
+    fn progress(&mut self) -> Option<&mut Progress> {
+        match &mut self.sync.as_mut()?.phase {
+            Phase::BesideBacklog(progress) => Some(progress),
+            Phase::Plain | Phase::BacklogAlone => None,
+        }
+    }
+
+    /// Notices that the device is in step but for its backlog.
+    fn look_at_progress(&mut self) -> Result<()> {
+        let (Some(space), Some(sync)) = (&self.space, &mut self.sync) else { return Ok(()) };
+        let Phase::BesideBacklog(progress) = &sync.phase else { return Ok(()) };
+        let recorder = self.station.stage.recorder.clone();
+        let read_at = recorder.now();
+        if progress.has_saved() && progress.is_whole(&space.status()?, read_at) {
+            sync.phase = Phase::BacklogAlone;
+            let as_of = sync.began;
+            self.station.claim(recorder.now(), true);
+            self.probe(as_of, TypeSet::ALL);
+        }
+        Ok(())
     }
 
     fn write_due(&mut self) {
@@ -357,8 +448,9 @@ impl Member {
             Some(tree) => Write::change(tree, Content::new(*kind, bytes.clone())),
             None => Write::create(stage.plan.types[job.kind].clone(), Content::new(*kind, bytes.clone())),
         };
-        // A batch is all or nothing, so after a failure each write gets its own answer.
+        // A batch is all or nothing, so after a failure each write gets its own answer, and a backlog would hold up the rest.
         if due.len() >= SHORTEST_BATCH
+            && !due.iter().any(|(job, _)| job.is_backlog())
             && let Ok(all) = space.batch(due.iter().map(write))
         {
             for ((job, (_, bytes)), written) in due.iter().zip(all) {

@@ -10,7 +10,7 @@ use anyhow::Result;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use super::priority::Priority;
+use crate::cores::Priority;
 use crate::link::Shape;
 
 /// The links that one thread serves. They take under a third of a core when all are full.

@@ -1,14 +1,17 @@
 //! The settle phase: watches digests until this part's replicas agree with the owners and have nothing left to do.
 
-use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::SeqCst;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
+use instep_device::Status;
 use instep_model::{Digest, NodeIndex, SpaceId};
 use instep_node::SpaceStatus;
 
-use super::{Fleet, Stage};
+use super::Stage;
+use super::fleet::Fleet;
+use super::light::Light;
+use super::station::Cue;
 use crate::check::SETTLE_LIMIT;
 use crate::cluster::Aftermath;
 use crate::record::{Broken, Entry, Replica};
@@ -23,10 +26,12 @@ const QUIET: Duration = Duration::from_secs(25);
 const VANISHED_AFTER: Duration = SETTLE_LIMIT;
 
 /// How the settling ended.
-#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Outcome {
     /// The replicas agree, or had all the time that they are promised.
-    Settled,
+    Settled {
+        /// The devices that still said that they were not in step.
+        behind: BTreeSet<usize>,
+    },
     /// A node has vanished, so it was given up.
     Incomplete,
 }
@@ -43,6 +48,11 @@ fn promised_digest(answer: &BTreeMap<SpaceId, SpaceStatus>, space: SpaceId, is_r
         Some(status) => (status.serving || is_refilled).then_some(status.digest),
         None => is_refilled.then_some(NOTHING),
     }
+}
+
+/// A device lets go of an object that it has on demand soon after that is saved.
+fn holds_own_backlog(status: &Status) -> bool {
+    status.by_type.iter().any(|(ty, counts)| status.on_demand.contains(ty) && counts.present + counts.pending > 0)
 }
 
 /// Waits for the end, or records what it waited for in vain. The owners are those of the last map.
@@ -105,12 +115,24 @@ pub fn wait(stage: &Stage, fleet: &Fleet, aftermath: Aftermath) -> Result<Outcom
                 }
             }
         }
-        let mut unsaved = stage.light_unsaved.load(SeqCst);
+        let mut behind: BTreeSet<_> =
+            fleet.in_step().filter(|(_, is)| !*is.borrow()).map(|(device, _)| device).collect();
+        open.extend((!behind.is_empty()).then(|| format!("{} devices are not in step", behind.len())));
+        behind.extend(fleet.light.values().filter(|light| light.unsaved() > 0).map(|light| light.index));
+        let mut unsaved = fleet.light.values().map(Light::unsaved).sum();
         open.extend((unsaved > 0).then(|| format!("light devices have {unsaved} unsaved")));
+        let mut lagging = Vec::new();
         for (device, space) in &devices {
             let status = space.status()?;
             see(plan.devices[*device].space, Replica::Device(*device), status.digest);
             unsaved += status.unsaved;
+            if !status.in_step {
+                lagging.push(*device);
+            }
+            if holds_own_backlog(&status) {
+                open.push(format!("{} still holds objects that it has on demand", plan.device_name(*device)));
+                behind.insert(*device);
+            }
             if status.unsaved + status.pending > 0 {
                 open.push(format!(
                     "{} has {} unsaved and {} pending",
@@ -120,25 +142,32 @@ pub fn wait(stage: &Stage, fleet: &Fleet, aftermath: Aftermath) -> Result<Outcom
                 ));
             }
         }
-        let behind = fleet.in_step().filter(|in_step| !*in_step.borrow()).count();
-        open.extend((behind > 0).then(|| format!("{behind} devices are not in step")));
         let now = recorder.now();
         if std::mem::replace(&mut unsaved_before, unsaved) != unsaved {
             last_write = now;
         }
         let listed: Vec<_> = digests.iter().collect();
         let agree = listed.windows(2).all(|pair| pair[0].0.0 != pair[1].0.0 || pair[0].1 == pair[1].1);
+        // A device that never left can fall behind too, on a link that is too thin.
+        open.extend(
+            (!agree && !lagging.is_empty()).then(|| format!("{} devices say that they are behind", lagging.len())),
+        );
         let quiet = stage.alone || now > last_change + QUIET;
         // Digests that still differ are for the checker to report.
         let gave_up = now > last_write + SETTLE_LIMIT && quiet;
         if open.is_empty() && ((agree && quiet) || gave_up) {
-            return Ok(Outcome::Settled);
+            return Ok(Outcome::Settled { behind: BTreeSet::new() });
         }
         if now > drained_by.max(last_write + SETTLE_LIMIT) + if stage.alone { Duration::ZERO } else { QUIET } {
             for what in open {
                 recorder.violation(Broken::TimedOut, what);
             }
-            return Ok(Outcome::Settled);
+            behind.extend(lagging);
+            for &device in &behind {
+                recorder.note(&Entry::Behind { device });
+            }
+            fleet.cue_all(Cue::Halt);
+            return Ok(Outcome::Settled { behind });
         }
         std::thread::sleep(stage.poll_pause(POLL, 40));
     }

@@ -1,14 +1,14 @@
 //! What real and light devices have in common: a link of their own, the faults upon them, and their record of turns.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use instep_model::NodeIndex;
-use instep_net::{Dialer, Dialing};
+use instep_net::Dialer;
 use tokio::sync::watch;
 
 use super::Stage;
-use crate::link::{Gate, Link, Tracer, Watchers};
+use super::way::Way;
+use crate::link::Link;
 use crate::plan::schedule::{Condition, DeviceAction};
 use crate::plan::workload::{Start, TypeSet};
 use crate::plan::{DevicePlan, Plan};
@@ -23,6 +23,8 @@ pub enum Cue {
     Act(DeviceAction),
     /// Play is over.
     PlayEnded,
+    /// The run has given up waiting. The device's link goes silent, so that no replica changes while it is read.
+    Halt,
 }
 
 /// What a device has to do about a cue, in this order.
@@ -47,7 +49,7 @@ pub struct Station {
     pub condition: Condition,
     /// When it last stopped being in step.
     pub behind_since: Time,
-    dialer: Arc<ShapedDialer>,
+    way: Arc<Way>,
     /// Whether its link is held silent. It returns only in [`Station::relink`], once the device is ready for it.
     silenced: bool,
     in_step: watch::Sender<bool>,
@@ -59,21 +61,13 @@ pub struct Station {
 impl Station {
     /// A station for each space of the device that `first` is the first entry of. They share a link.
     pub fn all_of(stage: &Arc<Stage>, first: DevicePlan, condition: Condition) -> Vec<Self> {
-        let shape = stage.plan.shape_of(first.index);
-        let dialer = Arc::new(ShapedDialer {
-            stage: stage.clone(),
-            device: first,
-            link: Arc::new(if first.light { Link::coarse(shape) } else { Link::exact(shape) }),
-            gate: Arc::default(),
-            tracer: Arc::default(),
-            counted: Default::default(),
-        });
+        let way = Arc::new(Way::new(stage, first, condition.place));
         let station = |index: usize| Self {
             stage: stage.clone(),
             device: stage.plan.devices[index],
             condition,
             behind_since: Time::ZERO,
-            dialer: dialer.clone(),
+            way: way.clone(),
             silenced: false,
             in_step: watch::Sender::new(false),
             last_turn: Time::ZERO,
@@ -83,11 +77,11 @@ impl Station {
     }
 
     pub fn dialer(&self) -> Arc<dyn Dialer> {
-        self.dialer.clone()
+        self.way.clone()
     }
 
     pub fn link(&self) -> Arc<Link> {
-        self.dialer.link.clone()
+        self.way.link()
     }
 
     /// Follows whether the device is in step.
@@ -105,8 +99,8 @@ impl Station {
         let now = self.stage.recorder.now();
         match cue {
             Cue::Play => {
-                self.dialer.link.start_shaping();
-                self.count_bytes();
+                self.way.link().start_shaping();
+                self.way.count_bytes();
                 if self.starts_early() || !self.condition.is_alive() {
                     return Duties::default();
                 }
@@ -116,6 +110,10 @@ impl Station {
             Cue::Act(action) => self.act(action, now),
             Cue::PlayEnded => {
                 self.turn(now, Happening::PlayEnded);
+                Duties::default()
+            }
+            Cue::Halt => {
+                self.way.gate.cut();
                 Duties::default()
             }
         }
@@ -133,6 +131,14 @@ impl Station {
             ..Duties::default()
         };
         self.unlink();
+        let is_move = matches!(action, DeviceAction::Move(_));
+        if is_move && self.device.slot == 0 {
+            self.way.move_to(after.place);
+        }
+        // A device's system notices its own link. It cannot tell that a site's uplink has returned.
+        let has_link = |condition: Condition| condition.is_alive() && condition.is_linked();
+        let has_new_link = has_link(after) && (is_move || !has_link(before));
+        duties.wake = has_new_link && self.stage.plan.group_of(self.device.index).wake;
         let widened = after.types.without(before.types).iter(self.stage.plan.types.len()).next().is_some();
         let came_back = !before.is_online() && after.is_online();
         if duties.die {
@@ -142,7 +148,6 @@ impl Station {
         } else if came_back {
             self.turn(now, Happening::Back);
             duties.is_back = true;
-            duties.wake = self.stage.plan.group_of(self.device.index).wake;
         } else if duties.select {
             self.turn(now, Happening::Selected(after.types));
         }
@@ -153,7 +158,7 @@ impl Station {
         if duties.sync.is_some() && self.device.slot == 0 {
             self.end_trace();
             self.traced_since = self.last_turn;
-            self.dialer.tracer.begin();
+            self.way.tracer.begin();
         }
         duties
     }
@@ -161,7 +166,7 @@ impl Station {
     /// A link is traced for the waits of the device's first space.
     fn end_trace(&self) {
         if self.device.slot == 0
-            && let Some(trace) = self.dialer.tracer.end()
+            && let Some(trace) = self.way.tracer.end()
         {
             self.stage.recorder.note(&Entry::Trace { device: self.device.index, began: self.traced_since, trace });
         }
@@ -169,19 +174,19 @@ impl Station {
 
     /// Notes that `node` has sent the device elsewhere.
     pub fn redirected(&self, node: NodeIndex) {
-        self.dialer.tracer.redirected(node.into());
+        self.way.tracer.redirected(node.into());
     }
 
     fn unlink(&mut self) {
         if !self.condition.is_linked() && !std::mem::replace(&mut self.silenced, true) {
-            self.dialer.gate.cut();
+            self.way.gate.cut();
         }
     }
 
     /// Lets the link carry again, if no fault holds it.
     pub fn relink(&mut self) {
         if self.condition.is_linked() && std::mem::take(&mut self.silenced) {
-            self.dialer.gate.mend();
+            self.way.gate.mend();
         }
     }
 
@@ -196,6 +201,13 @@ impl Station {
         self.in_step.send_replace(in_step);
     }
 
+    /// Records the device's claim that the backlog which it came back with is saved.
+    pub fn claim_backlog_saved(&mut self, at: Time) {
+        if self.stage.is_playing() {
+            self.turn(at, Happening::BacklogSaved);
+        }
+    }
+
     /// The types that it selects now.
     pub fn types(&self) -> TypeSet {
         self.condition.types
@@ -203,15 +215,9 @@ impl Station {
 
     fn turn(&mut self, at: Time, what: Happening) {
         self.last_turn = at.max(self.last_turn);
-        let [bytes, received_bytes] = self.count_bytes();
+        let [bytes, received_bytes] = self.way.count_bytes();
         let turn = Turn { device: self.device.index, at: self.last_turn, bytes, received_bytes, what };
         self.stage.recorder.note(&Entry::Turn(turn));
-    }
-
-    /// The bytes on its link since any of its spaces last asked: both ways, and received.
-    fn count_bytes(&self) -> [u64; 2] {
-        let totals = [self.dialer.link.bytes(), self.dialer.link.received_bytes()];
-        [0, 1].map(|which| totals[which] - self.dialer.counted[which].swap(totals[which], Relaxed))
     }
 }
 
@@ -225,32 +231,4 @@ impl Drop for Station {
 /// Whether a device is to be in step when play begins.
 pub fn starts_in_step(plan: &Plan, device: usize) -> bool {
     plan.group_of(device).start == Start::InStep
-}
-
-/// Dials TCP, and puts the device's link in front of the socket.
-struct ShapedDialer {
-    stage: Arc<Stage>,
-    device: DevicePlan,
-    link: Arc<Link>,
-    gate: Arc<Gate>,
-    tracer: Arc<Tracer>,
-    /// The bytes on the link that are on record: both ways, and received.
-    counted: [AtomicU64; 2],
-}
-
-impl Dialer for ShapedDialer {
-    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
-        Box::pin(async move {
-            let (node, node_gate) = self.stage.cluster.device_gate(address).unzip();
-            let gates: Vec<_> = [self.gate.clone()].into_iter().chain(node_gate).collect();
-            let (stage, device, dialled) = (self.stage.clone(), self.device, self.stage.recorder.now());
-            let on_end = move || {
-                if stage.is_playing() && !device.light {
-                    stage.recorder.note(&Entry::HungUp { device: device.index, during: dialled..stage.recorder.now() });
-                }
-            };
-            let watchers = Watchers { on_end: Some(Box::new(on_end)), tap: node.map(|node| self.tracer.dial(node)) };
-            self.link.connect(address, gates, Some(watchers)).await
-        })
-    }
 }

@@ -32,9 +32,25 @@ pub struct Job {
     pub planned: Time,
     /// Whether the device was online at that time.
     pub online: bool,
-    /// It is one of the writes that a device adds while offline, so no other can make it.
-    own: bool,
+    purpose: Purpose,
     tries: u32,
+}
+
+/// Why a write is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Purpose {
+    /// It is one of the space's changes, which any writer can make.
+    Stream,
+    /// Its device adds it while offline.
+    Offline,
+    /// It is part of its device's backlog.
+    Backlog,
+}
+
+impl Job {
+    pub fn is_backlog(&self) -> bool {
+        self.purpose == Purpose::Backlog
+    }
 }
 
 /// Where writes come from.
@@ -85,7 +101,7 @@ impl<'a> Writes<'a> {
         });
         let mut writes = Self {
             stage,
-            conditions: plan.devices.iter().map(|device| Condition::new(device.types)).collect(),
+            conditions: Condition::at_start(plan),
             streams: streams.collect(),
             rng: plan.rng(Stream::Local, stage.part.index as u64),
             due: BTreeSet::new(),
@@ -106,11 +122,11 @@ impl<'a> Writes<'a> {
     }
 
     pub fn apply(&mut self, at: Time, device: usize, action: DeviceAction) {
-        let was_linked = self.conditions[device].is_linked();
+        let had_way = self.conditions[device].has_way();
         self.conditions[device].apply(action);
         let plan = &self.stage.plan;
         if self.stage.plays(device) && plan.is_writer(device) {
-            match (was_linked, self.conditions[device].is_linked()) {
+            match (had_way, self.conditions[device].has_way()) {
                 (true, false) => self.plan_offline(at, device),
                 (false, true) => self.due.retain(|(_, source)| *source != Source::Offline(device)),
                 _ => {}
@@ -135,6 +151,12 @@ impl<'a> Writes<'a> {
             (at, Source::Offline(device)) => self.draw_offline(at, device),
         };
         job.filter(|job| job.planned >= self.first)
+    }
+
+    /// One write of a device's backlog, if this part plays that device.
+    pub fn backlog(&self, at: Time, device: usize) -> Option<Job> {
+        let (kind, _) = self.stage.plan.backlog_of(device).filter(|_| self.stage.plays(device))?;
+        Some(Job { device, kind, tree: None, planned: at, online: false, purpose: Purpose::Backlog, tries: 0 })
     }
 
     pub fn skip_before(&mut self, first: Time) {
@@ -162,7 +184,8 @@ impl<'a> Writes<'a> {
             }
             return None;
         }
-        Some(Job { device, kind, tree, planned: at, online: self.conditions[device].is_online(), own: false, tries: 0 })
+        let online = self.conditions[device].is_online();
+        Some(Job { device, kind, tree, planned: at, online, purpose: Purpose::Stream, tries: 0 })
     }
 
     fn plan_offline(&mut self, after: Time, device: usize) {
@@ -177,7 +200,7 @@ impl<'a> Writes<'a> {
         let large = (0..plan.types.len()).filter(|&kind| plan.devices[device].light && plan.may_be_large(kind));
         let kind = pick_kind(plan, condition.types.without(large.fold(TypeSet::NONE, TypeSet::with)), &mut self.rng)?;
         let tree = self.any_tree(self.stage.plan.devices[device].space, kind);
-        Some(Job { device, kind, tree, planned: at, online: false, own: true, tries: 0 })
+        Some(Job { device, kind, tree, planned: at, online: false, purpose: Purpose::Offline, tries: 0 })
     }
 
     /// Finds another device, or another object, for a write whose device did not hold its object.
@@ -185,7 +208,8 @@ impl<'a> Writes<'a> {
         let (stage, space) = (self.stage, self.stage.plan.devices[job.device].space);
         let stream = self.streams[space].as_ref()?;
         let mut writers = stream.writers[..stream.writers_for(&stage.plan, job.kind)].to_vec();
-        writers.retain(|&device| if job.own { device == job.device } else { stage.plays(device) });
+        writers
+            .retain(|&device| if job.purpose == Purpose::Stream { stage.plays(device) } else { device == job.device });
         let Some(device) = pick_writer(&self.conditions, &writers, job.kind, &mut self.rng) else {
             stage.recorder.note(&Entry::Unwritten { writes: 1 });
             return None;

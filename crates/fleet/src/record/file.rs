@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Broken, Entry, Time, Violation};
 
-const MAGIC: &[u8; 16] = b"instep record 2\n";
+const MAGIC: &[u8; 16] = b"instep record 3\n";
 const FLUSH_EVERY: Duration = Duration::from_millis(100);
 
 /// Writes a record, from any thread, and keeps the time of play.

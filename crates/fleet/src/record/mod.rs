@@ -17,6 +17,7 @@ pub use self::file::{Recorder, read};
 use crate::link::Trace;
 use crate::plan::Part;
 use crate::plan::workload::TypeSet;
+use crate::site::{BothWays, Counts};
 
 /// Time since play began.
 pub type Time = Duration;
@@ -131,6 +132,23 @@ pub enum Entry {
     Fetched { device: usize, during: Range<Time> },
     /// These nodes of other machines no longer answered after play, so the part neither settled nor read its replicas.
     Vanished { nodes: Vec<usize> },
+    /// What a site's uplink did between two readings.
+    Uplink { site: usize, during: Range<Time>, counts: BothWays<Counts> },
+    /// How busy the cores of the part and of its nodes were between two readings.
+    Cores { during: Range<Time>, shares: CoreShares },
+    /// When the part gave up waiting, this device said itself that it was not in step.
+    Behind { device: usize },
+}
+
+/// How busy some cores were, each as a share of all of them. Threads of low priority are left out.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct CoreShares {
+    /// The runner's cores, with any work.
+    pub runner: f64,
+    /// The nodes' cores, with any work.
+    pub nodes: f64,
+    /// The nodes' cores, with the nodes' own work.
+    pub nodes_own: f64,
 }
 
 /// The refill of a node that was wiped, added or long dead.
@@ -161,6 +179,8 @@ pub enum Worker {
     Runner,
     /// What a node sends, in bytes in place of seconds.
     Sending(usize),
+    /// The disk that has a node's data, in the time that it had requests from anybody.
+    Disk(usize),
 }
 
 /// A change that a device made.
@@ -186,6 +206,8 @@ pub struct Wrote {
     pub made: Time,
     /// Whether the author was online when it was due.
     pub online: bool,
+    /// Whether it is part of the author's backlog.
+    pub is_backlog: bool,
 }
 
 /// A change of a device's state.
@@ -208,11 +230,11 @@ pub struct Turn {
 pub enum Happening {
     /// It starts from an empty store.
     Joined,
-    /// Its link went silent.
+    /// Its link went silent, or its site's uplink did.
     Left,
     /// It died.
     Crashed,
-    /// It runs and has its link again.
+    /// It runs and has its way to the cluster again.
     Back,
     /// It selects these types.
     Selected(TypeSet),
@@ -222,6 +244,8 @@ pub enum Happening {
     InStep,
     /// Play ended, which ends the counting of bytes in step.
     PlayEnded,
+    /// It claims that the backlog which it had when it last came back is saved. Being in step does not include that.
+    BacklogSaved,
 }
 
 /// What a device showed of a tree. Both sets are empty if it did not know the tree.

@@ -46,6 +46,7 @@ pub struct Share {
 
 impl Load {
     pub(crate) fn new(
+        group: &str,
         crowd: &Crowd,
         [real, light]: [Share; 2],
         is_faithful: bool,
@@ -55,7 +56,7 @@ impl Load {
         let all: Share = [real, light].into_iter().sum();
         let ms_per_mb = |cpu_s: f64| cpu_s * 1e9 / all.received_bytes.max(1) as f64;
         Self {
-            devices: crowd.group.clone(),
+            devices: group.to_owned(),
             cause: crowd.cause,
             at_s: crowd.back.as_secs_f64(),
             real,

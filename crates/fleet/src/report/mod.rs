@@ -4,6 +4,7 @@ mod fill;
 mod load;
 pub mod plot;
 pub mod pool;
+mod site;
 mod summary;
 mod tally;
 mod wait;
@@ -18,8 +19,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::load::{Load, Share};
 pub(crate) use self::tally::{Measure, Tally, milliseconds};
-pub use self::wait::{Crowd, Visit, Wait};
-pub use self::{fill::Fill, summary::Summary};
+pub use self::wait::{Busy, Crowd, Phases, Visit, Wait};
+pub use self::{fill::Fill, site::Site, summary::Summary};
 use crate::record::Violation;
 
 /// What a run measured, and which promises it broke. docs/internals/workloads.md explains each key.
@@ -30,6 +31,8 @@ pub struct Report {
     pub violations: Vec<Violation>,
     #[serde(default)]
     pub incomplete: Vec<String>,
+    #[serde(default)]
+    pub short_of_cores: Vec<String>,
     #[serde(flatten)]
     pub measures: Measures,
     pub settle_ms: f64,
@@ -58,6 +61,8 @@ pub struct Report {
     pub crowds: Vec<Crowd>,
     #[serde(default)]
     pub loads: Vec<Load>,
+    #[serde(default)]
+    pub sites: Vec<Site>,
     pub timeline: Vec<Second>,
     #[serde(default)]
     pub returns: Vec<Wait>,
@@ -134,6 +139,10 @@ pub struct Measures {
     pub join_ms: Distribution,
     pub widen_ms: Distribution,
     pub save_ms: Distribution,
+    #[serde(default)]
+    pub save_ms_by_state: SavesByState,
+    #[serde(default)]
+    pub backlog_ms: Distribution,
     pub content_lag_ms: Distribution,
     pub stub_lag_ms: Distribution,
     #[serde(default)]
@@ -164,6 +173,15 @@ pub struct Measures {
     pub steps: Vec<Step>,
     /// Every sample of the waits of real devices, by the key of their distribution, for pooling and plotting.
     pub samples: BTreeMap<String, Vec<f64>>,
+}
+
+/// The saves of real devices at sites or on shaped links, by what the device was doing when the write fell due.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct SavesByState {
+    /// It was in step.
+    pub in_step: Distribution,
+    /// It had come back, joined or widened, and was not yet in step.
+    pub catching_up: Distribution,
 }
 
 /// One sample of `step_ms`.
@@ -235,6 +253,9 @@ pub struct Second {
     /// The bytes that each node sent.
     #[serde(default)]
     pub node_sent_bytes: Vec<f64>,
+    /// The share of this second in which each node's disk had requests, from anybody.
+    #[serde(default)]
+    pub node_disk_busy: Vec<f64>,
     /// The share of all its machine's processors that was busy, for each node.
     #[serde(default)]
     pub node_machine_busy: Vec<f64>,
@@ -319,6 +340,9 @@ impl fmt::Display for Report {
             ("join_ms", all.join_ms),
             ("widen_ms", all.widen_ms),
             ("save_ms", all.save_ms),
+            ("  in_step", all.save_ms_by_state.in_step),
+            ("  catching_up", all.save_ms_by_state.catching_up),
+            ("backlog_ms", all.backlog_ms),
             ("submit_ms", all.submit_ms),
             ("content_lag_ms", all.content_lag_ms),
             ("stub_lag_ms", all.stub_lag_ms),
@@ -348,6 +372,7 @@ impl fmt::Display for Report {
         }
         self.crowds.iter().try_for_each(|crowd| writeln!(f, "{crowd}"))?;
         self.loads.iter().try_for_each(|load| writeln!(f, "{load}"))?;
+        self.sites.iter().try_for_each(|site| writeln!(f, "{site}"))?;
         self.refills.iter().try_for_each(|refill| writeln!(f, "{refill}"))?;
         for (name, group) in &self.by_group {
             for (is_join, verb) in [(true, "joining"), (false, "widening")] {
@@ -370,6 +395,9 @@ impl fmt::Display for Report {
                 f,
                 "INCOMPLETE: these figures are what the remaining parts saw, and the promises were not checked"
             )?;
+        }
+        for shortage in &self.short_of_cores {
+            writeln!(f, "SHORT OF CORES: these times do not count, since {shortage}")?;
         }
         for Violation { promise, evidence } in &self.violations {
             writeln!(f, "VIOLATION {promise:?}: {evidence}")?;

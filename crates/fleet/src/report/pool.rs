@@ -12,6 +12,8 @@ use super::{Distribution, Report, Traffic};
 pub struct Pooled {
     /// The seed of each run.
     pub seeds: Vec<u64>,
+    /// The seeds of those that do not count, since they were short of cores.
+    pub short_of_cores: Vec<u64>,
     /// Each kind of wait that has samples.
     #[serde(flatten)]
     pub waits: BTreeMap<String, Distribution>,
@@ -28,6 +30,15 @@ const LEAST_SAVED: f64 = 0.99;
 
 /// Fails, and says why, if a run's figures do not count.
 pub fn ensure_counts(report: &Report) -> Result<()> {
+    ensure_sound(report)?;
+    if let Some(shortage) = report.short_of_cores.first() {
+        bail!("the run was short of cores, since {shortage}, so its figures do not count");
+    }
+    Ok(())
+}
+
+/// The same, but for a shortage of cores, which is no fault of the product or the workload.
+pub fn ensure_sound(report: &Report) -> Result<()> {
     ensure!(report.incomplete.is_empty(), "the run is incomplete, so its figures do not count");
     ensure!(report.violations.is_empty(), "the run broke a promise, so its figures do not count");
     ensure!(
@@ -57,5 +68,6 @@ pub fn pool(reports: &[Report], group: Option<&str>) -> Result<Pooled> {
         }
     }
     let waits = samples.iter_mut().map(|(key, ms)| (key.clone(), Distribution::of(ms))).collect();
-    Ok(Pooled { seeds: reports.iter().map(|report| report.seed).collect(), waits, traffic, samples })
+    let short_of_cores = reports.iter().filter(|it| !it.short_of_cores.is_empty()).map(|it| it.seed).collect();
+    Ok(Pooled { seeds: reports.iter().map(|report| report.seed).collect(), short_of_cores, waits, traffic, samples })
 }

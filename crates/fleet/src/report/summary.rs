@@ -69,6 +69,16 @@ impl fmt::Display for Summary<'_> {
         for (key, waits) in [("save_ms", all.save_ms), ("content_lag_ms", all.content_lag_ms)] {
             writeln!(f, "{key}: {}", waits.brief())?;
         }
+        let by_state = all.save_ms_by_state;
+        if by_state.in_step.n + by_state.catching_up.n > 0 {
+            writeln!(
+                f,
+                "save_ms in step: {}; catching up: {}",
+                by_state.in_step.brief(),
+                by_state.catching_up.brief()
+            )?;
+        }
+        report.sites.iter().try_for_each(|site| writeln!(f, "{site}"))?;
         report.refills.iter().try_for_each(|refill| writeln!(f, "{refill}"))?;
         self.costs(f)?;
         writeln!(

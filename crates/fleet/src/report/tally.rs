@@ -5,7 +5,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::fill::widened_trees_per_s;
-use super::{Checked, Crowd, Distribution, Fill, Measures, Refill, Report, Save, Second, Stall, Step, Traffic, Wait};
+use super::{
+    Checked, Crowd, Distribution, Fill, Measures, Refill, Report, Save, SavesByState, Second, Stall, Step, Traffic,
+    Wait,
+};
 use crate::check::{Machine, Merged};
 use crate::plan::json::BLOCK_BYTES;
 use crate::plan::{DevicePlan, Plan};
@@ -20,6 +23,9 @@ pub(crate) enum Measure {
     Join,
     Widen,
     Save,
+    SaveInStep,
+    SaveCatchingUp,
+    Backlog,
     Submit,
     ContentLag,
     StubLag,
@@ -66,6 +72,7 @@ impl Tally {
             node_cores: idle.clone(),
             node_core_busy: idle.clone(),
             node_sent_bytes: idle.clone(),
+            node_disk_busy: idle.clone(),
             node_machine_busy: idle,
             ..Second::default()
         };
@@ -89,7 +96,9 @@ impl Tally {
     /// Adds a wait that began at `at`.
     pub fn sample(&mut self, device: &DevicePlan, measure: Measure, at: Time, waited: Duration) {
         let ms = milliseconds(waited);
-        self.groups[device.group].ms.entry((measure, device.light)).or_default().push(ms);
+        // The backlogs of real and light devices make one distribution.
+        let is_apart = device.light && measure != Measure::Backlog;
+        self.groups[device.group].ms.entry((measure, is_apart)).or_default().push(ms);
         let second = self.second(at);
         let worst = match measure {
             Measure::Step if device.light => &mut second.worst_light_step_ms,
@@ -159,6 +168,7 @@ impl Tally {
                 Worker::CoreThread(node) => &mut second.node_core_busy[node],
                 Worker::Sending(node) => &mut second.node_sent_bytes[node],
                 Worker::Runner => &mut second.runner_cores,
+                Worker::Disk(node) => &mut second.node_disk_busy[node],
             } += busy_s * overlap / (during.end - during.start).as_secs_f64();
         }
     }
@@ -253,6 +263,8 @@ impl Tally {
             crowds: self.crowds,
             loads: Vec::new(),
             incomplete: Vec::new(),
+            short_of_cores: Vec::new(),
+            sites: Vec::new(),
             timeline: self.timeline,
             returns: self.returns,
             widenings: self.widenings,
@@ -287,6 +299,11 @@ impl Samples {
             join_ms: sum_up(Measure::Join, false, Some("join_ms")),
             widen_ms: sum_up(Measure::Widen, false, Some("widen_ms")),
             save_ms: sum_up(Measure::Save, false, None),
+            save_ms_by_state: SavesByState {
+                in_step: sum_up(Measure::SaveInStep, false, None),
+                catching_up: sum_up(Measure::SaveCatchingUp, false, None),
+            },
+            backlog_ms: sum_up(Measure::Backlog, false, Some("backlog_ms")),
             submit_ms: sum_up(Measure::Submit, false, None),
             content_lag_ms: sum_up(Measure::ContentLag, false, None),
             stub_lag_ms: sum_up(Measure::StubLag, false, None),

@@ -6,17 +6,66 @@ use serde::{Deserialize, Serialize};
 
 use super::Distribution;
 
-/// One time that the devices of an `offline` event came back.
+/// One time that the devices of an `offline` event came back, or the uplinks of a `cut_uplink` event did.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Crowd {
-    /// The group that the event names.
+    /// Their group, or their groups with commas between.
     pub devices: String,
+    /// The `[[site]]` table whose uplinks were cut.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     /// When they began to come back, in seconds since play began.
     pub at_s: f64,
     /// The times to step of those, real or light, that were not widening.
     pub step_ms: Distribution,
     /// Those of the devices that were widening at any time between leaving and being in step.
     pub widening_step_ms: Distribution,
+    /// From the first return until half of the devices of `step_ms` were in step.
+    #[serde(default)]
+    pub half_ms: f64,
+    /// The same for 90% of them.
+    #[serde(default)]
+    pub ninety_ms: f64,
+    /// The same for all of them.
+    #[serde(default)]
+    pub last_ms: f64,
+    /// What was busy in those three times.
+    #[serde(default)]
+    pub busy: Phases,
+    /// The saves that fell due in the last of those, on real devices of its spaces that were in step.
+    #[serde(default)]
+    pub bystander_save_ms: Distribution,
+    /// The content lag on the same devices, of the changes that were saved in that time.
+    #[serde(default)]
+    pub bystander_lag_ms: Distribution,
+}
+
+/// What was busy from a crowd's first return on.
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct Phases {
+    /// Until half of it was in step.
+    pub to_half: Busy,
+    /// Until 90% of it was.
+    pub to_ninety: Busy,
+    /// Until all of it was.
+    pub to_last: Busy,
+}
+
+/// The shares of some time in which things were busy. Where there are several of a kind, it is the busiest.
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct Busy {
+    /// The uplink of a crowd's site, towards it.
+    pub uplink_down: f64,
+    /// The same towards the cluster.
+    pub uplink_up: f64,
+    /// The cores that one machine gives its nodes, with those nodes' work.
+    pub node_cores: f64,
+    /// How many cores all nodes used together. This alone is no share.
+    pub node_cores_used: f64,
+    /// A node's saving thread.
+    pub saving_thread: f64,
+    /// The disk of a node, with the requests of all who use it.
+    pub disk: f64,
 }
 
 /// One return or widening of a real or a light device. All its times in milliseconds count from `at_s`.
@@ -72,7 +121,25 @@ pub struct Visit {
 impl fmt::Display for Crowd {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "crowd of {} at {:.0} s: {}", self.devices, self.at_s, self.step_ms.brief())?;
-        if self.widening_step_ms.n > 0 { write!(f, "; widening {}", self.widening_step_ms.brief()) } else { Ok(()) }
+        if self.widening_step_ms.n > 0 {
+            write!(f, "; widening {}", self.widening_step_ms.brief())?;
+        }
+        let Self { half_ms, ninety_ms, last_ms, .. } = self;
+        write!(f, "\n  half in step after {half_ms:.0} ms, 90% after {ninety_ms:.0}, all after {last_ms:.0}")?;
+        write!(f, "\n  busy until 90%: {}", self.busy.to_ninety)?;
+        write!(f, "\n  bystanders' saves: {}; lag: {}", self.bystander_save_ms.brief(), self.bystander_lag_ms.brief())
+    }
+}
+
+impl fmt::Display for Busy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let shares = [self.uplink_down, self.uplink_up, self.node_cores, self.saving_thread, self.disk];
+        let [down, up, cores, saving, disk] = shares.map(|share| 100.0 * share);
+        if down + up > 0.0 {
+            write!(f, "uplink {down:.0}% down and {up:.0}% up, ")?;
+        }
+        write!(f, "nodes' cores {cores:.0}% ({:.1} cores)", self.node_cores_used)?;
+        write!(f, ", a saving thread {saving:.0}%, a disk {disk:.0}%")
     }
 }
 

@@ -1,6 +1,6 @@
 //! A light device's connections. As on a real device there is one to each node, which its spaces and its writes share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -15,6 +15,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use super::cord::Cord;
+use super::gauge::Gauge;
 use crate::plan::workload::MAX_DEVICE_SPACES;
 use crate::play::downloads::request_of;
 
@@ -40,10 +41,13 @@ pub enum Interest {
     Stream,
     /// The verdicts on offers in this space.
     Verdicts(SpaceId),
+    /// The same, and the node's requests for large payloads.
+    Uploads(SpaceId),
 }
 
 pub struct Connections {
     client: Client,
+    gauge: Arc<Mutex<Gauge>>,
     open: Mutex<BTreeMap<NodeIndex, Weak<Connection>>>,
 }
 
@@ -62,6 +66,8 @@ struct Shared {
     last_user: u64,
     /// The subscriptions that a `Beats` is for.
     beating: BTreeSet<Channel>,
+    /// The users that have sent the marks which are not yet echoed.
+    markers: VecDeque<u64>,
 }
 
 struct User {
@@ -84,8 +90,13 @@ pub struct Handle {
 pub struct Closed;
 
 impl Connections {
-    pub fn new(client: Client) -> Self {
-        Self { client, open: Mutex::default() }
+    pub fn new(client: Client, gauge: Gauge) -> Self {
+        Self { client, gauge: Arc::new(Mutex::new(gauge)), open: Mutex::default() }
+    }
+
+    /// What the device knows of its link.
+    pub fn gauge(&self) -> MutexGuard<'_, Gauge> {
+        lock(&self.gauge)
     }
 
     pub fn map(&self) -> ClusterMap {
@@ -97,7 +108,7 @@ impl Connections {
         let mut open = lock(&self.open);
         let connection = match open.get(&node).and_then(Weak::upgrade).filter(|connection| connection.is_usable()) {
             Some(connection) => connection,
-            None => Arc::new(Connection::dial(self.client.clone(), self.client.map().node(node)?)),
+            None => Arc::new(Connection::dial(self.client.clone(), self.client.map().node(node)?, self.gauge.clone())),
         };
         open.insert(node, Arc::downgrade(&connection));
         let (sender, inbox) = mpsc::unbounded_channel();
@@ -114,14 +125,25 @@ impl Connections {
 }
 
 impl Connection {
-    fn dial(mut client: Client, node: &NodeInfo) -> Self {
+    fn dial(mut client: Client, node: &NodeInfo, gauge: Arc<Mutex<Gauge>>) -> Self {
         let cord = Cord::default();
         client.dialer = cord.dialer(client.dialer);
         let session = client.session(node);
-        let shared =
-            Shared { session, is_closed: false, users: BTreeMap::new(), last_user: 0, beating: BTreeSet::new() };
+        let shared = Shared {
+            session,
+            is_closed: false,
+            users: BTreeMap::new(),
+            last_user: 0,
+            beating: BTreeSet::new(),
+            markers: VecDeque::new(),
+        };
         let shared = Arc::new(Mutex::new(shared));
-        Self { reader: tokio::spawn(read(shared.clone())).abort_handle(), shared, dialled: Instant::now(), _cord: cord }
+        Self {
+            reader: tokio::spawn(read(shared.clone(), gauge)).abort_handle(),
+            shared,
+            dialled: Instant::now(),
+            _cord: cord,
+        }
     }
 
     fn is_usable(&self) -> bool {
@@ -142,9 +164,15 @@ pub fn is_recent(at: Instant) -> bool {
 }
 
 /// Hands out what the node sends, until the connection is lost.
-async fn read(shared: Arc<Mutex<Shared>>) {
+async fn read(shared: Arc<Mutex<Shared>>, gauge: Arc<Mutex<Gauge>>) {
+    let dialled = Instant::now();
     // Hearing is safe to cancel, so each poll begins anew, and the lock is free in between.
     while let Ok(heard) = poll_fn(|context| pin!(lock(&shared).session.hear()).poll(context)).await {
+        match &heard {
+            None => lock(&gauge).note_dial(dialled.elapsed()),
+            Some(ToDevice::Sounding(_)) => lock(&gauge).note_sounding(),
+            Some(_) => lock(&gauge).note_arrival(),
+        }
         lock(&shared).hand_out(heard);
     }
     let mut shared = lock(&shared);
@@ -164,8 +192,16 @@ impl Shared {
                 }
             }
             None | Some(ToDevice::Echo { .. }) => {
-                for user in self.users.values() {
-                    let _ = user.inbox.send(None);
+                let marker = heard.as_ref().and_then(|_| self.markers.pop_front());
+                for (number, user) in &self.users {
+                    let paces_uploads = Some(*number) == marker && matches!(user.interest, Interest::Uploads(_));
+                    let _ = user.inbox.send(heard.clone().filter(|_| paces_uploads));
+                }
+            }
+            Some(ToDevice::Verdicts { space, .. }) => {
+                let interests = [Interest::Verdicts(space), Interest::Uploads(space)];
+                for user in self.users.values().filter(|user| interests.contains(&user.interest)) {
+                    let _ = user.inbox.send(heard.clone());
                 }
             }
             Some(message) => {
@@ -181,7 +217,7 @@ impl User {
     /// Whether a message is for this user. An answer ends its request.
     fn claims(&mut self, message: &ToDevice) -> bool {
         match (message, request_of(message)) {
-            (ToDevice::Verdicts { space, .. }, _) => self.interest == Interest::Verdicts(*space),
+            (ToDevice::Payload(PayloadMessage::Want { key, .. }), _) => self.interest == Interest::Uploads(key.space),
             (ToDevice::Sounding(_), _) => std::mem::take(&mut self.awaits_sounding),
             (_, Some(request)) => self.requests.remove(&request),
             _ => self.channel.is_some() && self.channel == message.channel(),
@@ -195,6 +231,7 @@ impl Handle {
         let Some(user) = shared.users.get_mut(&self.user) else { return };
         match message {
             ToNode::Subscribe { channel, .. } => user.channel = Some(*channel),
+            ToNode::Mark => shared.markers.push_back(self.user),
             ToNode::Sound { .. } => user.awaits_sounding = true,
             ToNode::Fetch { request, .. } | ToNode::Payload(PayloadMessage::Want { request, .. }) => {
                 user.requests.insert(*request);

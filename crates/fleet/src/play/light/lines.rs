@@ -10,7 +10,6 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::connections::{Closed, Connections, Handle, Interest, is_recent};
 use super::route::Route;
-use crate::link::Link;
 
 /// A dial is raced by one to the next node once it has taken this long, and three round trips.
 const SLOW_DIAL: Duration = Duration::from_millis(300);
@@ -24,8 +23,6 @@ const PROVEN_AFTER: Duration = Duration::from_secs(2);
 const UNUSED: Duration = Duration::from_secs(30);
 /// How long it stays with an owner that is not its first choice.
 const VISIT_S: std::ops::Range<f64> = 30.0..120.0;
-/// Stalls are not raced on a link that is slower than this, or has a longer round trip.
-const THIN: (f64, Duration) = (250e3, Duration::from_millis(400));
 
 /// What the device has to act on.
 #[allow(clippy::large_enum_variant, reason = "nearly all news is a message")]
@@ -55,9 +52,6 @@ struct Line {
 pub struct Lines {
     connections: Arc<Connections>,
     space: SpaceId,
-    link: Arc<Link>,
-    round_trip: Duration,
-    is_thin: bool,
     route: Route,
     serving: Option<Line>,
     /// Whether the device has been told to subscribe on `serving`.
@@ -84,16 +78,12 @@ pub struct Lines {
 }
 
 impl Lines {
-    pub fn new(connections: Arc<Connections>, space: SpaceId, link: Arc<Link>) -> Self {
-        let (shape, map) = (link.shape(), connections.map());
-        let round_trip = 2 * shape.one_way;
+    pub fn new(connections: Arc<Connections>, space: SpaceId) -> Self {
+        let map = connections.map();
         Self {
             route: Route::new(map.owners(&space), map.home(&space).is_some()),
             connections,
             space,
-            link,
-            round_trip,
-            is_thin: shape.bytes_per_s.is_some_and(|rate| rate < THIN.0) || round_trip > THIN.1,
             serving: None,
             is_told: false,
             start_by: None,
@@ -108,6 +98,15 @@ impl Lines {
             sounded_at: Duration::ZERO,
             timer: Box::pin(sleep(Duration::ZERO)),
         }
+    }
+
+    fn round_trip(&self) -> Duration {
+        self.connections.gauge().round_trip()
+    }
+
+    /// Stalls are not raced on a thin link.
+    fn is_thin(&self) -> bool {
+        self.connections.gauge().is_thin()
     }
 
     /// The node on which the device has subscribed.
@@ -149,7 +148,7 @@ impl Lines {
         self.route.served_by(node);
         let is_owner = self.route.is_owner(node);
         self.home_at = (is_owner && node != self.route.home()).then(end_of_visit);
-        if is_catching_up && is_owner && !self.is_thin && self.spare.is_none() {
+        if is_catching_up && is_owner && !self.is_thin() && self.spare.is_none() {
             self.spare = self.dial_alternative(0);
         }
     }
@@ -168,7 +167,7 @@ impl Lines {
     /// Forgets past failures if the stream that ends now has lasted.
     fn judge_stream(&mut self) {
         let has_lasted =
-            self.serving.as_ref().is_some_and(|line| line.since.elapsed() > PROVEN_AFTER + self.round_trip);
+            self.serving.as_ref().is_some_and(|line| line.since.elapsed() > PROVEN_AFTER + self.round_trip());
         if has_lasted && self.is_told && self.start_by.is_none() {
             self.route.worked();
         }
@@ -212,7 +211,7 @@ impl Lines {
             if let Some(line) = self.serving.as_mut().filter(|line| !self.is_told && is_up(line)) {
                 line.since = Instant::now();
                 self.is_told = true;
-                self.start_by = Some(line.since + START_PATIENCE + 2 * self.round_trip);
+                self.start_by = Some(line.since + START_PATIENCE + 2 * self.connections.gauge().round_trip());
                 return News::Connected;
             }
             if let Some(due) = due.filter(|due| *due < self.timer.deadline() || self.timer.is_elapsed()) {
@@ -260,8 +259,8 @@ impl Lines {
 
     fn tend_dial(&mut self, now: Instant) -> Option<Instant> {
         let since = self.serving.as_ref()?.since;
-        let slow_at = since + SLOW_DIAL.max(3 * self.round_trip);
-        let overdue_at = since + DIAL_PATIENCE.max(4 * self.round_trip);
+        let slow_at = since + SLOW_DIAL.max(3 * self.round_trip());
+        let overdue_at = since + DIAL_PATIENCE.max(4 * self.round_trip());
         if now < slow_at {
             return Some(slow_at);
         } else if now >= overdue_at {
@@ -285,17 +284,19 @@ impl Lines {
             Owed::Round if !self.has_had_beat => Debt::Round,
             Owed::Round | Owed::Answers => Debt::Answers,
         };
+        let received_bytes = self.connections.gauge().received_bytes();
+        let peak_bytes_per_s = self.connections.gauge().peak_bytes_per_s();
         let signs = Signs {
             queue: Duration::ZERO,
             heard_at: line.connection.heard_at()? - epoch,
             other_heard_at: self.spare.as_ref().and_then(|line| line.connection.heard_at()).map(|at| at - epoch),
-            round_trip: self.round_trip,
-            received_bytes: self.link.received_bytes(),
+            round_trip: self.round_trip(),
+            received_bytes,
             debt: Some(debt),
-            peak_bytes_per_s: self.link.shape().bytes_per_s.filter(|_| !self.is_thin),
+            peak_bytes_per_s,
             is_rival_up: self.spare.as_ref().is_some_and(|line| is_up(line) && Some(line.node) == self.rival()),
             sounded_at: self.sounded_at,
-            is_thin: self.is_thin,
+            is_thin: self.is_thin(),
         };
         match self.stall.remedy(signs, now - epoch) {
             Remedy::Wait(until) => return until.map(|at| epoch + at),

@@ -5,15 +5,17 @@
 
 mod connections;
 mod cord;
+mod gauge;
 mod holdings;
 mod lines;
 mod outbox;
 mod pending;
 mod route;
+mod uploads;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -25,10 +27,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
 use self::connections::{Connections, next_channel, request_base};
+use self::gauge::Gauge;
 use self::holdings::{Frame, Holdings};
 use self::lines::{Lines, News, Owed};
-use self::outbox::Outbox;
-use super::Stage;
+use self::outbox::{Outbox, Queue};
 use super::downloads::until;
 use super::station::{Cue, Duties, Station};
 use super::writes::Job;
@@ -44,7 +46,7 @@ enum Command {
 pub struct Light {
     pub index: usize,
     pub in_step: watch::Receiver<bool>,
-    stage: Arc<Stage>,
+    undecided: Arc<AtomicU64>,
     commands: mpsc::UnboundedSender<Command>,
 }
 
@@ -54,13 +56,16 @@ impl Light {
         let stage = stations[0].stage.clone();
         let mut client = Client::new(stage.plan.device_key(stations[0].device.index), stage.cluster.map_in_force());
         client.dialer = stations[0].dialer();
-        let connections = Arc::new(Connections::new(client));
         // Its timers belong to the runtime that will run it.
         let _in_runtime = runtime.enter();
+        let gauge = Gauge::new(stations[0].link(), stage.plan.keeps_own_link(stations[0].device.index));
+        let connections = Arc::new(Connections::new(client, gauge));
         let spawn = |station: Station| {
             let (commands, inbox) = mpsc::unbounded_channel();
-            let light = Self { index: station.device.index, in_step: station.watch(), stage: stage.clone(), commands };
-            let (stage, index, actor) = (stage.clone(), light.index, Actor::new(station, &connections)?);
+            let light =
+                Self { index: station.device.index, in_step: station.watch(), undecided: Arc::default(), commands };
+            let (stage, index, actor) =
+                (stage.clone(), light.index, Actor::new(station, &connections, &light.undecided)?);
             runtime.spawn(async move {
                 if let Err(error) = actor.run(inbox).await {
                     stage.fail(format!("{} failed: {error:#}", stage.plan.device_name(index)));
@@ -81,8 +86,13 @@ impl Light {
     }
 
     pub fn write(&self, job: Job) {
-        self.stage.light_unsaved.fetch_add(1, SeqCst);
+        self.undecided.fetch_add(1, SeqCst);
         self.send(Command::Write(job));
+    }
+
+    /// The writes that it has been given, and has not seen decided.
+    pub fn unsaved(&self) -> u64 {
+        self.undecided.load(SeqCst)
     }
 }
 
@@ -102,6 +112,7 @@ struct Actor {
     lines: Lines,
     holdings: Holdings,
     outbox: Outbox,
+    backlog: Outbox,
     /// The latest, which counts for as long as `lines` has a node.
     stream: Stream,
     cursors: BTreeMap<TypeName, Cursor>,
@@ -121,14 +132,15 @@ struct Actor {
 }
 
 impl Actor {
-    fn new(station: Station, connections: &Arc<Connections>) -> Result<Self> {
+    fn new(station: Station, connections: &Arc<Connections>, undecided: &Arc<AtomicU64>) -> Result<Self> {
         let (stage, device) = (&station.stage, station.device);
         let is_joining = stage.plan.group_of(device.index).start == Start::Empty;
         let chronicle = stage.chronicle(device.space)?.clone();
         Ok(Self {
-            lines: Lines::new(connections.clone(), stage.plan.spaces[device.space].id, station.link()),
+            lines: Lines::new(connections.clone(), stage.plan.spaces[device.space].id),
             holdings: Holdings::new(&stage.plan, chronicle, &device, is_joining, request_base(device.slot)),
-            outbox: Outbox::new(stage, device, connections.clone()),
+            outbox: Outbox::new(Queue::Writes, &station, connections.clone(), undecided.clone()),
+            backlog: Outbox::new(Queue::Backlog, &station, connections.clone(), undecided.clone()),
             stream: Stream { channel: device.slot as Channel, ..Stream::default() },
             cursors: BTreeMap::new(),
             goal: None,
@@ -159,9 +171,11 @@ impl Actor {
                         let duties = self.station.take(cue);
                         self.perform(duties);
                     }
+                    Some(Command::Write(job)) if job.is_backlog() => self.backlog.write(job)?,
                     Some(Command::Write(job)) => self.outbox.write(job)?,
                 },
                 () = self.outbox.tend() => {}
+                () = self.backlog.tend() => {}
                 news = self.lines.news(owed) => match news {
                     News::Connected => self.subscribe(),
                     News::Message(message) => self.receive(message)?,
@@ -178,6 +192,7 @@ impl Actor {
         }
         if duties.die || duties.wake {
             self.outbox.reset();
+            self.backlog.reset();
         }
         self.tell_selection();
         self.forgetful |= duties.forget;
@@ -229,7 +244,8 @@ impl Actor {
     /// When the node sent what arrives now.
     fn sent_at(&self) -> Time {
         let stage = &self.station.stage;
-        stage.recorder.now().saturating_sub(stage.plan.shape_of(self.station.device.index).one_way)
+        let shape = stage.plan.whole_shape(self.station.device.index, self.station.condition.place);
+        stage.recorder.now().saturating_sub(shape.one_way)
     }
 
     fn subscribe(&mut self) {
@@ -316,6 +332,7 @@ impl Actor {
     fn advance(&mut self) -> Result<()> {
         if self.station.condition.is_alive() {
             self.outbox.offer(self.lines.node());
+            self.backlog.offer(self.lines.node());
         }
         if !self.is_started() {
             return Ok(());

@@ -2,29 +2,36 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use instep_model::limits::PARENTS;
 use instep_model::{Change, ChangeId, Heads, NodeIndex, OWNERS, Payload, Root, SecretKey, SpaceId};
-use instep_wire::{Record, ToDevice, ToNode, Verdict};
-use rand::Rng as _;
+use instep_wire::{PayloadMessage, Record, ToDevice, ToNode, Verdict};
+use rand::{Rng as _, SeedableRng};
 use tokio::time::Instant;
 
 use super::connections::{Closed, Connections, Handle, Interest};
+use super::uploads::Uploads;
+use crate::plan::objects::payload_of;
 use crate::plan::{DevicePlan, Rng};
 use crate::play::Stage;
 use crate::play::downloads::until;
+use crate::play::station::Station;
 use crate::play::writes::Job;
 use crate::record::{Broken, Entry, Time};
 
 /// The most changes that await their verdicts.
 const WINDOW: usize = 256;
+/// The same in a backlog that may have large payloads.
+const PAYLOADS_WINDOW: usize = 64;
 /// An offer ends at the first chance after this size.
 const OFFER_BYTES: usize = 64 << 10;
 /// An owner that gives no verdict for this long, and four round trips, is left. That doubles with each owner in a row.
 const PATIENCE: Duration = Duration::from_millis(400);
+/// The same for a backlog, which stays with its owner for as long as that asks for payloads or confirms them.
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(15);
 const MOST_DOUBLINGS: u32 = 4;
 /// The pause once each owner has failed, which doubles likewise.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -37,7 +44,18 @@ struct Unsaved {
     record: Record,
 }
 
+/// Which of a device's changes an outbox has. A real device keeps its backlog out of the way of the others too.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Queue {
+    Writes,
+    Backlog,
+}
+
 pub struct Outbox {
+    queue: Queue,
+    /// The writes that the device has been given, and has not seen decided.
+    undecided: Arc<AtomicU64>,
+    uploads: Uploads,
     stage: Arc<Stage>,
     device: DevicePlan,
     space: SpaceId,
@@ -58,13 +76,21 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(stage: &Arc<Stage>, device: DevicePlan, connections: Arc<Connections>) -> Self {
+    pub fn new(queue: Queue, station: &Station, connections: Arc<Connections>, undecided: Arc<AtomicU64>) -> Self {
+        let (stage, device) = (&station.stage, station.device);
+        let mut rng = stage.payload_rng(device.index);
+        if queue == Queue::Backlog {
+            rng = Rng::from_rng(&mut rng);
+        }
         Self {
+            queue,
+            undecided,
+            uploads: Uploads::new(),
             stage: stage.clone(),
             device,
             space: stage.plan.spaces[device.space].id,
             key: stage.plan.device_key(device.index),
-            rng: stage.payload_rng(device.index),
+            rng,
             connections,
             unsaved: VecDeque::new(),
             offered: 0,
@@ -99,9 +125,14 @@ impl Outbox {
                 (root.id(), Heads::one(root.id().as_change()), Some(root.nonce))
             }
         };
+        let seed = self.rng.clone();
         let (kind, bytes) = plan.payload(job.kind, &mut self.rng);
+        let payload = payload_of(&bytes);
+        if let Payload::Large { hash, .. } = payload {
+            self.uploads.keep(hash, job.kind, seed);
+        }
         let time_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-        let change = Change::sign(&self.key, tree, parents, time_ms, kind, Payload::Inline(bytes.clone()));
+        let change = Change::sign(&self.key, tree, parents, time_ms, kind, payload);
         let change = change.context("cannot sign a change")?;
         self.stage.wrote(&job, tree, change.id(), &change.parents, &bytes);
         recorder.note(&Entry::Durable { change: change.id().into() });
@@ -120,6 +151,7 @@ impl Outbox {
         self.owner = None;
         self.offered = 0;
         self.due = None;
+        self.uploads.leave_owner();
     }
 
     fn fail(&mut self) {
@@ -136,12 +168,18 @@ impl Outbox {
     }
 
     fn patience(&self) -> Duration {
-        self.backed_off(PATIENCE + 8 * self.stage.plan.shape_of(self.device.index).one_way)
+        let least = if self.queue == Queue::Backlog { BACKLOG_PATIENCE } else { PATIENCE };
+        self.backed_off(least + 4 * self.connections.gauge().round_trip())
+    }
+
+    fn window(&self) -> usize {
+        let has_payloads = self.unsaved.front().is_some_and(|first| self.stage.plan.may_be_large(first.job.kind));
+        if has_payloads { PAYLOADS_WINDOW } else { WINDOW }
     }
 
     /// Offers what the window has room for, to the node that `serves` the device if that is an owner.
     pub fn offer(&mut self, serves: Option<NodeIndex>) {
-        let end = self.unsaved.len().min(WINDOW);
+        let end = self.unsaved.len().min(self.window());
         if self.offered >= end || (self.owner.is_none() && self.due.is_some()) {
             return;
         }
@@ -149,7 +187,11 @@ impl Outbox {
             let owners = self.connections.map().owners(&self.space);
             let serving = owners.iter().position(|owner| Some(*owner) == serves && self.failures == 0);
             self.turn = serving.unwrap_or(self.turn);
-            self.owner = self.connections.to(owners[self.turn % OWNERS], Interest::Verdicts(self.space));
+            let interest = match self.queue {
+                Queue::Writes => Interest::Verdicts(self.space),
+                Queue::Backlog => Interest::Uploads(self.space),
+            };
+            self.owner = self.connections.to(owners[self.turn % OWNERS], interest);
         }
         if self.offered == 0 {
             self.due = Some(Instant::now() + self.patience());
@@ -165,7 +207,7 @@ impl Outbox {
         }
     }
 
-    /// Waits for verdicts or a time-out, and takes those in. It is safe to cancel.
+    /// Waits for word from the owner or a time-out, and takes those in. It is safe to cancel.
     pub async fn tend(&mut self) {
         let heard = async {
             match &mut self.owner {
@@ -180,14 +222,38 @@ impl Outbox {
         };
         match heard {
             Ok(Some(ToDevice::Verdicts { verdicts, .. })) => self.decide(&verdicts),
+            Ok(Some(ToDevice::Payload(PayloadMessage::Want { request, key, part }))) => {
+                self.uploads.note_wanted(&self.stage.plan, request, &key, part);
+                self.upload();
+            }
+            Ok(Some(ToDevice::Echo { .. })) => {
+                self.uploads.note_echo(self.connections.gauge().round_trip());
+                self.upload();
+            }
             Ok(_) => {}
             Err(Closed) if self.offered == 0 => self.leave_owner(),
             Err(Closed) => self.fail(),
         }
     }
 
+    /// Sends what the window has room for. The owner has just shown that it is at work.
+    fn upload(&mut self) {
+        while let Some(owner) = &mut self.owner
+            && let Some(piece) = self.uploads.next_piece()
+        {
+            owner.send(&piece);
+            owner.send(&ToNode::Mark);
+        }
+        self.wait_anew();
+    }
+
+    fn wait_anew(&mut self) {
+        self.due = Some(Instant::now() + if self.offered == 0 { UNUSED } else { self.patience() });
+    }
+
+    /// Takes in verdicts, which may all be for the device's other outbox.
     fn decide(&mut self, verdicts: &[(ChangeId, Verdict)]) {
-        let mut is_put_off = false;
+        let (mut is_put_off, offered_before) = (false, self.offered);
         for (id, verdict) in verdicts {
             let Some(at) = self.unsaved.iter().take(self.offered).position(|it| it.record.change.id() == *id) else {
                 continue;
@@ -210,15 +276,18 @@ impl Outbox {
                     continue;
                 }
             }
+            if let Payload::Large { hash, .. } = change.payload {
+                self.uploads.forget(hash);
+            }
             self.unsaved.remove(at);
             self.offered -= 1;
             self.failures = 0;
-            self.stage.light_unsaved.fetch_sub(1, SeqCst);
+            self.undecided.fetch_sub(1, SeqCst);
         }
         if is_put_off {
             self.fail();
-        } else {
-            self.due = Some(Instant::now() + if self.offered == 0 { UNUSED } else { self.patience() });
+        } else if self.offered < offered_before {
+            self.wait_anew();
         }
     }
 }

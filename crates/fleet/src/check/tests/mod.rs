@@ -1,5 +1,7 @@
 //! The checker against a small record: it passes as written, and each way of spoiling it is caught.
 
+mod sites;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -83,6 +85,7 @@ impl Story {
                     planned,
                     made,
                     online: true,
+                    is_backlog: false,
                 }),
                 Entry::Durable { change: change.into() },
                 Entry::Saved { change: change.into(), at: at(ms + 20) },

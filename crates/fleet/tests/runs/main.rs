@@ -3,6 +3,10 @@
 //! ```text
 //! cargo build && cargo test -p instep-fleet --test runs -- --ignored --test-threads=1
 //! ```
+//!
+//! Those in `sites` need root too, and the programs `ip` and `nft`.
+
+mod sites;
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -39,10 +43,14 @@ fn report_of(command: &mut Command, folder: &TempDir) -> Report {
 fn assert_nothing_is_left(folder: &TempDir) {
     let scratch = folder.path().join("scratch");
     assert_eq!(std::fs::read_dir(&scratch).map_or(0, Iterator::count), 0);
-    for process in std::fs::read_dir("/proc").unwrap().flatten() {
-        let arguments = std::fs::read_to_string(process.path().join("cmdline")).unwrap_or_default();
-        assert!(!arguments.contains(scratch.to_str().unwrap()), "{arguments:?} is still running");
-    }
+    let running = processes_with(scratch.to_str().unwrap());
+    assert!(running.is_empty(), "{running:?} are still running");
+}
+
+/// The processes that have `text` among their arguments.
+fn processes_with(text: &str) -> Vec<PathBuf> {
+    let has_it = |process: &PathBuf| std::fs::read_to_string(process.join("cmdline")).is_ok_and(|it| it.contains(text));
+    std::fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path()).filter(has_it).collect()
 }
 
 /// Starts `command`, and returns once it is playing.
@@ -98,7 +106,7 @@ fn every_event_works_beside_the_others() {
 fn light_devices_take_what_real_ones_do_past_the_history() {
     let folder = tempdir().unwrap();
     let report = report_of(&mut fleet("run", "tests/workloads/past-the-history.toml", &folder), &folder);
-    pool::ensure_counts(&report).unwrap();
+    pool::ensure_sound(&report).unwrap();
     assert_eq!(report.loads.len(), 5);
     assert!(report.loads.iter().all(|load| load.real.n > 0 && load.light.n > 0 && load.node_cpu_ms_per_mb > 0.0));
     // A comparison, or the pulls after it, would send ten times as much.
@@ -154,7 +162,7 @@ fn widenings_outlast_damaged_caches_a_dead_node_and_a_restart_of_all_nodes() {
 fn devices_in_several_spaces_and_light_writers_outlast_the_loss_of_a_zone() {
     let folder = tempdir().unwrap();
     let report = report_of(&mut fleet("run", "tests/workloads/zones.toml", &folder), &folder);
-    pool::ensure_counts(&report).unwrap();
+    pool::ensure_sound(&report).unwrap();
     assert_eq!((report.devices, report.light_devices, report.crowds[0].step_ms.n), (4, 20, 15 * 3));
     assert!(report.measures.light_save_ms.n > 1_000);
     let faults: Vec<_> = report.timeline.iter().flat_map(|second| &second.faults).map(String::as_str).collect();
@@ -171,6 +179,22 @@ fn a_cluster_that_agrees_on_having_lost_saved_changes_fails() {
     let found = |promise| report.violations.iter().any(|violation| violation.promise == promise);
     assert!(found(Broken::LostChange) && found(Broken::MissingTree) && found(Broken::MovedBackwards));
     assert!(!found(Broken::DigestsDiffer));
+}
+
+#[test]
+#[ignore = "needs the instep program, and two cores"]
+fn nodes_and_the_runner_can_have_separate_cores() {
+    let (folder, all) = (tempdir().unwrap(), rustix::thread::sched_getaffinity(None).unwrap());
+    let core = (0..).find(|&core| all.is_set(core)).unwrap();
+    let mut child = playing(fleet("run", "tests/workloads/short.toml", &folder).arg(format!("--node-cores={core}")));
+    let cores_of = |process: &Path| {
+        let pid = Pid::from_raw(process.file_name()?.to_str()?.parse().ok()?);
+        rustix::thread::sched_getaffinity(pid).ok().map(|cores| (cores.is_set(core), cores.count()))
+    };
+    let nodes = processes_with(&format!("--data={}", folder.path().display()));
+    assert_eq!(Vec::from_iter(nodes.iter().filter_map(|node| cores_of(node))), [(true, 1); 3]);
+    assert_eq!(cores_of(Path::new(&child.id().to_string())), Some((false, all.count() - 1)));
+    assert!(child.wait().unwrap().success());
 }
 
 #[test]
