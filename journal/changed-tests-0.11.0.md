@@ -22,3 +22,6 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `rights::a_restore_has_a_signoff_that_a_folder_had_only_logged…` | It was expected to fail. It now checks that a plain restore names the put, and that the operator's flag brings it back | |
 | `timelines::opening_deletes_no_restored_space…`, and its case in `rescued_spaces` | The restore now makes a journal of the sources' copies, so they remove that before they put the real one back | |
 | two whole runs in the runner's `runs` | They call `ensure_sound`, which is what `ensure_counts` was. That now also fails on a busy machine, which a test must not | |
+| `names::promises::importers_that_keep_pace_or_catch_up_make_no_conflict` | An offline importer that stops a step short of another is now a side whatever the clocks say, since it looks just like one whose clock is behind. Three tests replace it: importers that end at the same row, that sync between steps, and that stop short. The random histories allow that side too, and now check each put's whole row | |
+| `names::promises::a_row_that_is_put_again_after_an_unseen_put…` | It counts five changes and not six, since one empty put replaces two twins. The value and the sides are as before | |
+| `checks/record/samples` | Recorded again with the same seeds and parts. The records of 0.10.0 lack conflicts that the rule now asks for | |

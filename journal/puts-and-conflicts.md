@@ -47,6 +47,41 @@ The second try is not: a conflict would end although nobody had written its fiel
 All hold the row *Monday*. The office puts *Tuesday*. An offline laptop then puts *Monday*, alone or beside a change of another field. Its state and call are those of any repeated import, or of two devices which change one field each.
 We first took that for a proof that nothing can be done. A model that reviewed it showed that this is the same choice as above, so it [shows a conflict now](bugs/changed-back-field-loses-unseen.md), and the value is as before.
 
+## Readers compare whole rows
+
+Up to 0.10.0 only the writer showed what a put had left unwritten, and only if it came back. But a put's whole row follows from its ancestors and its patch.
+So since 0.11.0 a reader compares the row of each put in a fork with what all puts come to. The row is a side wherever a put has won the field, and no write of that field follows the row's put.
+The reader carries the row from one waist to the next. It replays a put's own ancestry only if that put has missed a write which nothing has repeated since, and no later put continues it.
+
+On three recorded loads of 0.10.0, the new rule lists every side of the 1,215 conflicts that had been shown. It finds more in 119 of 5,110 reads.
+
+| choice | why |
+|---|---|
+| No clock decides for a put that has written | An importer that put a step early and went offline, and one that put it late with a slow clock, leave the same changes. One of them has to be wrong, and a false conflict can be seen. So the second property now holds only for importers that end at the same row, or sync between their steps |
+| A tolerance for clocks, not built | It would show the conflict for puts that are close in time, which is just where redundant importers race, and still hide it for a clock that is far off |
+| Correcting a put's time by the nodes' clocks, not built | It needs a stored offset, and misses a clock that is reset offline and every writer of 0.10.0 |
+| A later put that has seen both sides settles nothing unless it writes the field | 0.10.0 keeps such a conflict open, and none of those may be hidden |
+| First puts are still merged | The first version compared them too. But two sources that start one object with different columns were in conflict on all of those, which a test forbids |
+| Rows go by the put's own order of replay | In the whole history a twin can wait for an original that its device had not seen |
+
+The first version also missed a field that one row lacked, once an edit had merged something into the object above it. The random histories found that with wrong clocks.
+
+### A put that writes nothing
+
+It leaves nothing to read. Take two histories: in one a device repeats its row after an offline laptop has changed it, and in the other it does not repeat it. Unless the repeat writes something, all other replicas have the same changes in both.
+So either each repeat writes, or its device has to act later. And a put that follows the repeated row is the same change whether it was made before or after the repeat, so only clocks can tell.
+
+| option | why not |
+|---|---|
+| An empty put for each repeat | An hourly import of 50,000 unchanged rows would send every device 1.2 million changes a day, and each put reads its object's history |
+| The same, only offline | An import that is repeated offline would fill the outbox, and hold objects of a dropped type. It would miss an older put that arrives after a repeat in step, which 0.10.0 shows |
+| One empty put for the first repeat only | A later repeat is unprotected against a put that has seen the first |
+
+So such a put keeps its note. Once an older put arrives, the device writes one *empty put* on the note's heads, and readers do the rest. It uses the range of operation ids that late sides had, so stored ones are read by the same rule.
+Working out the lost values, the second twin, and the job that staged its payload are gone.
+
+A review at a beat could take an old beat for current, just after a reconnection, and write an empty put although a newer row was saved. While a `sync` waits, only a beat after its barrier counts now.
+
 ## One key, two objects under retention
 
 An object's id has its period, so a restored folder's offline repeat in another period has other ids. [The nodes now refuse it](bugs/one-key-makes-two-objects.md). None of these was built:

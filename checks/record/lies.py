@@ -188,6 +188,15 @@ def conflict_of_a_first_put_is_hidden(facts: Facts) -> None:
     _middle(it["r"] for it in _reads(facts) if it["r"]["type"] == "cust" and has_one(it["r"]))["conflicts"] = []
 
 
+@breaks("D15")
+def conflict_of_a_field_that_a_put_left_unwritten_is_hidden(facts: Facts) -> None:
+    def has_one(item: Json) -> bool:
+        sides = [(it["path"][1:], side["change"]) for it in item["conflicts"] for side in it["values"]]
+        return any(field not in facts.changes.payload.get(side, {}) for field, side in sides)
+
+    _middle(it["r"] for it in _reads(facts) if it["r"]["type"] == "cust" and has_one(it["r"]))["conflicts"] = []
+
+
 @breaks("D9", "D10 after sync a")
 def heads_go_back(facts: Facts) -> None:
     _rewind(facts, "get")

@@ -35,3 +35,5 @@ A side was also turned down like an app's write, if the type had been dropped an
 An unchanged row writes about 100 bytes on the device, which stay for each object, so it can fail on a full disk. Each put that arrives costs a look-up. Only upgraded devices write or show such sides, and a clock that is behind by more than the time between the two puts hides them. One that is ahead by so much causes one for a row that it has put unchanged.
 
 **Tests.** `an_offline_put_of_a_field_that_has_changed_back…`, `a_row_that_is_put_again_after_an_unseen_put…` and the two after it in `names::promises`, whose random histories check late sides too; `dialling_puts/a_put_of_a_pending_order_is_lost_unseen_while_its_first_dial_hangs`.
+
+**Later.** [Since 0.11.0 readers work this out, and only a put that writes nothing leaves a note](put-loses-a-field-once-its-importer-has-ended.md).

@@ -11,3 +11,5 @@
 **Cost.** An importer that is offline and behind its source shows a conflict too, until it takes the next step offline or somebody writes that field. [Nothing tells the two apart](../puts-and-conflicts.md). A clock that is behind by more than the time between the two puts still hides the conflict.
 
 **Tests.** `names::promises` in `crates/sim`, whose random histories now check this; `writes/saved_put_of_a_device_in_step_loses_unseen_to_older_puts`.
+
+**Later.** [Since 0.11.0 no clock decides this](put-loses-a-field-once-its-importer-has-ended.md).

@@ -1,6 +1,7 @@
-"""An offline laptop puts a row whose field has changed back, and stops holding the job before it has caught up."""
+"""A device puts a row whose field has changed back, and is not there to see that an older put has changed it."""
 
 from collections.abc import Callable
+from pathlib import Path
 
 from catalogue import Seen, case
 from processes import Device
@@ -52,3 +53,52 @@ def a_put_loses_a_field_unseen_if_its_type_is_dropped_although_its_job_is_pinned
         laptop.select(["note"])
 
     return _is_lost(rig, False, pin_and_drop)
+
+
+@case(5)
+def a_put_loses_a_field_unseen_once_its_importer_has_ended(rig: Rig) -> Seen:
+    """The newest row is saved before an older offline one arrives. In the control its importer goes on."""
+    rig.start()
+    office, laptop, crew = rig.device("office"), rig.device("laptop"), rig.device("crew")
+    path = f"{office.base}/named/job/A-17"
+    job = office.ok("PUT", f"{path}?wait=saved", {"due": "Monday", "state": "open"})["id"]
+    laptop.sync()
+    laptop.ok("PUT", "/v1/pace", {"pace": "paused"})
+    laptop.ok("PUT", path, {"due": "Tuesday", "state": "open"})
+    office.sync()
+    office.ok("PUT", f"{path}?wait=saved", ROW)
+    office.sync()
+    if not rig.is_control:
+        office.stop()
+    laptop.ok("PUT", "/v1/pace", {"pace": "live"})
+    laptop.sync()
+    if rig.is_control:
+        office.sync()
+    crew.sync()
+    found = crew.get(job)
+    sides = [side["value"] for it in found["conflicts"] if it["path"] == "/due" for side in it["values"]]
+    return "Monday" not in sides, f"the value is {found['value']}; the sides of its day: {sides}"
+
+
+@case(5)
+def a_clock_that_is_behind_hides_the_conflict_of_a_put(rig: Rig) -> Seen:
+    """An offline laptop closes a job and opens it again. Then the office closes it. In the control the clocks agree."""
+    rig.start()
+    laptop, office = rig.device("laptop"), rig.enrol("office")
+    library = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    behind = "+0" if rig.is_control else "-600"
+    office.environment = {"LD_PRELOAD": str(library), "FAKETIME": behind, "DONT_FAKE_MONOTONIC": "1"}
+    office.start()
+    office.select("all")
+    path = f"{laptop.base}/named/job/A-17"
+    job = laptop.ok("PUT", f"{path}?wait=saved", {"state": "open"})["id"]
+    office.sync()
+    laptop.ok("PUT", "/v1/pace", {"pace": "paused"})
+    for device, state in [(laptop, "closed"), (laptop, "open"), (office, "closed")]:
+        device.ok("PUT", path, {"state": state})
+    office.sync()
+    laptop.ok("PUT", "/v1/pace", {"pace": "live"})
+    laptop.sync()
+    found = laptop.get(job)
+    is_lost = found["value"]["state"] != "closed" and not found["conflicts"]
+    return is_lost, f"the value is {found['value']}, with {len(found['conflicts'])} conflicts"

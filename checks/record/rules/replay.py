@@ -31,8 +31,14 @@ def merge(value: Any, patch: Any) -> Any:
     return value
 
 
+def _is_of_empty_put(operation: str | None) -> bool:
+    return operation is not None and int(operation, 16).bit_length() == 62
+
+
 class _History:
-    def __init__(self, changes: Changes, object_id: str, ids: list[str], is_named: bool) -> None:
+    def __init__(self, changes: Changes, object_id: str, ids: list[str], rows: dict[str, Json], is_named: bool) -> None:
+        """`rows` remembers the row of each put."""
+        self._rows = rows
         self._changes, self._root, self._ids, self._is_named = changes, object_id, ids, is_named
         self._first_puts = {it for it in ids if is_named and changes.all[it].parents == (object_id,)}
         # For each twin that is a repeat, its original.
@@ -57,10 +63,22 @@ class _History:
                 if not waits[later]:
                     heapq.heappush(ready, (later not in self._originals and later not in self._first_puts, later))
 
+    def _is_put(self, change: str) -> bool:
+        facts = self._changes.all[change]
+        has_row = facts.kind == "patch" and facts.size and "w" not in self._changes.payload[change]
+        return self._is_named and bool(has_row or _is_of_empty_put(facts.operation))
+
+    def row(self) -> Json:
+        """What the puts alone give."""
+        row: Json = {}
+        for change in self._in_order():
+            if self._changes.all[change].size and self._is_put(change) and change not in self._originals:
+                row = merge(row, self._changes.payload[change])
+        return row
+
     def state(self) -> State:
         changes, payload, bit = self._changes, self._changes.payload, self._changes.bit
         value = None
-        row: Json = {}
         seen: dict[str, int] = {}
         sides: dict[str, list[str]] = defaultdict(list)
         puts_of: dict[tuple[str, str], int] = defaultdict(int)
@@ -79,39 +97,45 @@ class _History:
                 continue
             patch = payload[change]
             value = merge(value, patch)
-            if is_put := self._is_named and "w" not in patch:
-                row = merge(row, patch)
             for field in patch:
                 sides[field] = [*(side for side in sides[field] if not is_seen(side, field, change)), change]
-                if is_put:
+                if self._is_put(change):
                     puts_of[field, repr(patch[field])] |= bit[change]
         clashing = [it for it in sides if it != "n" and len({repr(payload[side][it]) for side in sides[it]}) > 1]
         conflicts = {f"/{field}": sides[field] for field in clashing}
+        puts = [it for it in order if self._is_put(it)]
         for field, (*_, winner) in sides.items():
             listed = conflicts.get(f"/{field}", [winner])
-            late: list[str] = []
-            for put in self._late_puts(field, winner, order):
-                if all(payload[put][field] != payload[side][field] for side in late + listed):
-                    late.append(put)
-                    conflicts[f"/{field}"] = late + listed
-        return State(value, False, conflicts, row)
+            shown = [payload[side][field] for side in listed]
+            for put in reversed(self._rivals(field, winner, puts)):
+                if (part := self._row_at(put).get(field)) not in shown:
+                    shown.append(part)
+                    listed = conflicts[f"/{field}"] = [put, *listed]
+        return State(value, False, conflicts, self.row())
 
-    def _late_puts(self, field: str, winner: str, order: list[str]) -> list[str]:
-        """First puts and repeats that were made after the put that has won, and that no write of the field follows."""
-        changes, payload = self._changes, self._changes.payload
-        if not self._is_named or "w" in payload[winner] or winner in self._first_puts:
+    def _rivals(self, field: str, winner: str, puts: list[str]) -> list[str]:
+        """If a put has won the field, the puts that no write of it follows. First puts are no rivals of each other."""
+        if winner not in puts:
             return []
-        writes = [it for it in order if isinstance(payload.get(it), dict) and field in payload[it]]
+        changes = self._changes
+        has_patch = (it for it in self._ids if changes.all[it].kind == "patch" and changes.all[it].size)
+        writes = [it for it in has_patch if field in changes.payload[it]]
         followed = changes.mask(parent for write in writes for parent in changes.all[write].parents) or 0
-        puts = [it for it in writes if it in self._first_puts or (it in self._originals and "w" not in payload[it])]
-        later = [it for it in puts if changes.all[it].time_ms > changes.all[winner].time_ms]
-        return [it for it in later if not changes.bit[it] & followed]
+        return [it for it in puts if not changes.bit[it] & followed and not {it, winner} <= self._first_puts]
+
+    def _row_at(self, put: str) -> Json:
+        """The whole row that a put was given."""
+        if put not in self._rows:
+            ids = self._changes.ids(self._root, self._changes.mask([put]) or 0)
+            self._rows[put] = _History(self._changes, self._root, ids, self._rows, self._is_named).row()
+        return self._rows[put]
 
 
 class Replay:
     def __init__(self, changes: Changes, types: dict[str, str]) -> None:
         self._changes, self._types = changes, types
         self._states: dict[tuple[str, int], State | None] = {}
+        self._rows: dict[str, Json] = {}
 
     def __call__(self, object_id: str, heads: Sequence[str]) -> State | None:
         """None if the record lacks a fact."""
@@ -127,4 +151,4 @@ class Replay:
             return State(None, True, {}, {})
         if any(changes.all[it].kind == "patch" and changes.all[it].size and it not in changes.payload for it in ids):
             return None
-        return _History(changes, object_id, ids, self._types.get(object_id) in ("cust", "sign")).state()
+        return _History(changes, object_id, ids, self._rows, self._types.get(object_id) in ("cust", "sign")).state()

@@ -19,12 +19,12 @@ use crate::{
 pub struct OperationId(pub NonZeroU64);
 
 impl OperationId {
-    /// The ids of late sides have this bit as their highest.
-    const OF_A_LATE_SIDE: NonZeroU64 = NonZeroU64::new(1 << 61).unwrap();
+    /// The ids of empty puts have this bit as their highest.
+    const OF_AN_EMPTY_PUT: NonZeroU64 = NonZeroU64::new(1 << 61).unwrap();
 
-    /// The id of a [late side](Mark::is_of_late_side) with this hash.
-    pub fn of_late_side(hash: u64) -> Self {
-        Self(Self::OF_A_LATE_SIDE | hash >> 3)
+    /// The id of an [empty put](Mark::is_of_empty_put) with this hash.
+    pub fn of_empty_put(hash: u64) -> Self {
+        Self(Self::OF_AN_EMPTY_PUT | hash >> 3)
     }
 }
 
@@ -65,9 +65,11 @@ impl Mark {
     const NAME: u8 = 2;
     const PUT: u8 = 3;
 
-    /// Whether it is that of a repeat which only shows what a put has left unwritten, or of its empty original.
-    pub fn is_of_late_side(&self) -> bool {
-        matches!(self, Self::Operation(id) if id.0.ilog2() == OperationId::OF_A_LATE_SIDE.ilog2())
+    /// Whether it is that of an *empty put*, which changes nothing and says that the row of its parents has been put again.
+    ///
+    /// Release 0.10.0 follows each with a twin that has some values of that row. As a repeat, that changes nothing either.
+    pub fn is_of_empty_put(&self) -> bool {
+        matches!(self, Self::Operation(id) if id.0.ilog2() == OperationId::OF_AN_EMPTY_PUT.ilog2())
     }
 
     /// Which kind of mark it is, from 1 to 63.

@@ -66,9 +66,9 @@ pub enum Event {
         /// The objects. One may be named twice.
         objects: Vec<TreeId>,
     },
-    /// The device has written a change by itself, to show as a conflict what one of its puts has lost to an older put.
+    /// The device has written a change by itself, to show what a row that it had put unchanged has lost to an older put.
     /// It can be read at once, so it is told ahead of all other output.
-    LateSide {
+    EmptyPut {
         /// Its space.
         space: SpaceId,
         /// Its commit.

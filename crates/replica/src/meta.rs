@@ -87,7 +87,7 @@ pub(crate) enum Table {
     BackedUp = b'K',
     /// A big-endian number; a saved write to an on-demand type that no backup is known to have.
     Backstop = b'~',
-    /// A named object; the heads and the time of this device's last put of it, unless that was its first.
+    /// A named object; the heads and the time of this device's last put of it, if that has written nothing.
     LastPuts = b'T',
     /// Such an object, and no value. It has got an older put since, which has yet to be reviewed.
     UncheckedPuts = b'U',

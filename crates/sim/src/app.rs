@@ -242,7 +242,8 @@ impl World {
         self.note_write(tablet, &ty, result)
     }
 
-    pub(crate) fn time_ms(&self, host: impl Into<Host>) -> u64 {
+    /// What the wall clock of a machine says.
+    pub fn time_ms(&self, host: impl Into<Host>) -> u64 {
         self.machines[host.into().0].wall_clock_ms + self.now.as_millis() as u64
     }
 
@@ -429,8 +430,8 @@ impl World {
             Event::SyncStuck { space, object, .. } => {
                 self.apps.entry(Tablet { host, space }).and_modify(|app| app.stuck_on = Some(object));
             }
-            Event::LateSide { space, commit, object, change, parents } => {
-                self.note_late_side(Tablet { host, space }, commit, Written { object, change, parents });
+            Event::EmptyPut { space, commit, object, change, parents } => {
+                self.note_empty_put(Tablet { host, space }, commit, Written { object, change, parents });
             }
             Event::Barrier { space } => self.check_fetches(Tablet { host, space }),
             Event::Refused { space, change, .. } => {

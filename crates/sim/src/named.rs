@@ -45,7 +45,7 @@ impl World {
     }
 
     /// Records a change that a device has written by itself.
-    pub(crate) fn note_late_side(&mut self, tablet: Tablet, commit: Commit, written: Written) {
+    pub(crate) fn note_empty_put(&mut self, tablet: Tablet, commit: Commit, written: Written) {
         let ty = self.record.trees[&written.object].ty.clone();
         let made = with_payload(self.replica(tablet), tablet, commit, written);
         self.note_write(tablet, &ty, made).expect("a change that has just been written can be read");

@@ -10,8 +10,8 @@ use crate::{
 
 /// The most indexes of a table, and the most fields of an index or a search.
 const MOST: usize = 16;
-/// It changes with these statements, so that the tables of another release are made afresh.
-pub(crate) const VERSION: u32 = 6;
+/// It changes with these statements, and with what counts as a conflict, so that the tables of another release are made afresh.
+pub(crate) const VERSION: u32 = 7;
 
 pub(crate) fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))

@@ -142,7 +142,7 @@ impl Waiters {
                 self.end(Topic::Saved(change), || Err(instep_replica::Error::Erased(object).into()));
             }
             // `Changed` and `Saved` follow, as for any write.
-            Told::LateSide { .. } => {}
+            Told::EmptyPut { .. } => {}
             Told::Erasure { space } => self.signal.derivations.note_erasure(space),
             Told::Progress { space } => {
                 if let Ok(status) = replica.status(space, now) {

@@ -1,8 +1,8 @@
-//! The time of the device's last put of each named object, so that an older put which arrives later cannot beat it unseen.
+//! The device's last put of each named object, if that has written nothing.
 //!
-//! A put writes only what differs from the puts that are held. If another device has changed a field meanwhile, and the
-//! row has its old value, that part of the row is not written. So each later put leaves a note, even if it has written nothing.
-//! An object that then gets an older put is *unchecked*, until a review has looked at what that has changed.
+//! Readers work out the conflicts of a put from its change, and such a put has none. Writing one for each row of each repeated
+//! import would fill every replica. So it leaves a note here instead. An object that then gets an older put is *unchecked*,
+//! until a review has looked at it, and has perhaps written the note down as an [empty put](crate::Stager::empty_put).
 
 use std::{collections::BTreeSet, ops::Bound};
 
@@ -26,7 +26,7 @@ pub(crate) struct PutNote {
 
 impl PutNote {
     /// Says whether the object is unchecked, since its `held` heads have moved on while the put was prepared.
-    pub(super) fn store(&self, store: &mut Store, space: SpaceId, object: TreeId, held: &Heads) -> Result<bool> {
+    fn store(&self, store: &mut Store, space: SpaceId, object: TreeId, held: &Heads) -> Result<bool> {
         Table::LastPuts.put(store, space, &object.0, self)?;
         let is_unchecked = *held != self.heads;
         if is_unchecked {
@@ -110,11 +110,22 @@ impl Local {
         Ok(())
     }
 
-    /// Writes a [late side](crate::Stager::late_side).
-    pub fn write_late_side(&mut self, core: &mut Core, side: [Edit; 2], time_ms: u64) -> Result<()> {
-        let (commit, written) = self.write(core, side.into(), time_ms)?;
-        for Written { object, change, parents } in written.into_iter().rev() {
-            core.outputs.push_front(Output::Event(Event::LateSide { space: self.id, commit, object, change, parents }));
+    /// Removes an object's note in the open commit, which has a newer put.
+    pub(super) fn forget_last_put(&self, core: &mut Core, object: TreeId) -> Result<()> {
+        if self.last_put(core, object)?.is_some() {
+            Table::LastPuts.remove(&mut core.store, self.id, &object.0)?;
+        }
+        Ok(())
+    }
+
+    /// Replaces an object's `note` by an empty put.
+    pub fn write_empty_put(&mut self, core: &mut Core, object: TreeId, note: PutNote) -> Result<()> {
+        let space = self.id;
+        let edit = core.stager.empty_put(object, note.heads, note.time_ms);
+        let forget_note = |store: &mut Store| Table::LastPuts.remove(store, space, &object.0);
+        let (commit, written) = self.write_with(core, vec![edit], note.time_ms, Binder::default(), forget_note)?;
+        for Written { object, change, parents } in written {
+            core.outputs.push_front(Output::Event(Event::EmptyPut { space, commit, object, change, parents }));
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use instep_payload::Lease;
 use instep_store::device::Store;
 use instep_wire::Record;
 
-use super::{Lane, Overlay, PutNote, Queued, Seq, Unconfirmed, batches::Binder, encode_record, put_record};
+use super::{Lane, Overlay, Queued, Seq, Unconfirmed, batches::Binder, encode_record, put_record};
 use crate::{
     Commit, Content, Edit, Error, Event, Result, Target, Written, core::Core, meta::undamaged, outbox::Local,
     stage::Signed, view::is_erased,
@@ -25,8 +25,6 @@ struct Batch {
     trees: BTreeMap<TreeId, (TypeName, Overlay)>,
     /// The tree of each change so far.
     ids: foldhash::HashMap<ChangeId, TreeId>,
-    /// The objects whose puts do not follow all that is held.
-    unchecked_puts: Vec<TreeId>,
     leases: Vec<Lease>,
     binder: Binder,
 }
@@ -65,7 +63,6 @@ impl Local {
             Ok(())
         })?;
         core.expect_writes();
-        self.unchecked_puts.extend(batch.unchecked_puts);
         self.forget_confirmed(core);
         self.unconfirmed.push(Unconfirmed::new(commit, first..self.outbox.next_seq(Lane::Local), batch.leases));
         self.outbox.batches.bind(&batch.binder);
@@ -145,8 +142,8 @@ impl Local {
             (None, Target::Append { object, parents }) => {
                 let are_chosen = parents.is_some();
                 let likely = content.guess.as_ref().and_then(|guess| guess.ty.as_ref());
-                let is_late_side = content.derived.as_ref().is_some_and(|derived| derived.mark.is_of_late_side());
-                let parents = self.parents_for(core, batch, (object, likely), parents, is_late_side)?;
+                let is_empty_put = content.derived.as_ref().is_some_and(|derived| derived.mark.is_of_empty_put());
+                let parents = self.parents_for(core, batch, (object, likely), parents, is_empty_put)?;
                 let parents = self.join(core, batch, object, parents, time_ms)?;
                 let tree = (&batch.trees[&object].0, object);
                 let signed = self.sign_on(core, tree, parents, &mut content, time_ms)?;
@@ -224,8 +221,7 @@ impl Local {
         let queued = Queued::written(self.id, record, encoded.len());
         overlay.add(&queued);
         if matches!(record.change.mark, Some(Mark::Put(_))) {
-            let note = PutNote { heads: Heads::one(id), time_ms: record.change.time_ms };
-            batch.unchecked_puts.extend(note.store(&mut core.store, self.id, tree, &overlay.held)?.then_some(tree));
+            self.forget_last_put(core, tree)?;
         }
         batch.binder.add(seq, &queued);
         batch.queued.push((seq, queued));
@@ -263,7 +259,7 @@ impl Local {
         batch: &mut Batch,
         (tree, likely): (TreeId, Option<&TypeName>),
         chosen: Option<Heads>,
-        is_late_side: bool,
+        is_empty_put: bool,
     ) -> Result<Heads> {
         let (ty, overlay) = match batch.trees.entry(tree) {
             btree_map::Entry::Occupied(entry) => entry.into_mut(),
@@ -274,8 +270,8 @@ impl Local {
                     None => self.locate(core, tree)?,
                 };
                 match self.check_writable(core, &ty) {
-                    // It is the rest of a put that was made before the type was dropped, and a pin has kept the object.
-                    Err(Error::TypeNotSelected(_)) if is_late_side => {}
+                    // It stands for a put that was made before the type was dropped, and a pin has kept the object.
+                    Err(Error::TypeNotSelected(_)) if is_empty_put => {}
                     checked => checked?,
                 }
                 self.check_right(core, &ty, Right::Write)?;

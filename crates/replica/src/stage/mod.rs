@@ -1,7 +1,6 @@
 //! Payloads on their way in and out. All of this blocks on the disk, and none of it needs the replica.
 
 mod edit;
-mod late_side;
 mod named;
 mod origin;
 mod periods;
@@ -25,7 +24,6 @@ use instep_payload::{Draft, Files, Lease, Reader};
 use rand::rngs::StdRng;
 
 pub use self::edit::{Edit, Target, Written};
-pub(crate) use self::late_side::Missed;
 pub use self::named::{Put, Puts};
 pub use self::row_text::row_of_first_put;
 pub(crate) use self::sign::Signed;
@@ -49,8 +47,6 @@ pub struct Content {
     pub(crate) value_hash: Option<PayloadHash>,
     /// What [`Stager::key_writes`] has given it.
     pub(crate) derived: Option<Derived>,
-    /// Its change's time, if not that of the write.
-    pub(crate) time_ms: Option<u64>,
 }
 
 impl Content {
@@ -79,7 +75,6 @@ impl Content {
             guess: None,
             value_hash: None,
             derived: None,
-            time_ms: None,
         }
     }
 }

@@ -15,19 +15,19 @@ use super::{
     row_text::patch_of_row,
     write_key::{Derived, OF_AN_EDIT, Staged},
 };
-use crate::{ChangeInfo, Error, Result, Stager, Target, Written};
+use crate::{ChangeInfo, Content, Edit, Error, Result, Stager, Target, Written};
 
 /// What the held puts of a named object have come to.
 #[derive(Debug, Default)]
 pub struct Puts {
-    pub(super) row: Json,
+    row: Json,
     /// Of those that are not first changes.
     operations: HashSet<OperationId>,
     /// The put to wait for: of those that have an effect, the last that is unsaved, or else the last.
     last: Option<Written>,
     /// Who has made the puts that give `row`: the first puts, or else the last later one and its twins.
     authors: HashSet<DeviceId>,
-    pub(super) is_deleted: bool,
+    is_deleted: bool,
     heads: Heads,
 }
 
@@ -135,5 +135,20 @@ impl Stager {
         let mut content = self.patch(patch)?;
         content.derived = Some(Derived { mark, nonce: root.nonce, time_ms: None });
         Ok(Put::Write(Staged { target, contents: vec![content] }))
+    }
+
+    /// Prepares the [empty put](Mark::is_of_empty_put) of the row of these `heads`. Write it with the time of that put.
+    ///
+    /// It does not count among the object's puts, so importers go on making twins whether or not they have seen it.
+    pub(crate) fn empty_put(&self, object: TreeId, heads: Heads, time_ms: u64) -> Edit {
+        let mut hasher = blake3::Hasher::new_derive_key("instep: the operation of an empty put");
+        let mut bytes = [0; 8];
+        hasher.update(&self.key.id().0).update(&time_ms.to_le_bytes()).finalize_xof().fill(&mut bytes);
+        let mark = Mark::Operation(OperationId::of_empty_put(u64::from_le_bytes(bytes)));
+        let derived = Some(Derived { mark, nonce: Default::default(), time_ms: None });
+        Edit {
+            target: Target::Append { object, parents: Some(heads) },
+            content: Content { derived, ..Content::join() },
+        }
     }
 }

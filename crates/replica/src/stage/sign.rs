@@ -181,14 +181,7 @@ impl Stager {
 impl Content {
     fn to_change(&self, tree: TreeId, parents: Heads, time_ms: u64) -> Unsigned {
         let mark = self.derived.as_ref().map(|derived| derived.mark.clone());
-        Unsigned {
-            tree,
-            parents,
-            time_ms: self.time_ms.unwrap_or(time_ms),
-            kind: self.kind,
-            mark,
-            payload: self.payload.clone(),
-        }
+        Unsigned { tree, parents, time_ms, kind: self.kind, mark, payload: self.payload.clone() }
     }
 
     /// Files the large payload, if it is still a draft.

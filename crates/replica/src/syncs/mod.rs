@@ -191,6 +191,11 @@ impl Syncs {
         !self.waiters.is_empty()
     }
 
+    /// The token of the barrier that the longest waiting sync has asked for, or else 0.
+    pub fn oldest_barrier(&self) -> u64 {
+        self.waiters.values().next().and_then(|waiter| waiter.barrier).unwrap_or(0)
+    }
+
     /// Whether the feed's pause has outlasted a short try.
     pub fn hold_the_feed(&self) -> bool {
         self.last_step.is_long()

@@ -2,8 +2,8 @@
 //!
 //! A *waist* is a change that follows all before it in replay order, and that all after it follow. Conflicts arise only in
 //! the forks between waists, and any later write of the field settles one. So all that is carried past a waist is the open
-//! conflicts, and while there are none, the patches outside forks are not read. What is open at a change depends on its id
-//! alone, so it is remembered for a few waists of a long history, and a read begins at the newest that still is one.
+//! conflicts and the row that the puts come to. While no conflict is open, the edits outside forks are not read. Both depend
+//! on a change's id alone, so they are remembered for a few waists of a long history, and a read begins at the newest that still is one.
 
 use std::{
     collections::BTreeMap,
@@ -12,11 +12,11 @@ use std::{
 };
 
 use foldhash::{HashMap, HashSet};
-use instep_model::{ChangeId, Heads, Operations, TreeId, parse_patch, replay_order};
+use instep_model::{ChangeId, Heads, Json, Operations, TreeId, merge_patch, parse_patch, replay_order};
 
 use super::{
     STAGE_CHANGES,
-    fields::{Fork, Open, Origin, Patch},
+    fields::{Call, Fork, Open, Origin, Patch, json_bytes},
     history::{AT_HAND_BYTES, History, Item, Step},
 };
 use crate::{Conflict, Error, Result};
@@ -33,6 +33,9 @@ struct Waist {
     depth: u64,
     /// Of those changes.
     operations: Operations,
+    /// What their puts come to, and its size.
+    row: Arc<Json>,
+    row_bytes: usize,
     open: Vec<Arc<Open>>,
 }
 
@@ -50,7 +53,8 @@ impl Known {
     fn items(&self) -> usize {
         let sides: usize = self.open.iter().map(|open| open.sides.len()).sum();
         let operations = self.waists.last().map_or(0, |waist| waist.operations.bytes() / ITEM_BYTES);
-        1 + sides + operations + self.waists.iter().map(|waist| 1 + waist.open.len()).sum::<usize>()
+        let waists = self.waists.iter().map(|waist| 1 + waist.open.len() + waist.row_bytes / ITEM_BYTES);
+        1 + sides + operations + waists.sum::<usize>()
     }
 
     /// Keeps the newest waist, and the oldest at each power of two of the distance from `depth`.
@@ -170,44 +174,76 @@ fn find_waists(parents: &[Vec<usize>]) -> Vec<bool> {
     are_waists
 }
 
+/// The places of the waists that are worth remembering: the last, and the first at each power of two of the distance from it.
+fn waists_to_remember(order: &[&Item], are_waists: &[bool]) -> Vec<usize> {
+    let operations = order.iter().enumerate().filter_map(|(at, item)| Some((item.operation?.id, at)));
+    let last_twins = HashMap::from_iter(operations);
+    let mut places = Vec::new();
+    let mut twins_end = 0;
+    for (at, item) in order.iter().enumerate() {
+        twins_end = twins_end.max(item.operation.map_or(0, |operation| last_twins[&operation.id]));
+        // Between twins, the order so far depends on what comes later.
+        if are_waists[at] && at >= twins_end {
+            places.push(at);
+        }
+    }
+    let last = places.last().copied().unwrap_or_default();
+    places.dedup_by_key(|at| (last - *at).checked_ilog2());
+    places
+}
+
 fn replay(history: &History<'_>, known: &mut Known, base: Waist, order: &[&Item]) -> Result<Vec<Arc<Open>>> {
     let places = HashMap::from_iter(order.iter().enumerate().map(|(at, item)| (item.id, at)));
     let parents_of = |item: &&Item| Vec::from_iter(item.parents.iter().filter_map(|id| places.get(id).copied()));
     let parents = Vec::from_iter(order.iter().map(parents_of));
-    let first_puts = order.iter().take_while(|item| item.has_name).count();
-    let (mut open, mut fork, mut fork_start) = (base.open, Fork::starting_with(first_puts), 0);
-    let operation_of = |item: &Item| item.operation.map(|operation| operation.id);
-    let last_twins = HashMap::from_iter(order.iter().enumerate().filter_map(|(at, it)| Some((operation_of(it)?, at))));
-    let (mut operations, mut twins_end) = (base.operations, 0);
-    for (at, (item, is_waist)) in order.iter().zip(find_waists(&parents)).enumerate() {
+    let are_waists = find_waists(&parents);
+    let mut to_remember = waists_to_remember(order, &are_waists).into_iter().peekable();
+    let Waist { mut operations, mut row, mut open, .. } = base;
+    let mut fork = Fork::starting_with(order.iter().take_while(|item| item.has_name).count());
+    let mut fork_start = 0;
+    for (at, (item, is_waist)) in order.iter().zip(are_waists).enumerate() {
         if is_waist {
-            open.extend(mem::take(&mut fork).into_conflicts().into_iter().map(Arc::new));
+            open.extend(mem::take(&mut fork).finish(&order[fork_start..at], &mut row).into_iter().map(Arc::new));
         }
-        let operation = operation_of(item);
+        let operation = item.operation.map(|operation| operation.id);
         let is_repeat = operation.is_some_and(|id| operations.note(id));
-        twins_end = twins_end.max(operation.map_or(0, |id| last_twins[&id]));
-        let patch = if is_waist && open.is_empty() { None } else { read_patch(history, item)? };
-        if let Some(patch) = patch.as_ref().filter(|_| !is_repeat) {
+        let may_be_put = item.has_name || operation.is_some() && row.is_object();
+        let patch = if is_waist && open.is_empty() && !may_be_put { None } else { read_patch(history, item)? };
+        if let Some(patch) = patch.as_ref().filter(|patch| patch.has_effect(is_repeat)) {
             open.retain(|conflict| !patch.writes(&conflict.path));
         }
-        if is_waist {
-            fork_start = at + 1;
-            let depth = base.depth + fork_start as u64;
-            // Between twins, the order so far depends on what comes later.
-            if at >= twins_end {
-                known.waists.push(Waist { id: item.id, depth, operations: operations.clone(), open: open.clone() });
-                known.thin_out(depth);
-            }
-        } else {
+        if !is_waist {
             let parents = Vec::from_iter(parents[at].iter().filter_map(|parent| parent.checked_sub(fork_start)));
             fork.add(&parents, operation, patch, is_repeat);
+            continue;
+        }
+        if let Some(put) = patch.filter(|patch| patch.call != Call::Edit && patch.has_effect(is_repeat)) {
+            merge_patch(Arc::make_mut(&mut row), put.json);
+        }
+        fork_start = at + 1;
+        if to_remember.next_if_eq(&at).is_some() {
+            let depth = base.depth + fork_start as u64;
+            known.waists.push(Waist {
+                id: item.id,
+                depth,
+                operations: operations.clone(),
+                row: row.clone(),
+                row_bytes: json_bytes(&row),
+                open: open.clone(),
+            });
+            known.thin_out(depth);
         }
     }
-    open.extend(fork.into_conflicts().into_iter().map(Arc::new));
+    open.extend(fork.finish(&order[fork_start..], &mut row).into_iter().map(Arc::new));
     Ok(open)
 }
 
 fn read_patch(history: &History<'_>, item: &Item) -> Result<Option<Patch>> {
     let Step::Patch { bytes, author, time_ms, call } = history.step(item, false)? else { return Ok(None) };
-    Ok(parse_patch(&bytes).ok().map(|json| Patch { origin: Origin { change: item.id, author, time_ms }, call, json }))
+    let json = match parse_patch(&bytes) {
+        Ok(json) => json,
+        Err(_) if call == Call::EmptyPut => Json::Object(BTreeMap::new()),
+        Err(_) => return Ok(None),
+    };
+    Ok(Some(Patch { origin: Origin { change: item.id, author, time_ms }, call, json }))
 }

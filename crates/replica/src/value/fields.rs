@@ -3,17 +3,20 @@
 //! Each field keeps the writes that no later write of it has [seen](clock).
 
 mod clock;
-mod late_puts;
+mod rival_puts;
+mod rows;
 mod sides;
 
-use std::{collections::BTreeMap, rc::Rc};
+use std::{collections::BTreeMap, rc::Rc, sync::Arc};
 
 use instep_model::{ChangeId, DeviceId, Json, OperationId, PayloadHash};
 
+pub(super) use self::sides::json_bytes;
 use self::{
     clock::{Clock, Clocks, EqualPuts, Shared, joint_reach},
-    late_puts::PutField,
+    rival_puts::RivalPuts,
 };
+use super::history::Item;
 use crate::{Conflict, Side};
 
 /// Who made a change, and when.
@@ -35,10 +38,16 @@ pub(super) struct Patch {
 pub(super) enum Call {
     FirstPut,
     LaterPut,
+    /// It writes nothing, and says that the row of its parents has been put again.
+    EmptyPut,
     Edit,
 }
 
 impl Patch {
+    pub fn has_effect(&self, is_repeat: bool) -> bool {
+        !is_repeat && self.call != Call::EmptyPut
+    }
+
     /// Whether it writes the field at `path`, or replaces one above it.
     pub fn writes(&self, path: &[String]) -> bool {
         path.iter()
@@ -112,7 +121,7 @@ impl Field {
         match call {
             Call::FirstPut => Some(self.first_values.entry(value.value_hash()).or_default().clone()),
             Call::LaterPut if !self.first_values.is_empty() => self.first_values.get(&value.value_hash()).cloned(),
-            Call::LaterPut | Call::Edit => None,
+            Call::LaterPut | Call::EmptyPut | Call::Edit => None,
         }
     }
 
@@ -204,7 +213,7 @@ impl Open {
 pub(super) struct Fork {
     clocks: Clocks,
     value: Field,
-    puts: PutField,
+    puts: RivalPuts,
 }
 
 impl Fork {
@@ -218,12 +227,15 @@ impl Fork {
         let clock = self.clocks.add(parents, operation);
         let Some(patch) = patch else { return };
         self.puts.add(&patch, clock, is_repeat);
-        if !is_repeat {
+        if patch.has_effect(is_repeat) {
             self.value.write(patch.json, &Rc::new(patch.origin), patch.call, clock);
         }
     }
 
-    pub fn into_conflicts(self) -> Vec<Open> {
-        self.puts.add_sides_to(sides::conflicts(&self.value))
+    /// Gives its conflicts, and adds its puts to the `row` that the earlier ones come to. `changes` are all that it was given.
+    pub fn finish(self, changes: &[&Item], row: &mut Arc<Json>) -> Vec<Open> {
+        let conflicts = self.puts.add_sides_to(sides::conflicts(&self.value), changes, row);
+        self.puts.apply_to(row);
+        conflicts
     }
 }

@@ -231,7 +231,7 @@ impl<'a> History<'a> {
         let call = match &change.mark {
             Some(Mark::Name(_)) => Call::FirstPut,
             Some(Mark::Put(_)) => Call::LaterPut,
-            Some(mark) if mark.is_of_late_side() => Call::LaterPut,
+            Some(mark) if mark.is_of_empty_put() => Call::EmptyPut,
             _ => Call::Edit,
         };
         let patch = |bytes| Step::Patch { bytes, author: change.author, time_ms: change.time_ms, call };

@@ -76,6 +76,11 @@ impl Clock {
         self.others.iter().map(|(chain, place)| (*chain, *place)).chain([(self.chain, self.place)])
     }
 
+    /// [`Clock::reach`], with each chain once.
+    pub fn reach_by_chain(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.reach().filter(|(chain, place)| *chain != self.chain || *place == self.place)
+    }
+
     /// The chain and place of each change by which a write with this clock is seen.
     pub fn places(&self) -> Vec<(usize, usize)> {
         let mut places = vec![(self.chain, self.place)];

@@ -171,7 +171,7 @@ fn write_bytes(write: &Write) -> usize {
     write.value.as_deref().map_or(ITEM_BYTES, json_bytes)
 }
 
-fn json_bytes(json: &Json) -> usize {
+pub(in crate::value) fn json_bytes(json: &Json) -> usize {
     let within = match json {
         Json::Null | Json::Bool(_) => 0,
         Json::Number(number) => number.as_str().len(),

@@ -1,7 +1,10 @@
 //! Three devices put rows under the same names and edit them, and sync at random. What each reads is checked against what
 //! puts promise, which is defined here from every change's whole ancestry.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use instep_model::{ChangeId, OperationId, TreeId};
 use instep_replica::{ChangeInfo, Conflict};
@@ -79,8 +82,10 @@ struct Change {
     feed: Vec<Value>,
     /// What its author was shown.
     conflicts_before: Vec<Conflict>,
-    /// Whether its device has written it by itself. That overwrites nothing, and has to show only against older puts.
-    is_late_side: bool,
+    /// For a put, the whole row that its caller has given.
+    row: Value,
+    /// Whether its device has written it by itself, for a row that it had put unchanged. That overwrites nothing.
+    is_empty_put: bool,
 }
 
 impl Change {
@@ -96,11 +101,19 @@ impl Change {
         others.iter().any(|other| self.past.contains(&other.id))
     }
 
+    /// Whether its author was shown this `part` in a conflict, and has written the field of that.
+    fn settles(&self, path: &[String], part: &Value) -> bool {
+        showing(&self.conflicts_before, path, part).iter().any(|above| self.writes(above))
+    }
+
+    fn is_first_put(&self) -> bool {
+        self.past.is_empty()
+    }
+
     /// Whether it writes that field, or replaces one above it.
     fn writes(&self, path: &[String]) -> bool {
-        path.iter()
-            .try_fold(&self.patch, |part, name| if part.is_object() { part.get(name) } else { Some(part) })
-            .is_some()
+        let part = path.iter().try_fold(&self.patch, |it, name| if it.is_object() { it.get(name) } else { Some(it) });
+        part.is_some() && !self.is_empty_put
     }
 }
 
@@ -122,38 +135,60 @@ impl View<'_> {
 
     /// A write is in the value or in a conflict, or was overwritten or settled by one who had seen it or an equal write.
     fn is_lost(&self, change: &Change, path: &[String], part: &Value) -> bool {
-        if change.is_late_side || at(&self.value, path) == part || !showing(&self.conflicts, path, part).is_empty() {
+        if at(&self.value, path) == part || !showing(&self.conflicts, path, part).is_empty() {
             return false;
         }
-        let writers = || self.held.iter().copied().filter(|it| !it.is_late_side && it.writes(path));
+        let writers = || self.held.iter().copied().filter(|it| it.writes(path));
         let is_equal = |it: &Change| at(&it.patch, path) == part && !change.past.contains(&it.id);
         let is_repeat = |it: &Change| it.is_twin_of(change) || (is_equal(it) && it.is_put() && change.is_put());
         let repeats = Vec::from_iter(writers().filter(|it| is_repeat(it)));
         let equals = Vec::from_iter(writers().filter(|it| is_repeat(it) || is_equal(it)));
-        let settles = |it: &Change| showing(&it.conflicts_before, path, part).iter().any(|above| it.writes(above));
         !writers().any(|it| it.follows_any(&repeats))
-            && !self.held.iter().any(|it| it.follows_any(&equals) && settles(it))
+            && !self.held.iter().any(|it| it.follows_any(&equals) && it.settles(path, part))
     }
 
     /// Whether a put's value is neither there nor in a conflict, although only older puts have written that field.
     fn has_lost_to_older_puts(&self, put: &Change, path: &[String], part: &Value) -> bool {
-        let mut rivals = self
-            .held
-            .iter()
-            .filter(|it| it.id != put.id && it.writes(&path[..1]) && (put.is_late_side || !it.is_late_side));
+        let mut rivals = self.held.iter().filter(|it| it.id != put.id && it.writes(&path[..1]));
         put.is_put()
-            && rivals.all(|it| it.is_put() && it.time_ms < put.time_ms)
+            && rivals.all(|it| it.is_put() && it.time_ms < put.time_ms && !it.follows_any(&[put]))
             && at(&self.value, path) != part
             && showing(&self.conflicts, path, part).is_empty()
     }
 
-    /// Whether a side is of an importer that has put a row after another had gone past that, and has not come as far since.
+    /// The fields of a put's whole row that other puts have decided differently, with no conflict, although no write of them
+    /// follows it. Clocks play no part. First puts are merged with each other.
+    fn lost_of_row(&self, put: &Change) -> Vec<Path> {
+        let is_lost = |path: &Path| {
+            let part = at(&put.row, path);
+            let writers = Vec::from_iter(self.held.iter().filter(|it| it.writes(path)));
+            !part.is_object()
+                && at(&self.value, path) != part
+                && writers.iter().all(|it| it.is_put() && !it.follows_any(&[put]))
+                && !(put.is_first_put() && writers.iter().any(|it| it.is_first_put() && it.id != put.id))
+                && showing(&self.conflicts, path, part).is_empty()
+                && !self.held.iter().any(|it| it.follows_any(&[put]) && it.settles(path, part))
+        };
+        let paths = [&put.row, &self.value].into_iter().flat_map(|it| leaves(it, Path::new())).map(|(path, _)| path);
+        paths.filter(is_lost).collect()
+    }
+
+    /// Whether a side has a value that its change has neither written nor had in its row.
+    fn has_invented_side(&self, conflict: &Conflict) -> bool {
+        let path = Vec::from_iter(conflict.path.split('/').skip(1).map(str::to_owned));
+        conflict.values.iter().any(|side| {
+            let change = self.held.iter().find(|it| it.id == side.change).unwrap();
+            !change.writes(&path) && (!change.is_put() || side.value != *at(&change.row, &path))
+        })
+    }
+
+    /// Whether a side is of an importer that has stopped at a row which another has gone past.
     fn has_lagging_side(&self, conflict: &Conflict) -> bool {
         let catches_up = |late: &Change, ahead: &Change| {
-            self.held.iter().any(|it| it.past.contains(&late.id) && it.feed == ahead.feed)
+            self.held.iter().any(|it| it.past.contains(&late.id) && it.feed == ahead.feed && !it.is_empty_put)
         };
         self.held.iter().filter(|it| conflict.values.iter().any(|side| side.change == it.id)).any(|late| {
-            let is_ahead = |it: &&&Change| it.feed.len() > late.feed.len() && it.time_ms < late.time_ms;
+            let is_ahead = |it: &&&Change| it.feed.len() > late.feed.len() && !it.follows_any(&[late]);
             self.held.iter().filter(is_ahead).any(|ahead| !catches_up(late, ahead))
         })
     }
@@ -185,6 +220,11 @@ impl View<'_> {
                 );
             }
         }
+        for put in self.held.iter().filter(|it| it.is_put()) {
+            let lost = self.lost_of_row(put);
+            assert!(lost.is_empty(), "{lost:?} of the row of {:?} is lost unseen in {}", put.id, self.story());
+        }
+        assert!(!self.conflicts.iter().any(|it| self.has_invented_side(it)), "a side is false in {}", self.story());
         assert!(!self.has_undone_an_edit(), "a repeated step has undone an edit in {}", self.story());
         let do_importers_agree = self.held.iter().all(|it| it.is_put()) && self.one_feed().is_some();
         assert!(
@@ -196,11 +236,17 @@ impl View<'_> {
     }
 
     fn story(&self) -> String {
-        let line = |it: &&Change| {
-            format!("\n{:?} {} put: {} {:?} after {:?}", it.id, it.patch, it.is_put(), it.operation, it.past)
-        };
+        let line =
+            |it: &&Change| format!("\n{:?} {} row: {} {:?} after {:?}", it.id, it.patch, it.row, it.operation, it.past);
         format!("{} with {:?}:{}", self.value, self.conflicts, String::from_iter(self.held.iter().map(line)))
     }
+}
+
+/// A put that has written nothing.
+struct Repeat {
+    row: Value,
+    past: BTreeSet<ChangeId>,
+    time_ms: u64,
 }
 
 /// Devices that are offline but for their syncs.
@@ -208,13 +254,15 @@ struct Yard {
     world: World,
     tablets: [Tablet; 3],
     changes: BTreeMap<ChangeId, Change>,
+    /// Each device's last put of each name, if that was a repeat. The devices go by their places in `tablets`.
+    repeats: BTreeMap<(usize, String), Repeat>,
 }
 
 impl Yard {
     fn new(seed: u64) -> Self {
         let (mut world, space, _) = cluster(Options { check_each_step: false, ..Options::small(seed) });
         let tablets = [(); 3].map(|()| world.join(space, &["order"]));
-        let mut yard = Self { world, tablets, changes: BTreeMap::new() };
+        let mut yard = Self { world, tablets, changes: BTreeMap::new(), repeats: BTreeMap::new() };
         yard.sync(&tablets);
         yard
     }
@@ -225,32 +273,54 @@ impl Yard {
             self.world.sync(tablet);
             self.world.isolate(tablet);
             for name in names() {
-                self.note_late_sides(tablet, &name);
+                self.note_empty_puts(tablet, &name);
             }
         }
     }
 
     /// Takes in the changes that a device has written by itself.
-    fn note_late_sides(&mut self, tablet: Tablet, name: &str) {
+    fn note_empty_puts(&mut self, tablet: Tablet, name: &str) {
         let object = self.object(name);
         let history = self.world.replica(tablet).history(tablet.space, object, Some(object.as_change()), usize::MAX);
         for change in history.map(|page| page.items).unwrap_or_default() {
             if !self.changes.contains_key(&change.id) {
-                self.note_late_side(change);
+                let row = self.repeats[&self.place_of(tablet, name)].row.clone();
+                self.note_empty_put(change, row);
             }
         }
     }
 
     /// It stands for the row of its parents.
-    fn note_late_side(&mut self, side: ChangeInfo) {
-        let past = side.parents.iter().flat_map(|id| self.changes[id].past.iter().chain([id]));
+    fn note_empty_put(&mut self, put: ChangeInfo, row: Value) {
+        let past = put.parents.iter().flat_map(|id| self.changes[id].past.iter().chain([id]));
         let past = BTreeSet::from_iter(past.copied());
         let seen = View { held: past.iter().map(|id| &self.changes[id]).collect(), ..View::default() };
         let feed = seen.one_feed().unwrap_or_else(|| vec![json!(self.changes.len())]);
-        let (id, patch) = (side.id, serde_json::from_slice(&side.inline.unwrap()).unwrap_or(json!({})));
-        let (operation, time_ms, conflicts_before) = (side.operation, side.time_ms, Vec::new());
-        self.changes
-            .insert(id, Change { id, past, patch, operation, time_ms, feed, conflicts_before, is_late_side: true });
+        let change = Change {
+            id: put.id,
+            past,
+            patch: json!({}),
+            operation: put.operation,
+            time_ms: put.time_ms,
+            feed,
+            conflicts_before: Vec::new(),
+            row,
+            is_empty_put: true,
+        };
+        self.changes.insert(put.id, change);
+    }
+
+    fn place_of(&self, tablet: Tablet, name: &str) -> (usize, String) {
+        (self.tablets.iter().position(|it| *it == tablet).unwrap(), name.to_owned())
+    }
+
+    /// A row that was put again has an empty put if it has missed puts, and only older ones.
+    fn check_repeat(&self, view: &View, repeat: &Repeat) {
+        let is_missed = |it: &&&Change| it.is_put() && !it.is_first_put() && !repeat.past.contains(&it.id);
+        let missed = view.held.iter().filter(is_missed).filter(|it| !it.is_empty_put);
+        let is_overtaken = missed.map(|it| it.time_ms).max().is_some_and(|newest| newest < repeat.time_ms);
+        let is_written = view.held.iter().any(|it| it.is_empty_put && it.past == repeat.past);
+        assert!(is_written || !is_overtaken, "the repeat of {} has no empty put in {}", repeat.row, view.story());
     }
 
     fn object(&self, name: &str) -> TreeId {
@@ -276,7 +346,12 @@ impl Yard {
         let conflicts_before = before.conflicts;
         let (made, feed) = match call {
             Call::Put(row) => {
+                let (place, time_ms) = (self.place_of(tablet, name), self.world.time_ms(tablet));
                 let written = self.world.put_named(tablet, "order", name, &row.to_string()).unwrap();
+                self.repeats.remove(&place);
+                if written.is_none() {
+                    self.repeats.insert(place, Repeat { row: row.clone(), past: past.clone(), time_ms });
+                }
                 (written.map(|it| it.change), [earlier_rows, vec![row.clone()]].concat())
             }
             Call::Edit(_) if past.is_empty() => return,
@@ -294,9 +369,10 @@ impl Yard {
                     patch,
                     operation,
                     time_ms: made.time_ms,
+                    row: feed.last().cloned().unwrap_or_default(),
                     feed,
                     conflicts_before,
-                    is_late_side: false,
+                    is_empty_put: false,
                 },
             );
         }
@@ -323,7 +399,7 @@ impl Yard {
 
     /// Syncs all, checks that they agree, and gives each object's view.
     fn finish(&mut self) -> Vec<View<'_>> {
-        // The second round can make a device write a late side.
+        // The second round can make a device write an empty put.
         self.sync(&[self.tablets; 3].concat());
         let agreed_view = |name: String| {
             let [view, others @ ..] = self.tablets.map(|tablet| self.view(tablet, &name));
@@ -341,10 +417,31 @@ fn names() -> impl Iterator<Item = String> {
 
 #[test]
 fn no_write_is_lost_unseen_and_no_repeat_does_harm() {
+    play_random_histories(0..60, Clocks::Right);
+}
+
+#[test]
+fn no_clock_hides_what_a_put_has_lost() {
+    play_random_histories(60..100, Clocks::Behind);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Clocks {
+    Right,
+    /// One device's is a minute behind, and another's an hour.
+    Behind,
+}
+
+fn play_random_histories(seeds: Range<u64>, clocks: Clocks) {
     let (mut conflicts, mut twins) = (0, 0);
-    for seed in 0..60 {
+    for seed in seeds {
         println!("seed {seed}");
         let (mut yard, mut random) = (Yard::new(seed), StdRng::seed_from_u64(seed));
+        if clocks == Clocks::Behind {
+            for (tablet, lag_ms) in yard.tablets.into_iter().zip([0, 60_000, 3_600_000]) {
+                yard.world.set_wall_clock(tablet, yard.world.true_time_ms() - lag_ms);
+            }
+        }
         let objects = Vec::from_iter(names().zip(sets_of_calls().into_iter().cycle()));
         if seed % 2 == 0 {
             for (name, calls) in &objects {
@@ -372,6 +469,9 @@ fn no_write_is_lost_unseen_and_no_repeat_does_harm() {
             let operations = Vec::from_iter(view.held.iter().filter_map(|it| it.operation));
             conflicts += view.conflicts.len();
             twins += operations.len() - BTreeSet::from_iter(operations.iter().map(|id| id.0)).len();
+        }
+        for ((_, name), repeat) in yard.repeats.iter().filter(|_| clocks == Clocks::Right) {
+            yard.check_repeat(&yard.view(yard.tablets[0], name), repeat);
         }
     }
     assert!(conflicts > 200 && twins > 200, "only {conflicts} conflicts and {twins} twins");
@@ -413,14 +513,83 @@ fn a_twin_that_is_later_than_the_put_that_has_overwritten_it_is_a_side_until_its
     assert!(yard.finish().iter().all(|view| view.value == closed && view.conflicts.is_empty()));
 }
 
+/// Each step is an importer and a version. Gives the sides that all objects end with.
+fn sides_after_steps(steps: &[(usize, u32)]) -> BTreeSet<String> {
+    let mut yard = yard_with(json!({"version": 0}));
+    for (importer, version) in steps {
+        yard.call_each(yard.tablets[*importer], &Call::Put(json!({"version": version})));
+    }
+    let views = yard.finish();
+    assert!(views.iter().all(|view| view.value["version"] == 2));
+    views.iter().map(sides).collect()
+}
+
 #[test]
-fn importers_that_keep_pace_or_catch_up_make_no_conflict() {
-    for steps in [&[(0, 1), (1, 1), (0, 2)][..], &[(0, 1), (0, 2), (1, 1), (1, 2)]] {
-        let mut yard = yard_with(json!({"version": 0}));
-        for (importer, version) in steps {
-            yard.call_each(yard.tablets[*importer], &Call::Put(json!({"version": version})));
-        }
-        assert!(yard.finish().iter().all(|view| view.value["version"] == 2 && view.conflicts.is_empty()));
+fn importers_that_end_at_the_same_row_make_no_conflict() {
+    for steps in [[(0, 1), (1, 1), (0, 2), (1, 2)], [(0, 1), (0, 2), (1, 1), (1, 2)]] {
+        assert_eq!(sides_after_steps(&steps), [String::new()].into());
+    }
+}
+
+#[test]
+fn an_importer_that_stops_short_is_a_side_whichever_put_the_clocks_call_the_last() {
+    for steps in [[(1, 1), (0, 1), (0, 2)], [(0, 1), (1, 1), (0, 2)], [(0, 1), (0, 2), (1, 1)]] {
+        assert_eq!(sides_after_steps(&steps), ["/version 1 2".to_owned()].into());
+    }
+}
+
+#[test]
+fn importers_that_sync_between_their_steps_make_no_conflict() {
+    let mut yard = yard_with(json!({"version": 0}));
+    let [first, second, _] = yard.tablets;
+    for importer in [first, second] {
+        yard.call_each(importer, &Call::Put(json!({"version": 1})));
+    }
+    yard.sync(&[second, first]);
+    yard.call_each(first, &Call::Put(json!({"version": 2})));
+    assert!(yard.finish().iter().all(|view| view.value["version"] == 2 && view.conflicts.is_empty()));
+}
+
+#[test]
+fn a_field_that_a_put_has_left_unwritten_is_a_side_although_its_importer_never_returns() {
+    let mut yard = yard_with(json!({"due": "Monday", "state": "open"}));
+    let [office, laptop, crew] = yard.tablets;
+    yard.call_each(laptop, &Call::Put(json!({"due": "Tuesday", "state": "open"})));
+    yard.call_each(office, &Call::Put(json!({"due": "Monday", "state": "closed"})));
+    yard.sync(&[office, laptop, crew]);
+    for view in names().map(|name| yard.view(crew, &name)) {
+        assert_eq!((view.held.len(), sides(&view).as_str()), (3, r#"/due "Monday" "Tuesday"/state "open" "closed""#));
+    }
+}
+
+#[test]
+fn so_it_is_at_the_end_of_a_long_history_that_is_read_from_a_remembered_change() {
+    let mut yard = Yard::new(0);
+    let [office, laptop, _] = yard.tablets;
+    let row = |due: &str, version: u32| json!({"due": due, "version": version}).to_string();
+    let object = yard.object("A-0");
+    let sides_on = |world: &World, tablet: Tablet| {
+        sides(&View {
+            conflicts: world.replica(tablet).object(tablet.space, object).unwrap().conflicts,
+            ..View::default()
+        })
+    };
+    for version in 0..400 {
+        yard.world.put_named(office, "order", "A-0", &row("Monday", version)).unwrap();
+        assert_eq!(sides_on(&yard.world, office), "");
+    }
+    for tablet in [office, laptop] {
+        yard.world.reconnect(tablet);
+        yard.world.sync(tablet);
+    }
+    yard.world.isolate(laptop);
+    yard.world.put_named(laptop, "order", "A-0", &row("Tuesday", 399)).unwrap();
+    for version in 400..500 {
+        yard.world.put_named(office, "order", "A-0", &row("Monday", version)).unwrap();
+    }
+    yard.world.settle();
+    for tablet in yard.tablets {
+        assert_eq!(sides_on(&yard.world, tablet), r#"/due "Monday" "Tuesday"/version 399 499"#);
     }
 }
 
@@ -453,7 +622,7 @@ fn a_row_that_is_put_again_after_an_unseen_put_is_a_side_until_it_is_put_once_mo
     yard.world.crash(laptop, Crash::Kill);
     yard.world.start(laptop);
 
-    // One sync is enough for the laptop to write its sides and have them saved.
+    // One sync is enough for the laptop to write its empty puts and have them saved.
     yard.sync(&[laptop, office]);
     for view in names().map(|name| yard.view(office, &name)) {
         assert_eq!(view.value, json!({"due": "Tuesday", "state": "started"}));
@@ -461,7 +630,7 @@ fn a_row_that_is_put_again_after_an_unseen_put_is_a_side_until_it_is_put_once_mo
     }
     yard.call_each(laptop, &Call::Put(monday));
     for view in yard.finish() {
-        assert_eq!((view.value["due"].as_str(), view.held.len(), sides(&view).as_str()), (Some("Monday"), 6, ""));
+        assert_eq!((view.value["due"].as_str(), view.held.len(), sides(&view).as_str()), (Some("Monday"), 5, ""));
     }
 }
 
@@ -506,7 +675,9 @@ fn a_row_that_is_put_again_writes_nothing_beside_edits_and_newer_puts() {
     yard.call_each(laptop, &Call::Put(json!({"due": "Monday"})));
     yard.call_each(office, &Call::Put(json!({"due": "Monday", "van": 2})));
     yard.sync(&[office, crew]);
-    assert!(yard.finish().iter().all(|view| view.held.len() == 4 && view.conflicts.is_empty()));
+    for view in yard.finish() {
+        assert!(view.held.len() == 4 && view.conflicts.is_empty(), "{}", view.story());
+    }
 }
 
 #[test]
