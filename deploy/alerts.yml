@@ -80,6 +80,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot store large payloads. `instep cluster status` shows the error."
 
+      - alert: InstepErasedDataStays
+        expr: instep_unremoved_payloads > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot remove deleted payloads. Its log has the error. Stop it, and check its file system."
+
       - alert: InstepCopyNotCurrent
         expr: instep_spaces_behind + instep_spaces_lacking_payloads > 0
         for: 5m

@@ -25,3 +25,4 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `names::promises::importers_that_keep_pace_or_catch_up_make_no_conflict` | An offline importer that stops a step short of another is now a side whatever the clocks say, since it looks just like one whose clock is behind. Three tests replace it: importers that end at the same row, that sync between steps, and that stop short. The random histories allow that side too, and now check each put's whole row | |
 | `names::promises::a_row_that_is_put_again_after_an_unseen_put…` | It counts five changes and not six, since one empty put replaces two twins. The value and the sides are as before | |
 | `checks/record/samples` | Recorded again with the same seeds and parts. The records of 0.10.0 lack conflicts that the rule now asks for | |
+| the case `unremovable_payloads/…` | It passed if either `cluster status` or `verify` failed. It now wants `cluster status --wait` to fail and to give the count, exactly when the file stays. Without `--wait` that command fails only if no node answers | |

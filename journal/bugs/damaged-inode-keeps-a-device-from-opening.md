@@ -32,7 +32,7 @@ The token and the cluster file get no second name, since apps and operators read
 Nor does it open without its commit log if it was killed within about 2 s of a busy stream, as another model found. The spare is short then, and nothing durable says that the rest was only received.
 The note could say so, but past a mebibyte the spare lacks whole files, and telling those from lost ones is where a mistake would lose a write.
 
-An erased payload whose inode is damaged stays until `fsck`, since the file system refuses to remove it. A model testing this found that only a node's log tells of it, and that neither the status nor `verify` does (`unremovable_payloads/…`, expected to fail).
+An erased payload whose inode is damaged stays until `fsck`, since the file system refuses to remove it. A node [counts such files in its status](erased-payload-stays-in-silence.md).
 
 **Cost.** Opening opens each file of the store once.
 

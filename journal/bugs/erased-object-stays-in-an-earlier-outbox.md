@@ -11,6 +11,7 @@ The note says "clean" and not "upgraded", because 0.9.0 has upgraded stores with
 
 **Cost.** One merge of the metadata at the first erasure after the upgrade, and one for each round while an earlier release's write is still queued or refused.
 
-**Left.** What 0.9.0 has already failed to wipe goes with the next erasure or merge, and not at the upgrade.
+**Second fix.** What 0.9.0 had already failed to wipe stayed until the next erasure or merge. Now a device that has ever had an erasure, and lacks the note, plans that wipe when it opens. It needs no new record, since the merge leaves the note.
+While a write of 0.8.0 or earlier is still queued or refused there, each opening costs one merge.
 
-**Test.** `what_an_earlier_format_has_left…` in `crates/store`, and the two cases `an_erased_object_stays_…` of a device in `upgrading`.
+**Tests.** `erasure::a_write_that_0_9_0_has_failed_to_wipe…` in the simulator, `what_an_earlier_format_has_left…` in `crates/store`, and the two cases `an_erased_object_stays_…` of a device in `upgrading`.

@@ -8,6 +8,10 @@
 
 **Fix.** A page that seems to be zeros is read again through a view that forgives nothing, and is written if that fails.
 
-**Left.** A disk can refuse to write a part of a bad sector. That page then stays as it is until a later round covers all of it.
+**Second fix.** A disk can refuse to write a part of a bad sector, or all of it. That error was dropped, so the page kept its bytes until some later erasure happened to cover it. If the page did not read as zeros, the error failed the whole round instead, again and again.
+Now a round goes on past such a page, and ends by planning what reaches it: another round for the commit log, whose zeros then cover the whole page, and a copy to new files for a type's content. Both tasks existed already.
+Writing the commit log's whole page from its spare was the other option. But the rest of that page has live commits, which the spare may lack.
 
-**Test.** `wiping::an_unreadable_page_is_wiped_too` in `crates/store`.
+**Cost.** None on a sound disk. A page of the commit log that never takes a write costs one round every 10 s, until the log has left that file of 1 MiB.
+
+**Tests.** `wiping::an_unreadable_page_is_wiped_too`, `a_bad_page_of_the_commit_log…` and `content_with_a_page_that_takes_no_zeros…` in `crates/store`.

@@ -23,8 +23,6 @@ def an_erased_photo_with_a_damaged_inode_stays_on_a_node_that_shows_as_healthy(r
     rig.ready()
     rig.instep("space", "erase", "yard", photo, "--yes", *rig.admin)
     stays = waited(lambda: not any(file.name in names for _, _, names in os.walk(node.data)), 15) == NEVER
-    status = rig.attempt("cluster", "status", rig.cluster)
-    node.stop()
-    checked = rig.attempt("verify", node.data)
-    seen = f"its file stays: {stays}; `cluster status` exits {status.code}; `verify` says {checked.out!r}"
-    return stays and status.code == 0 and checked.code == 0, seen
+    status = rig.attempt("cluster", "status", rig.cluster, "--wait", "5")
+    is_told = status.code != 0 and "1 deleted payloads" in status.out + status.error
+    return stays != is_told, f"its file stays: {stays}; `cluster status` exits {status.code} with {status.out!r}"

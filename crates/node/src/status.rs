@@ -104,6 +104,9 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// Totals since it started.
     pub counters: Counters,
+    /// Large payloads of erased, expired or deleted objects that its disk refuses to remove.
+    #[serde(with = "instep_wire::added")]
+    pub unremoved_payloads: u64,
 }
 
 impl Status {

@@ -65,7 +65,7 @@ pub(crate) fn partial_path(key: &PayloadKey) -> String {
 }
 
 /// The payload whose whole file has this `name`.
-pub(crate) fn key_of(space: SpaceId, ty: &TypeName, name: &str) -> Option<PayloadKey> {
+fn key_of(space: SpaceId, ty: &TypeName, name: &str) -> Option<PayloadKey> {
     let mut words = name.split('-');
     let (tree, hash) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
     let len = words.next()?.parse().ok().filter(|len| *len <= limits::PAYLOAD_BYTES)?;
@@ -426,6 +426,12 @@ impl Files {
     pub fn types(&self, space: SpaceId) -> io::Result<Vec<TypeName>> {
         let type_of = |name| TypeName::stored(str::from_utf8(&hex::decode(name).ok()?).ok()?).ok();
         Ok(self.disk.list(&format!("payloads/{space}"))?.into_iter().filter_map(type_of).collect())
+    }
+
+    /// The payloads of a type that are here, whole or not.
+    pub fn keys_of(&self, space: SpaceId, ty: &TypeName) -> io::Result<Vec<PayloadKey>> {
+        let names = self.disk.list(&type_folder(space, ty))?;
+        Ok(names.iter().filter_map(|name| key_of(space, ty, name.strip_suffix(".part").unwrap_or(name))).collect())
     }
 
     /// The payloads of which a part is here, as far as the disk tells.

@@ -22,7 +22,7 @@ use instep_wire::PayloadKey;
 
 use crate::{
     Files,
-    files::{key_of, partial_path, path, type_folder},
+    files::{partial_path, path, type_folder},
 };
 
 const NOTES: &str = "leases";
@@ -204,10 +204,8 @@ impl Sweep {
 
     /// Removes a type's payloads, whole or not, except those to `keep`.
     pub fn remove_type(&self, space: SpaceId, ty: &TypeName, keep: impl Fn(&PayloadKey) -> bool) -> io::Result<()> {
-        let names = self.files.disk.list(&type_folder(space, ty))?;
-        let keys = names.iter().filter_map(|name| key_of(space, ty, name.strip_suffix(".part").unwrap_or(name)));
         let mut outcome = Ok(());
-        for key in keys.filter(|key| !keep(key)) {
+        for key in self.files.keys_of(space, ty)?.into_iter().filter(|key| !keep(key)) {
             match self.remove(&key) {
                 // That one stays until the file system is repaired, and the others need not wait for it.
                 Err(error) if instep_disk::is_damaged_file(&error) => outcome = Err(error),
@@ -229,15 +227,15 @@ impl Sweep {
     /// Durably removes the payloads of a type's chosen trees, whole or not. Says whether it has met any.
     pub fn remove_trees(&self, space: SpaceId, ty: &TypeName, is_chosen: impl Fn(TreeId) -> bool) -> io::Result<bool> {
         let has_met_any = Cell::new(false);
-        self.remove_type(space, ty, |key| {
+        let removal = self.remove_type(space, ty, |key| {
             let is_chosen = is_chosen(key.tree);
             has_met_any.set(has_met_any.get() || is_chosen);
             !is_chosen
-        })?;
+        });
         // Some may have been removed before, for another reason and without an fsync.
         match self.files.disk.sync_dir(&type_folder(space, ty)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(has_met_any.get()),
+            _ => removal.map(|()| has_met_any.get()),
         }
     }
 

@@ -133,6 +133,7 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
         ("unsaved_changes", "Changes logged here and not yet known to be on a second owner.", status.unsaved),
         ("missing_payloads", "Large payloads still to be fetched from a peer.", status.missing_payloads),
         ("lost_payloads", "Those of them that no owner has.", status.lost_payloads),
+        ("unremoved_payloads", "Deleted large payloads that the disk refuses to remove.", status.unremoved_payloads),
         ("former_spaces", "Spaces that have moved away, and whose old copies are still kept.", status.former_spaces),
         ("set_apart_bytes", "Damaged logs that are set apart and still kept.", status.set_apart_bytes),
         ("damaged_trees", "Trees that follow from a change which no owner has.", status.damaged_trees),

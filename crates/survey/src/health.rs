@@ -107,6 +107,8 @@ pub struct NodeRow {
     pub missing_payloads: Option<u64>,
     /// Trees that follow from a change which no owner has.
     pub damaged_trees: Option<u64>,
+    /// Large payloads of erased, expired or deleted objects that its disk refuses to remove.
+    pub unremoved_payloads: Option<u64>,
 }
 
 impl Health {
@@ -181,6 +183,7 @@ impl NodeRow {
             && !self.lacks_room
             && self.payload_error.is_none()
             && self.damaged_trees == Some(0)
+            && self.unremoved_payloads == Some(0)
     }
 
     /// The `unreached` are its peers that are up, but not for it.
@@ -225,9 +228,11 @@ impl NodeRow {
         if status.set_apart_bytes + status.former_spaces > 0 {
             state += " (which no erasure reaches)";
         }
-        for (count, what) in
-            [(status.lost_payloads, "lost payloads"), (status.damaged_trees, "trees that lack a change")]
-        {
+        for (count, what) in [
+            (status.lost_payloads, "lost payloads"),
+            (status.damaged_trees, "trees that lack a change"),
+            (status.unremoved_payloads, "deleted payloads that its disk refuses to remove (check its file system)"),
+        ] {
             if count > 0 {
                 state += &format!(", {count} {what}");
             }
@@ -251,6 +256,7 @@ impl NodeRow {
             behind_bytes: Some(status.peers.iter().map(|peer| peer.behind_bytes).sum()),
             missing_payloads: Some(status.missing_payloads),
             damaged_trees: Some(status.damaged_trees),
+            unremoved_payloads: Some(status.unremoved_payloads),
             ..self
         }
     }

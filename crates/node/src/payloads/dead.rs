@@ -2,7 +2,7 @@
 //!
 //! Nothing of this is stored. Each start and each deletion has a job go through the folders of all spaces.
 
-use std::{collections::BTreeSet, io, time::Duration};
+use std::{collections::BTreeSet, io, slice, time::Duration};
 
 use instep_disk::{Job, Ticket};
 use instep_model::{SpaceId, TypeName};
@@ -22,8 +22,9 @@ pub(super) struct Removal {
     deletions: Option<u64>,
     /// The spaces that had moved away and been freed by then.
     left: BTreeSet<SpaceId>,
-    /// It says whether it has found anything.
-    job: Option<Ticket<io::Result<bool>>>,
+    job: Option<Ticket<Outcome>>,
+    /// [`Outcome::unremoved`] of the last job.
+    unremoved: u64,
     again_at: Option<Now>,
     /// Whether a log is set apart.
     has_old_logs: bool,
@@ -37,32 +38,77 @@ impl Removal {
     }
 }
 
-fn remove(files: &Files, sweep: &Sweep, is_dead: impl Fn(SpaceId, &TypeName) -> bool) -> io::Result<bool> {
-    let mut has_found_any = false;
-    for space in files.spaces()? {
-        let types = files.types(space)?;
-        let dead = Vec::from_iter(types.iter().filter(|ty| is_dead(space, ty)));
-        has_found_any |= !dead.is_empty();
-        if !dead.is_empty() && dead.len() == types.len() {
-            sweep.remove_space(space)?;
-            continue;
-        }
-        for ty in dead {
-            sweep.remove_dead_type(space, ty)?;
-        }
-    }
-    Ok(has_found_any)
+/// What one job has found.
+#[derive(Default)]
+struct Outcome {
+    has_found_any: bool,
+    /// How many dead payloads the disk has refused to remove. A folder that it cannot list or sync counts as one.
+    unremoved: u64,
 }
 
-/// Removes those of erased trees, in the spaces that have had a purge `since` that mark.
-fn remove_erased(files: &Files, sweep: &Sweep, log: &DurableLog, since: Option<u64>) -> io::Result<bool> {
-    let mut has_found_any = false;
-    for space in files.spaces()?.into_iter().filter(|space| log.has_purge_after(*space, since)) {
-        for ty in files.types(space)? {
-            has_found_any |= sweep.remove_trees(space, &ty, |tree| log.is_tree_dead(space, &ty, tree))?;
+/// One job's way through the folders. What fails in one folder holds up no other.
+struct Pass {
+    files: Files,
+    sweep: Sweep,
+    log: DurableLog,
+    /// Erased trees are looked for only in the spaces that have had a purge since this mark.
+    since: Option<u64>,
+    outcome: Outcome,
+}
+
+impl Pass {
+    fn run(mut self, is_dead: impl Fn(SpaceId, &TypeName) -> bool) -> Outcome {
+        for space in self.listed(self.files.spaces()) {
+            let types = self.listed(self.files.types(space));
+            let (dead, live): (Vec<_>, Vec<_>) = types.into_iter().partition(|ty| is_dead(space, ty));
+            self.remove_types(space, &dead, live.is_empty());
+            if self.log.has_purge_after(space, self.since) {
+                for ty in &live {
+                    self.remove_erased(space, ty);
+                }
+            }
+        }
+        self.outcome
+    }
+
+    fn listed<T>(&mut self, listing: io::Result<Vec<T>>) -> Vec<T> {
+        listing.inspect_err(|error| self.note_failure(error, 1)).unwrap_or_default()
+    }
+
+    fn remove_types(&mut self, space: SpaceId, dead: &[TypeName], is_whole_space: bool) {
+        if dead.is_empty() {
+            return;
+        }
+        self.outcome.has_found_any = true;
+        let removals = if is_whole_space {
+            vec![(dead, self.sweep.remove_space(space))]
+        } else {
+            dead.iter().map(|ty| (slice::from_ref(ty), self.sweep.remove_dead_type(space, ty))).collect()
+        };
+        for (types, removal) in removals {
+            if let Err(error) = removal {
+                let left = types.iter().flat_map(|ty| self.files.keys_of(space, ty)).flatten().count();
+                self.note_failure(&error, left);
+            }
         }
     }
-    Ok(has_found_any)
+
+    fn remove_erased(&mut self, space: SpaceId, ty: &TypeName) {
+        let is_erased = |tree| self.log.is_tree_dead(space, ty, tree);
+        match self.sweep.remove_trees(space, ty, is_erased) {
+            Ok(has_found_any) => self.outcome.has_found_any |= has_found_any,
+            Err(error) => {
+                let keys = self.files.keys_of(space, ty).unwrap_or_default();
+                let left = keys.iter().filter(|key| is_erased(key.tree)).count();
+                self.note_failure(&error, left);
+            }
+        }
+    }
+
+    fn note_failure(&mut self, error: &io::Error, left: usize) {
+        tracing::warn!(%error, "cannot remove dead payloads");
+        self.outcome.unremoved += left.max(1) as u64;
+    }
 }
 
 /// Tells the spaces of other nodes of which this one has payloads and no record, so that no deletion would reach them. A withdrawn
@@ -83,6 +129,11 @@ impl Payloads {
     /// Takes in that no log is set apart any more.
     pub fn note_old_logs_gone(&mut self) {
         self.removal.has_old_logs = false;
+    }
+
+    /// How many payloads that deletions cover the disk has refused to remove.
+    pub fn unremoved_count(&self) -> u64 {
+        self.removal.unremoved
     }
 
     /// Has the payloads looked through again, since a dead one has arrived.
@@ -110,7 +161,8 @@ impl Payloads {
         if let Some(job) = &removal.job {
             let Some(outcome) = job.take() else { return };
             removal.job = None;
-            if outcome.inspect_err(|error| tracing::warn!(%error, "cannot remove dead payloads")).unwrap_or(true) {
+            removal.unremoved = outcome.unremoved;
+            if outcome.has_found_any || outcome.unremoved > 0 {
                 removal.again_at.get_or_insert(now + PAUSE);
             }
         }
@@ -128,15 +180,19 @@ impl Payloads {
             return;
         }
         let is_abandoned = abandoned_copies(log, ledger, may_abandon);
-        // The sweep spares whatever is stored from now on, as when a space comes back.
-        let (files, sweep, durable) = (self.files.clone(), self.files.sweep(), log.store.durable_log());
         let is_repeat = removal.again_at.is_some_and(|at| now >= at);
-        let since = removal.deletions.filter(|_| !is_repeat);
+        let durable = log.store.durable_log();
+        let pass = Pass {
+            files: self.files.clone(),
+            // It spares whatever is stored from now on, as when a space comes back.
+            sweep: self.files.sweep(),
+            log: log.store.durable_log(),
+            // What has stayed is counted again by each job.
+            since: removal.deletions.filter(|_| !is_repeat && removal.unremoved == 0),
+            outcome: Outcome::default(),
+        };
         let (job, ticket) = Job::new("remove payloads", move || {
-            let of_types = remove(&files, &sweep, |space, ty| {
-                left.contains(&space) || is_abandoned(space) || durable.is_type_dead(space, ty)
-            });
-            Ok(remove_erased(&files, &sweep, &durable, since)? | of_types?)
+            pass.run(|space, ty| left.contains(&space) || is_abandoned(space) || durable.is_type_dead(space, ty))
         });
         ready.start(job);
         let after_new = has_news.then_some(now + PAUSE);

@@ -192,6 +192,7 @@ impl Report<'_> {
                 deferred: answers.deferred,
                 ..ready.counters
             },
+            unremoved_payloads: self.saver.payloads.unremoved_count(),
         }
     }
 

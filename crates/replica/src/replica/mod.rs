@@ -112,6 +112,7 @@ impl Replica {
         };
         replica.finish_leaving();
         replica.remove_stranded_payloads();
+        replica.wipe_earlier_outbox();
         replica.heal();
         Ok(replica)
     }

@@ -47,6 +47,20 @@ impl Replica {
         self.agenda.stir_all();
     }
 
+    /// Has the writes wiped that 0.9.0 left in the metadata when their objects were erased. The merge that takes them notes that
+    /// it has, unless a write of that age is still queued or refused.
+    pub(super) fn wipe_earlier_outbox(&mut self) {
+        let has_had_erasure = |space: &SpaceId| !matches!(self.last_erasure(*space), Ok(0));
+        if self.core.store.may_have_earlier_outbox() && self.spaces.keys().any(has_had_erasure) {
+            let planned = self.core.commit(|core| {
+                core.store.wipe_outbox();
+                Ok(())
+            });
+            // A full disk must still open, and the next opening tries again.
+            planned.ok();
+        }
+    }
+
     pub(super) fn wipe(&mut self) {
         let Self { core, wiping, spaces, .. } = self;
         // The end of a job brings the next turn, and the scrub goes first since it may drop what is in the way.

@@ -32,6 +32,7 @@ function showSummary({ node, condition }) {
     node.peers.some((peer) => peer.has_twin) && "A second process has run with a peer's key",
     node.set_apart_bytes && "A damaged log is set apart",
     node.damaged_trees && `Trees that lack a change which no owner has: ${count(node.damaged_trees)}`,
+    node.unremoved_payloads && `Deleted payloads that the disk refuses to remove: ${count(node.unremoved_payloads)}`,
     node.missing_payloads && `Large payloads to fetch from peers: ${count(node.missing_payloads)}`,
   ];
   show("#notices", notices.filter(Boolean).map((text) => element("li", text)));

@@ -906,3 +906,30 @@ fn so_does_the_dictionary_of_a_type_that_damage_has_taken_out_of_the_catalog() {
     world.run_for(secs(60));
     assert_eq!(files_with_marker(&world, tablet), [""; 0]);
 }
+
+#[test]
+fn a_write_that_0_9_0_has_failed_to_wipe_goes_at_the_next_opening() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let tablet = world.join(space, &["order"]);
+    let order = world.create(tablet, "order").object;
+    world.sync(tablet);
+    world.erase(order);
+    world.settle();
+    // That release took such a write out of the outbox, and left it in a run of the metadata.
+    let (key, text) = (b"r", b"a customer's name");
+    world.call(tablet, |replica, _| {
+        let store = replica.store_mut();
+        store.put_meta(key, text).and_then(|()| store.commit()).unwrap();
+        store.store_outbox_as_before_format_6().unwrap();
+        store.remove_meta(key).and_then(|()| store.commit_durably()).unwrap();
+    });
+    world.crash(tablet, Crash::Kill);
+    let has_text = |world: &mut World| {
+        world.disk(tablet).snapshot().any_durable(|_, bytes| bytes.windows(text.len()).any(|part| part == text))
+    };
+    assert!(has_text(&mut world));
+    world.start(tablet);
+    world.run_for(secs(30));
+    assert!(!has_text(&mut world));
+    assert!(!world.call(tablet, |replica, _| replica.store_mut().may_have_earlier_outbox()), "it is done once");
+}

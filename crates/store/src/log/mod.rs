@@ -98,7 +98,7 @@ impl<F: Files> Shared<F> {
         segments.write_over_bad_sector(synced, bytes)
     }
 
-    fn note(&self, outcome: io::Result<()>) -> io::Result<()> {
+    fn note<T>(&self, outcome: io::Result<T>) -> io::Result<T> {
         outcome.inspect_err(|_| self.has_failed.store(true, Ordering::Release))
     }
 }
@@ -337,13 +337,15 @@ impl<F: Files> Log<F> {
 }
 
 impl Log<Segments> {
-    /// The step, for any thread, that leaves nothing of the records before `offset` in either copy.
-    pub fn wiper(&self, offset: Offset) -> impl FnOnce() -> io::Result<()> + Send + use<> {
+    /// The step, for any thread, that leaves nothing of the records before `offset` in either copy. It says whether
+    /// the disk has taken all the zeros.
+    pub fn wiper(&self, offset: Offset) -> impl FnOnce() -> io::Result<bool> + Send + use<> {
         let shared = self.shared.clone();
         move || {
             let _writing = locked(&shared.writing);
-            shared.note(shared.segments.wipe_before(offset))?;
-            shared.spare.as_ref().map_or(Ok(()), |spare| spare.wipe_before(offset))
+            let is_log_wiped = shared.note(shared.segments.wipe_before(offset))?;
+            let is_spare_wiped = shared.spare.as_ref().map_or(Ok(true), |spare| spare.wipe_before(offset))?;
+            Ok(is_log_wiped && is_spare_wiped)
         }
     }
 

@@ -413,24 +413,25 @@ impl Segments {
         }
     }
 
-    /// Writes zeros over whatever else the files have in `range`. It adds to no file.
+    /// Writes zeros over whatever else the files have in `range`, and says whether the disk has taken all. It adds to no file.
     ///
     /// A bad sector can pass for zeros and keep its bytes, so `plain` is a view of the files that does not forgive one.
-    pub fn zero(&self, range: Range<u64>, plain: &Self) -> io::Result<()> {
+    pub fn zero(&self, range: Range<u64>, plain: &Self) -> io::Result<bool> {
         const ZEROS: [u8; PAGE_BYTES as usize] = [0; PAGE_BYTES as usize];
-        let mut start = range.start;
+        let (mut start, mut is_all_zeroed) = (range.start, true);
         while start < range.end {
             let end = (start + 1).next_multiple_of(PAGE_BYTES).min(range.end);
             let zeros = &ZEROS[..(end - start) as usize];
-            if !self.has(start, zeros) {
-                self.write(start, zeros)?;
-            } else if is_bad_sector(&plain.read_files(start, &mut [0])) {
-                // A disk may refuse a part of such a page, and an error would hold up all wiping.
-                self.write(start, zeros).ok();
+            if !self.has(start, zeros) || is_bad_sector(&plain.read_files(start, &mut [0])) {
+                match self.write(start, zeros) {
+                    // The other pages need not wait for this one.
+                    outcome if is_bad_sector(&outcome) => is_all_zeroed = false,
+                    outcome => outcome?,
+                }
             }
             start = end;
         }
-        Ok(())
+        Ok(is_all_zeroed)
     }
 
     /// Where the file of one segment ends.
@@ -521,17 +522,19 @@ impl Segments {
         self.stored()?.range(..first).try_for_each(|&segment| self.remove_unwanted(segment))
     }
 
-    /// Leaves nothing of the bytes before `offset`: the segment that has it gets zeros, durably.
-    pub fn wipe_before(&self, offset: u64) -> io::Result<()> {
+    /// Leaves nothing of the bytes before `offset`: the segment that has it gets zeros, durably. Says whether the disk has
+    /// taken all of those.
+    pub fn wipe_before(&self, offset: u64) -> io::Result<bool> {
         self.wipe_with_view(offset, self)
     }
 
     /// The same, with a `plain` view as in [`Segments::zero`].
-    pub fn wipe_with_view(&self, offset: u64, plain: &Self) -> io::Result<()> {
+    pub fn wipe_with_view(&self, offset: u64, plain: &Self) -> io::Result<bool> {
         self.drop_before(offset)?;
         let range = offset - offset % self.segment_bytes..offset;
-        self.zero(range.clone(), plain)?;
-        self.sync(range)
+        let is_all_zeroed = self.zero(range.clone(), plain)?;
+        self.sync(range)?;
+        Ok(is_all_zeroed)
     }
 
     /// Deletes all segments, and their folder.

@@ -139,7 +139,7 @@ impl Spare {
     }
 
     /// [`Segments::wipe_before`].
-    pub fn wipe_before(&self, offset: Offset) -> io::Result<()> {
+    pub fn wipe_before(&self, offset: Offset) -> io::Result<bool> {
         let written = &mut *locked(&self.written);
         // A failed fsync may have dropped what was written.
         self.files

@@ -123,6 +123,11 @@ impl Store {
         }
     }
 
+    /// Whether the metadata may have records that left the outbox under 0.9.0 or earlier. Those releases did not wipe it.
+    pub fn may_have_earlier_outbox(&self) -> bool {
+        self.index.may_have_earlier_outbox()
+    }
+
     /// Has all wiped that is left of the types which have been removed, or lost to damage. No erasure reaches those.
     pub fn wipe_former_types(&mut self) -> Result<()> {
         self.index.drop_dictionaries_of_lost_types()?;

@@ -3,7 +3,7 @@
 //! Opening writes content again from the commit log, so the zeros have to wait for a flush that covers the erased records.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     ops::Range,
     sync::{Arc, OnceLock},
@@ -26,8 +26,17 @@ enum Stage {
     Evacuating,
     /// Until the checkpoint lies beyond this end of the commits.
     Flushing(Offset),
-    /// The job says whether it has succeeded.
-    Zeroing(Arc<OnceLock<bool>>),
+    /// The job gives `None` if it has failed.
+    Zeroing(Arc<OnceLock<Option<BadPages>>>),
+}
+
+/// Where the disk has refused zeros.
+#[derive(Debug, Default)]
+struct BadPages {
+    /// In the content of the types with these numbers, which are then stored again in new files.
+    in_types: BTreeSet<u64>,
+    /// In the commit log. A disk may refuse a part of a bad sector, so a later round tries again with more of that page.
+    in_commits: bool,
 }
 
 #[derive(Debug)]
@@ -76,8 +85,8 @@ impl Round {
             },
             Stage::Zeroing(outcome) => match outcome.get() {
                 None => return Ok(Wiped::Nothing),
-                Some(false) => return Err(io::Error::other("cannot write zeros over erased records").into()),
-                Some(true) => return Ok(self.end(index, waiting)),
+                Some(None) => return Err(io::Error::other("cannot write zeros over erased records").into()),
+                Some(Some(bad_pages)) => return Ok(self.end(index, waiting, bad_pages)),
             },
         }
         Ok(Wiped::Some)
@@ -86,34 +95,49 @@ impl Round {
     fn zero(&mut self, index: &mut Index, flushed: Offset) -> Job {
         let files_of = |number| index.catalog.get(number)?.files.clone();
         let records = std::mem::take(&mut self.records).into_iter();
-        let content = Vec::from_iter(records.filter_map(|(number, records)| Some((files_of(number)?, records))));
+        let content =
+            Vec::from_iter(records.filter_map(|(number, records)| Some((number, files_of(number)?, records))));
         let (wipe_commits, bury_files) = (index.commits.wiper(flushed), index.outbox.burial(&self.evacuation));
         let disk = index.folder.disk.clone();
         let work = move || {
-            for (files, records) in content {
+            let mut bad_pages = BadPages::default();
+            for (number, files, records) in content {
                 let plain = files.through(disk.clone());
                 let (mut start, mut end) = (Offset::MAX, 0);
                 for record in records {
                     start = start.min(record.start);
                     end = end.max(record.end);
-                    files.zero(record, &plain)?;
+                    if !files.zero(record, &plain)? {
+                        bad_pages.in_types.insert(number);
+                    }
                 }
                 files.sync(start..end)?;
             }
-            wipe_commits().and_then(|()| bury_files())
+            bad_pages.in_commits = !wipe_commits()?;
+            bury_files()?;
+            io::Result::Ok(bad_pages)
         };
         let outcome = Arc::new(OnceLock::new());
         self.stage = Stage::Zeroing(outcome.clone());
         index.wiping_job(move || {
-            let result = work();
-            outcome.get_or_init(|| result.is_ok());
+            let (bad_pages, result) = match work() {
+                Ok(bad_pages) => (Some(bad_pages), Ok(())),
+                Err(error) => (None, Err(error)),
+            };
+            outcome.get_or_init(|| bad_pages);
             result
         })
     }
 
-    fn end(&self, index: &mut Index, waiting: &mut Tasks) -> Wiped {
+    fn end(&self, index: &mut Index, waiting: &mut Tasks, bad_pages: &BadPages) -> Wiped {
         for task in &self.tasks {
             task.remove(index);
+        }
+        for &number in &bad_pages.in_types {
+            waiting.add(index, Task { kind: Kind::Copy, number, offset: 0 }, &[]);
+        }
+        if bad_pages.in_commits {
+            waiting.add(index, Task::fresh(Kind::Clear, 0, index), &[]);
         }
         if self.tasks.iter().any(|task| task.kind == Kind::ClearAndMerge) {
             let merge = Task { kind: Kind::Merge, number: 0, offset: index.last_generation() };

@@ -1,6 +1,6 @@
 //! The order of the steps that take erased bytes out of a device's files.
 
-use instep_disk::{Disk, PAGE_BYTES, SimDisk};
+use instep_disk::{Disk, Job, PAGE_BYTES, SimDisk};
 use instep_model::Root;
 use instep_store::device::{Leeway, Store, Wiped};
 
@@ -167,4 +167,67 @@ fn a_tree_that_grows_just_before_the_last_step_of_a_copy_is_not_taken_for_damage
     store.commit_durably().unwrap();
     wipe_for_one_pause(&mut store, &disk);
     assert!(!store.needs_scrub());
+}
+
+/// Has a tree held among others and erased, up to the moment at which the zeros are written. Its commit follows so many
+/// bytes of `padding`.
+fn erase_up_to_the_zeros(disk: &SimDisk, padding: usize) -> (Store, Job) {
+    let (mut store, order) = (device(disk, 1 << 20), ty("order"));
+    hold(&mut store, &root(&order, 1), "other").unwrap();
+    store.put_meta(b"k", &vec![1; padding]).unwrap();
+    store.commit_durably().unwrap();
+    hold(&mut store, &root(&order, 0), "personal").unwrap();
+    store.commit_durably().unwrap();
+    erase(&mut store, &root(&order, 0));
+    loop {
+        store.commit_durably().unwrap();
+        store.run_jobs();
+        if let Wiped::Zeroing(job) = store.wipe(Leeway { copy_bytes: u64::MAX, may_begin_round: true }).unwrap() {
+            store.commit_durably().unwrap();
+            return (store, job);
+        }
+    }
+}
+
+fn file_under(disk: &SimDisk, folder: &str) -> String {
+    disk.files().into_iter().map(|(path, _)| path).find(|path| path.starts_with(folder)).unwrap()
+}
+
+#[test]
+fn a_bad_page_of_the_commit_log_that_takes_no_part_of_the_zeros_is_wiped_later() {
+    // With some of these paddings, the zeros end in the page that has the erased record.
+    for padding in (0..PAGE_BYTES as usize).step_by(256) {
+        let disk = SimDisk::new(0);
+        let (mut store, zeroing) = erase_up_to_the_zeros(&disk, padding);
+        // The log goes on beyond that page, so no later commit writes it again.
+        store.put_meta(b"k", &[1; 2 * PAGE_BYTES as usize]).unwrap();
+        store.commit_durably().unwrap();
+        let log = file_under(&disk, "store/index-1/commits/");
+        let record = disk.read(&log).unwrap().unwrap().windows(8).position(|part| part == b"personal").unwrap() as u64;
+        // The spare stands in for the page, and has a hole there.
+        let spare = disk.open(&file_under(&disk, "store/index-1/spare-commits/")).unwrap();
+        spare.write_at(record - record % PAGE_BYTES, &[0; PAGE_BYTES as usize]).unwrap();
+        disk.ruin_page(&log, record);
+        zeroing.run();
+        for _ in 0..2 {
+            wipe_for_one_pause(&mut store, &disk);
+        }
+        assert!(!store.is_wiping() && !has(&disk, "personal"), "with a padding of {padding}");
+    }
+}
+
+#[test]
+fn content_with_a_page_that_takes_no_zeros_is_stored_again() {
+    let disk = SimDisk::new(0);
+    let (mut store, zeroing) = erase_up_to_the_zeros(&disk, 0);
+    // No write of one page covers a bad sector of two, so each fails.
+    let content = file_under(&disk, "store/content/");
+    disk.ruin_page(&content, 0);
+    disk.fail_reads(&content, 0..2 * PAGE_BYTES);
+    zeroing.run();
+    disk.end_read_faults();
+    for _ in 0..2 {
+        wipe_for_one_pause(&mut store, &disk);
+    }
+    assert!(!store.is_wiping() && !has(&disk, "personal") && has(&disk, "other"));
 }

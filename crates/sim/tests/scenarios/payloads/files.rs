@@ -4,7 +4,7 @@ use instep_disk::{Disk, SimDisk};
 use instep_node::Lack;
 use instep_sim::{Crash, Options, World, secs};
 
-use super::{READING, payload_files, saved_photo, wait_ready};
+use super::{READING, payload_files, restart, saved_photo, wait_ready};
 use crate::cluster;
 
 #[test]
@@ -87,4 +87,25 @@ fn a_running_node_whose_payload_files_go_soon_says_so_and_fetches_them_again() {
         }
         world.wait_until("they are back", secs(30), |world| photos.iter().all(|it| world.is_durable_on(*it, a)));
     }
+}
+
+#[test]
+fn an_erased_payload_that_the_disk_refuses_to_remove_is_counted_and_holds_up_no_other() {
+    let (mut world, space, [a, b, _]) = cluster(Options::small(15));
+    let camera = world.join(space, &["photo", "scan"]);
+    let objects = ["photo", "photo", "scan"].map(|ty| world.try_create(camera, ty, Some(20_000)).unwrap().object);
+    world.settle();
+    let damaged = payload_files(world.disk(a)).remove(0);
+    world.disk(a).ruin_inode(&damaged);
+    for object in objects {
+        world.erase(object);
+    }
+    world.run_for(secs(5));
+    assert_eq!(payload_files(world.disk(a)), [damaged]);
+    let unremoved = |world: &World, node| world.node(node).status().unremoved_payloads;
+    assert_eq!((unremoved(&world, a), unremoved(&world, b)), (1, 0));
+
+    restart(&mut world, a);
+    world.wait_until("it is counted again", secs(5), |world| unremoved(world, a) == 1);
+    assert_eq!(world.run_until(secs(100), |world| unremoved(world, a) != 1), None);
 }
