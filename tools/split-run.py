@@ -133,6 +133,8 @@ class Machine:
             command.append(f"--seed={self.options.seed}")
         if self.options.no_boxes:
             command.append("--no-boxes")
+        if self.options.node_cores and self.name in self.nodes:
+            command.append(f"--node-cores={self.options.node_cores}")
         if self.name in self.nodes:
             command.append(f"--host={self.nodes.index(self.name)}")
         if self.name in self.parts:
@@ -230,6 +232,7 @@ def main() -> int:
     parser.add_argument("--programs", type=Path, default=TOOLS.parent / "target/release")
     parser.add_argument("--seed", type=int)
     parser.add_argument("--no-boxes", action="store_true", help="plays the sites without their boxes")
+    parser.add_argument("--node-cores", help="keeps each node to these cores, such as 0-3, and its part to the rest")
     parser.add_argument("--skew-ms", type=int, default=30, help="how far the clocks may differ")
     parser.add_argument("--profile-s", type=int, default=0, help="samples stacks with perf for so much of play")
     options = parser.parse_args()

@@ -43,7 +43,7 @@ pub fn run() -> Result<()> {
     let find = |name: &String| all.iter().find(|row| row.name == name).copied().ok_or_else(|| unknown(name, &all));
     let rows = if names.is_empty() { all.clone() } else { names.iter().map(find).collect::<Result<_>>()? };
     netns::enter()?;
-    netns::ip("link set lo up")?;
+    instep_fleet::site::ip("link set lo up")?;
     let temporary = tempfile::tempdir()?;
     let folder = keep.unwrap_or_else(|| temporary.path().into());
     fs::create_dir_all(&folder)?;

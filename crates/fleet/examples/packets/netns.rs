@@ -22,10 +22,6 @@ pub fn default_control() -> Result<String> {
     Ok(fs::read_to_string(DEFAULT_CONTROL)?.trim().into())
 }
 
-pub fn ip(arguments: &str) -> Result<()> {
-    run("ip", arguments).map(drop)
-}
-
 /// The congestion controls of this namespace's connections to `network`, as the kernel has them.
 pub fn controls(network: &str) -> Result<String> {
     let listing = run("ss", &format!("-Htin state established dst {network}"))?;

@@ -7,11 +7,12 @@ use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
 use instep_device::{Content, Device, Dialer, Dialing, Options, Space, Stream};
+use instep_fleet::site::ip;
 use instep_net::{TcpDialer, Way};
 use instep_wire::Approach;
-use tun_tap::{Iface, Mode};
+use tun_rs::{DeviceBuilder, SyncDevice};
 
-use crate::netns::{self, ip};
+use crate::netns;
 use crate::rows::{Job, Mishap, Row};
 use crate::site::{BUSY_SPACE, QUIET_SPACE, Site, port};
 use crate::wire::Wire;
@@ -104,8 +105,8 @@ pub fn run(site: &Site, row: &Row, seed: u64, patience: Duration) -> Result<Outc
     ip(&format!("link delete {name}")).and(outcome)
 }
 
-fn tun(name: &str, address: &str) -> Result<Iface> {
-    let device = Iface::without_packet_info(name, Mode::Tun).context("cannot make a TUN device")?;
+fn tun(name: &str, address: &str) -> Result<SyncDevice> {
+    let device = DeviceBuilder::new().name(name).enable(false).build_sync().context("cannot make a TUN device")?;
     ip(&format!("address add {address}/24 dev {name}"))?;
     ip(&format!("link set {name} txqueuelen 10000 up"))?;
     Ok(device)

@@ -6,7 +6,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tun_tap::Iface;
+use tun_rs::SyncDevice;
 
 pub const PACKET_BYTES: usize = 1500;
 /// What a full packet has left for the stream, behind the headers of IP and of TCP with time stamps.
@@ -57,7 +57,7 @@ pub struct Wire {
 
 impl Wire {
     /// Its threads end when the devices are deleted.
-    pub fn between(a: Iface, b: Iface, shape: Shape, seed: u64) -> Arc<Self> {
+    pub fn between(a: SyncDevice, b: SyncDevice, shape: Shape, seed: u64) -> Arc<Self> {
         let mut rng = StdRng::seed_from_u64(seed);
         let fade = Mutex::new((Instant::now(), StdRng::from_rng(&mut rng)));
         let wire = Arc::new(Self {
@@ -96,7 +96,7 @@ impl Wire {
         })
     }
 
-    fn admit(&self, from: &Iface, admitted: mpsc::Sender<(Instant, Vec<u8>)>, mut rng: StdRng) {
+    fn admit(&self, from: &SyncDevice, admitted: mpsc::Sender<(Instant, Vec<u8>)>, mut rng: StdRng) {
         hurry();
         let (shape, mut free_at, mut packet) = (self.shape, Instant::now(), [0; PACKET_BYTES]);
         while let Ok(bytes) = from.recv(&mut packet) {
@@ -120,7 +120,7 @@ impl Wire {
         now >= *begins
     }
 
-    fn deliver(&self, flying: mpsc::Receiver<(Instant, Vec<u8>)>, to: &Iface, way: usize) {
+    fn deliver(&self, flying: mpsc::Receiver<(Instant, Vec<u8>)>, to: &SyncDevice, way: usize) {
         hurry();
         let mut last_due = Instant::now();
         for (due, packet) in flying {

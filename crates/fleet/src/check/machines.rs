@@ -26,7 +26,10 @@ fn share_in(reading: &Range<Time>, time: &Range<Time>) -> f64 {
 
 /// The part that lies in `time` of something that a site's uplink has counted.
 fn uplink_sum(run: &Merged, site: usize, time: &Range<Time>, of: impl Fn(&BothWays<Counts>) -> f64) -> f64 {
-    run.uplinks[site].iter().fold(0.0, |sum, (reading, counts)| sum + of(counts) * share_in(reading, time))
+    let readings = &run.uplinks[site];
+    let first = readings.partition_point(|(reading, _)| reading.end <= time.start);
+    let touched = readings[first..].iter().take_while(|(reading, _)| reading.start < time.end);
+    touched.fold(0.0, |sum, (reading, counts)| sum + of(counts) * share_in(reading, time))
 }
 
 /// How busy the nodes and the uplinks of `sites` were in `time`. Each share is that of the busiest.

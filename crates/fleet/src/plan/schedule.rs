@@ -208,11 +208,13 @@ struct List<'a> {
     plan: &'a Plan,
     moments: Vec<Moment>,
     crowds: Vec<Crowd>,
+    /// The devices that all cuts of uplinks strike. Each will get moments of its own.
+    cut_off: usize,
 }
 
 impl<'a> List<'a> {
     fn of(plan: &'a Plan) -> Result<Self> {
-        let mut list = Self { plan, moments: Vec::new(), crowds: Vec::new() };
+        let mut list = Self { plan, moments: Vec::new(), crowds: Vec::new(), cut_off: 0 };
         list.add_moves();
         // No run has boxes, so their faults strike nothing.
         let is_left = |event: &Event| event.verb != Verb::Move && !event.verb.strikes_box();
@@ -220,7 +222,8 @@ impl<'a> List<'a> {
             let mut rng = plan.rng(Stream::Event, index as u64);
             for at_s in event.occurrences(plan.workload.duration_s) {
                 list.add(event, at_s, &mut rng)?;
-                ensure!(list.moments.len() <= MAX_MOMENTS, "the events add up to more than {MAX_MOMENTS} moments");
+                let moments = list.moments.len() + 2 * list.cut_off;
+                ensure!(moments <= MAX_MOMENTS, "the events add up to more than {MAX_MOMENTS} moments");
             }
         }
         Ok(list)
@@ -284,6 +287,7 @@ impl<'a> List<'a> {
         let back = self.within_play(end_s);
         let is_there = |device: &usize| plan.place_at(*device, back).site().is_some_and(|site| sites.contains(&site));
         let members: Vec<_> = (0..plan.devices.len()).filter(is_there).map(|device| (device, back)).collect();
+        self.cut_off += members.len();
         if !members.is_empty() {
             self.crowds.push(Crowd { site: Some(table.to_owned()), cause: Cause::Return, back, members });
         }
