@@ -279,6 +279,8 @@ pub enum Lack {
     Room,
     /// Nothing but large payloads that no owner has. Only a device that holds them can bring them back.
     LostPayloads,
+    /// A disk that takes writes. It has all changes so far. A survey derives this from the node's [`Status`].
+    Disk,
     /// What stands for a lack that only a later release knows. It stays last, and no node sends it.
     #[serde(other)]
     Unknown,

@@ -60,7 +60,7 @@ pub struct SpaceSummary {
     /// The types whose old objects take no writes until the next `cluster expire`.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub sealed_types: BTreeSet<TypeName>,
-    /// The owners that are down, lack the space, or have no current copy of it.
+    /// The owners that are down, lack the space, or have no working copy of it: a current one, on a disk that takes writes.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub missing_on: Vec<NodeIndex>,
     /// What each of those lacks, if it has answered and has the space.
@@ -90,10 +90,10 @@ impl SpaceSummary {
         self.servers >= OWNERS - 1
     }
 
-    /// Whether an owner has said that it is current, but perhaps for large payloads.
+    /// Whether an owner has said that it is current, but perhaps for large payloads or its disk.
     pub fn has_all_changes(&self, owner: NodeIndex) -> bool {
-        let lacks_only_payloads = |lack| (Lack::Payloads..=Lack::LostPayloads).contains(lack);
-        !self.missing_on.contains(&owner) || self.lacks.get(&owner).is_some_and(lacks_only_payloads)
+        let leaves_changes_whole = |lack| (Lack::Payloads..=Lack::Disk).contains(lack);
+        !self.missing_on.contains(&owner) || self.lacks.get(&owner).is_some_and(leaves_changes_whole)
     }
 
     /// Its name, or else its id.
@@ -269,8 +269,11 @@ impl Survey {
                     summary.lost_marks.extend((space.lost_payloads > 0).then_some((status.index, space.lost_mark)));
                     summary.sealed_types.extend(space.sealed_types.iter().filter(|_| space.can_save).cloned());
                     summary.servers += usize::from(space.serving);
-                    summary.lacks.extend(space.lack.map(|lack| (status.index, lack)));
-                    summary.missing_on.retain(|&owner| owner != status.index || space.lack.is_some());
+                    let has_bad_disk = status.storage_full || status.storage_stalled;
+                    let own_lack = space.lack.filter(|lack| *lack != Lack::LostPayloads || !has_bad_disk);
+                    let lack = own_lack.or(has_bad_disk.then_some(Lack::Disk));
+                    summary.lacks.extend(lack.map(|lack| (status.index, lack)));
+                    summary.missing_on.retain(|&owner| owner != status.index || lack.is_some());
                 }
             }
         }

@@ -348,8 +348,9 @@ fn the_command_of_the_repair_unit_gives_a_dead_nodes_spaces_three_copies_again()
     let unit = include_str!("../../../../deploy/instep-repair.service");
     let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=/usr/local/bin/instep ")).unwrap();
     let repair = |options| line.replace("/etc/instep/cluster", "c").replace(" $REPAIR_OPTIONS", options);
-    nodes[5].end_with("KILL");
     assert_eq!(shell.run(&repair("")), "nothing to repair\n");
+    nodes[5].end_with("KILL");
+    assert!(shell.run(&repair("")).starts_with("nothing was repaired yet: nodes [5] do not answer"));
     wait_for("a repair", || shell.run(&repair(" --after 1s")).contains("in force, with 5 nodes").then_some(()));
     assert_eq!(shell.json("cluster status c --wait 30")["nodes"][2]["spaces"], 12);
     nodes[4].end_with("KILL");

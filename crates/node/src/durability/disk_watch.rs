@@ -1,4 +1,5 @@
-//! Noticing a disk that has stopped answering, or a folder that is gone. Neither makes any call fail by itself.
+//! Noticing a disk that has stopped answering, a folder that is gone, or a disk that has failed while the node is idle.
+//! None of those makes any call fail by itself.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -31,6 +32,8 @@ pub(crate) struct DiskWatch {
     pub full_since: Option<Now>,
     probe: Option<Ticket<io::Result<()>>>,
     probe_at: Now,
+    /// Why the last probe has failed.
+    failure: Option<instep_store::Error>,
     health: Health,
 }
 
@@ -42,6 +45,7 @@ impl DiskWatch {
             full_since: None,
             probe: None,
             probe_at: now + PROBE_AFTER,
+            failure: None,
             health: Health::Sound,
         }
     }
@@ -49,6 +53,11 @@ impl DiskWatch {
     /// As of the last [`DiskWatch::look`].
     pub fn health(&self) -> Health {
         self.health
+    }
+
+    /// The error with which the disk has answered the last probe.
+    pub fn failure(&self) -> Option<&instep_store::Error> {
+        self.failure.as_ref()
     }
 
     /// The same job, which is overdue after `patience`.
@@ -59,7 +68,9 @@ impl DiskWatch {
     }
 
     pub fn time_log(&mut self, job: Job, now: Now) -> Job {
-        self.probe_at = now + PROBE_AFTER;
+        if self.failure.is_none() {
+            self.probe_at = now + PROBE_AFTER;
+        }
         self.time(job, LOG_PATIENCE, now)
     }
 
@@ -73,12 +84,20 @@ impl DiskWatch {
             Some(_) => Health::Hung,
         };
         match self.probe.as_ref().and_then(Ticket::take).inspect(|_| self.probe = None) {
-            Some(Err(error)) if matches!(error.kind(), GONE | io::ErrorKind::NotFound) => Err(error),
-            _ => Ok(self.health),
+            Some(Err(error)) if matches!(error.kind(), GONE | io::ErrorKind::NotFound) => return Err(error),
+            Some(Err(error)) if !is_shortage(&error) => {
+                if self.failure.is_none() {
+                    tracing::error!(%error, "the disk has failed an fsync; trying again");
+                }
+                self.failure = Some(error.into());
+            }
+            Some(_) => self.failure = None,
+            None => {}
         }
+        Ok(self.health)
     }
 
-    /// A job that tries the disk, if it has been idle.
+    /// A job that tries the disk, if it has been idle, or has failed the last probe.
     pub fn probe(&mut self, now: Now) -> Option<Job> {
         if self.probe.is_some() || now < self.probe_at {
             return None;
@@ -86,6 +105,14 @@ impl DiskWatch {
         let disk = self.disk.clone();
         let (job, ticket) = Job::new("probe", move || disk.open(instep_store::FORMAT_PATH)?.sync());
         self.probe = Some(ticket);
-        Some(self.time_log(job, now))
+        self.probe_at = now + PROBE_AFTER;
+        Some(self.time(job, LOG_PATIENCE, now))
     }
+}
+
+/// Whether the error is for lack of room, memory or file descriptors. The log may still take writes then.
+fn is_shortage(error: &io::Error) -> bool {
+    use io::ErrorKind::{OutOfMemory, QuotaExceeded, StorageFull};
+    // `ENFILE` and `EMFILE`, which have no kind.
+    matches!(error.kind(), StorageFull | QuotaExceeded | OutOfMemory) || matches!(error.raw_os_error(), Some(23 | 24))
 }

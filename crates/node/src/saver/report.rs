@@ -116,7 +116,7 @@ impl Report<'_> {
         let durable = if ready.is_held() { self.saver.persister.durable() } else { ledger };
         let is_lossy = ledger.lossy || durable.lossy;
         let (answers, is_full) = (&self.saver.intake.answers, log.fullness >= Fullness::Full);
-        let disk_error = self.saver.timers.disk_error().map(ToString::to_string);
+        let disk_error = self.saver.disk_error().map(ToString::to_string);
         let owes_only_votes = replication.groups().owes_only_votes(ledger, replication.links());
         Status {
             index: ledger.index,
@@ -134,7 +134,7 @@ impl Report<'_> {
             waits: waits.into_iter().map(for_room).collect(),
             only_holders: self.saver.payloads.only_holders(log, ledger, replication, now).into_iter().collect(),
             can_restart_without,
-            storage_full: self.saver.timers.is_disk_failing() || is_full,
+            storage_full: disk_error.is_some() || is_full,
             storage_error: disk_error.or_else(|| is_full.then(|| NEARLY_FULL.into())),
             payload_error: self.saver.payloads.failures.first().map(Into::into),
             storage_stalled: self.saver.disk_watch.health() > Health::Sound,

@@ -224,9 +224,14 @@ impl Saver {
         }
         self.timers.log_trouble.take_if(|(_, synced)| log.synced() > *synced || log.synced() == log.end());
         self.ready.start_all(self.room_watch.advance(log, self.timers.is_disk_failing(), now));
-        self.intake.paused = self.timers.is_disk_failing() || self.disk_watch.health() > Health::Sound;
         self.intake.is_disk_full =
             log.fullness >= Fullness::Full || matches!(self.timers.disk_error(), Some(instep_store::Error::Full));
+        self.intake.paused = self.disk_error().is_some() || self.disk_watch.health() > Health::Sound;
+    }
+
+    /// Why the disk has refused the last write or, on an idle node, the last probe.
+    pub(super) fn disk_error(&self) -> Option<&instep_store::Error> {
+        self.timers.disk_error().or(self.disk_watch.failure())
     }
 
     pub(super) fn watch_disk(&mut self) {
@@ -363,13 +368,13 @@ impl Saver {
         if self.lacks_room() {
             self.tell(instep_feed::Notice::LacksRoom);
         }
-        let now = self.now;
+        let (now, has_disk_error) = (self.now, self.disk_error().is_some());
         let Self { log, ledger, ready, replication, intake, timers, .. } = self;
         timers.is_set_apart_due =
             log.set_apart_by.is_some_and(|latest| now >= latest || replication.may_stop(ledger, now));
         intake.outdate_uploads(log);
         intake.keep_time(ledger, ready, replication, &self.payloads, now);
-        replication.note_disk(timers.is_disk_failing() || log.fullness == Fullness::Brimful, now);
+        replication.note_disk(has_disk_error || log.fullness == Fullness::Brimful, now);
         if !ready.is_held()
             && let Err(error) = log.note_departures(ledger)
         {

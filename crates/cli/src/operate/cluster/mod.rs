@@ -2,6 +2,7 @@
 
 mod abort;
 mod backup;
+mod copies;
 mod devices;
 mod drafting;
 pub mod expire;

@@ -235,7 +235,7 @@ pub async fn started(client: &Client) -> Result<Survey> {
 }
 
 /// The first survey that will do, or the last one once [`SETTLING`] has passed.
-pub async fn survey_until(client: &Client, depth: Depth, will_do: fn(&Survey) -> bool) -> Survey {
+pub async fn survey_until(client: &Client, depth: Depth, will_do: impl Fn(&Survey) -> bool) -> Survey {
     let waiting = Stopwatch::start();
     loop {
         let survey = Survey::take(client, depth).await;

@@ -1,7 +1,7 @@
 //! `instep cluster repair`: keeps the cluster and its journal in step, and removes the nodes that have long been dead, so that
 //! the others make new copies of their spaces.
 //!
-//! It runs unattended, so it does only what cannot make matters worse, and leaves the rest to an operator.
+//! It runs unattended, so it does only what cannot make matters worse, and fails if it leaves anything to an operator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,7 +16,7 @@ use super::open::survey_until;
 use super::proposing::steady_map;
 use super::request::Reshape;
 use super::safeguards::{ensure_fit, ensure_no_loss, ensure_spare, once_sized};
-use super::{Folder, Waiting, admin_client, leavers, notes, reshape, rollbacks};
+use super::{Folder, Waiting, admin_client, copies, leavers, notes, reshape, rollbacks};
 use crate::operate::journal::{
     audit::{self, Audit},
     deletions,
@@ -35,16 +35,40 @@ pub struct Repair {
     waiting: Waiting,
 }
 
+/// What came of looking for dead nodes.
+enum Removal {
+    NoneDue,
+    MapIsChanging,
+    Begun,
+}
+
 pub async fn run(Repair { folder, after, waiting }: Repair) -> Result<()> {
     let folder = folder.files();
     let client = admin_client(&folder)?;
-    // Neither job's failure stops the other.
+    // No job's failure stops another.
     let kept = keep_journal(&folder, &client).await;
-    let removed = remove_dead_nodes(&folder, after, waiting).await;
-    if let (Err(error), Err(_)) = (&kept, &removed) {
+    let removal = remove_dead_nodes(&folder, after, waiting).await;
+    let verdict = match removal {
+        Ok(removal) => judge_copies(&folder, removal).await,
+        Err(error) => Err(error),
+    };
+    if let (Err(error), Err(_)) = (&kept, &verdict) {
         note(format_args!("error: {error:#}"));
     }
-    removed.and(kept)
+    let verdict = verdict?;
+    kept?;
+    verdict.map_or(Ok(()), print)
+}
+
+/// What is left to say, if all is as well as a repair can make it.
+async fn judge_copies(folder: &ClusterFolder, removal: Removal) -> Result<Option<String>> {
+    let absence = copies::ensure_none_ails(folder, &admin_client(folder)?).await?;
+    Ok(match (removal, absence) {
+        (Removal::Begun, _) => None,
+        (Removal::MapIsChanging, _) => Some("nothing was repaired: the map is being changed".into()),
+        (Removal::NoneDue, Some(absence)) => Some(format!("nothing was repaired yet: {absence}")),
+        (Removal::NoneDue, None) => Some("nothing to repair".into()),
+    })
 }
 
 async fn keep_journal(folder: &ClusterFolder, client: &Client) -> Result<()> {
@@ -61,7 +85,7 @@ async fn keep_journal(folder: &ClusterFolder, client: &Client) -> Result<()> {
     Ok(())
 }
 
-async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Waiting) -> Result<()> {
+async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Waiting) -> Result<Removal> {
     let client = admin_client(folder)?;
     let survey = Survey::take(&client, Depth::Nodes).await;
     leavers::review(folder, &survey);
@@ -76,10 +100,10 @@ async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Wai
     }
     let Ok(map) = steady_map(&survey) else {
         ensure_change_repairs(&survey, &dead, after)?;
-        return print("nothing was repaired: the map is being changed");
+        return Ok(Removal::MapIsChanging);
     };
     if dead.is_empty() {
-        return print("nothing to repair");
+        return Ok(Removal::NoneDue);
     }
     ensure!(
         survey.closure().is_empty(),
@@ -106,7 +130,7 @@ async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Wai
     let line = |(why, nodes)| format!("\n  nodes {nodes:?}: {why}");
     let left = String::from_iter(left.into_iter().map(line));
     ensure!(left.is_empty(), "some dead nodes are left; start them, or use `instep cluster replace-node`{left}");
-    Ok(())
+    Ok(Removal::Begun)
 }
 
 /// Fails unless the change that is proposed or under way takes out all the `dead`, and nothing keeps it from doing so.

@@ -269,13 +269,14 @@ fn describe_copies(space: &SpaceSummary) -> String {
     format!("has no current copy on nodes {:?}{}", space.missing_on, why.collect::<String>())
 }
 
-fn describe(lack: Lack) -> &'static str {
+pub(super) fn describe(lack: Lack) -> &'static str {
     match lack {
         Lack::Content => "has the heads, and is fetching their content",
         Lack::Confirmation => "has yet to catch up with its co-owners",
         Lack::Changes => "is behind, or hears from no co-owner",
         Lack::Payloads => "is fetching large payloads",
         Lack::Storage => "cannot store large payloads",
+        Lack::Disk => "has a disk that is full, failing or stalled",
         Lack::Unknown => "lacks something that only a newer instep can name",
         Lack::Room => "has no room for large payloads",
         Lack::LostPayloads => "lacks large payloads that no owner has, until a device brings them",
