@@ -18,7 +18,7 @@ from waits import now
 # A process namespace ends whatever a case leaves running. The shell is its first process, which reaps orphans.
 APART = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", '"$@"; exit', "sh"]
 TOOLS = ["unshare", "ip", "nft", "strace", "prlimit", "mkfs.ext4", "mkfs.btrfs", "mkfs.exfat", "mount.exfat-fuse"]
-TOOLS += ["mkntfs", "lowntfs-3g", "faketime", "setpriv"]
+TOOLS += ["mkntfs", "lowntfs-3g", "faketime", "setpriv", "nginx", "openssl"]
 # Some set-ups have to win a race. Only a set-up is tried again, never a case that has given its verdict.
 SET_UP_TRIES = 3
 GIB_PER_JOB = 3

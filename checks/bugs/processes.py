@@ -190,9 +190,9 @@ class Node(Process):
 class Device(Process):
     """Its calls go to one space. `at` gives a handle for calls to another."""
 
-    def __init__(self, program: Path, data: Path, cluster_file: Path, space: str) -> None:
+    def __init__(self, program: Path, data: Path, cluster_file: Path, space: str, *options: str) -> None:
         super().__init__(program, data)
-        self.id = shell(program, "device", "init", data, "--cluster", cluster_file)
+        self.id = shell(program, "device", "init", data, "--cluster", cluster_file, *options)
         self.headers = {"Authorization": "Bearer " + (data / "token").read_text().strip()}
         self.base = f"/v1/spaces/{space}"
 

@@ -9,7 +9,7 @@ use std::{
 
 use instep_disk::{Disk, ImpatientDisk};
 use instep_model::{ClusterMap, DeviceId, SecretKey, Selection, SpaceId};
-use instep_net::{Dialer, Endpoint, TcpDialer};
+use instep_net::{Dialer, Endpoint, NetworkSettings, TcpDialer};
 use instep_replica::{Config, Now, Pace, Replica};
 
 use crate::{
@@ -66,12 +66,23 @@ pub struct Device {
 impl Device {
     /// Makes a device folder with a new key, for the cluster that `cluster_file` describes.
     pub fn init(dir: impl AsRef<Path>, cluster_file: impl AsRef<Path>) -> Result<DeviceId> {
-        Self::init_with(dir, &instep_net::read_cluster(cluster_file.as_ref())?, &instep_net::generate_key())
+        Self::init_for_network(dir, cluster_file, &NetworkSettings::default())
+    }
+
+    /// [`Device::init`] for a network that may allow only HTTPS. The settings go into the folder's `network.toml`.
+    pub fn init_for_network(
+        dir: impl AsRef<Path>,
+        cluster_file: impl AsRef<Path>,
+        network: &NetworkSettings,
+    ) -> Result<DeviceId> {
+        let (cluster, key) = (instep_net::read_cluster(cluster_file.as_ref())?, instep_net::generate_key());
+        folder::create(dir.as_ref(), &cluster, &key, network)?;
+        Ok(key.id())
     }
 
     /// Makes a device folder with the given key.
     pub fn init_with(dir: impl AsRef<Path>, cluster: &ClusterMap, key: &SecretKey) -> Result<DeviceId> {
-        folder::create(dir.as_ref(), cluster, key)?;
+        folder::create(dir.as_ref(), cluster, key, &NetworkSettings::default())?;
         Ok(key.id())
     }
 
@@ -101,6 +112,9 @@ impl Device {
             Ok((endpoint, cluster_file, replica, disk))
         })?;
         let (endpoint, cluster_file, replica, disk) = opened;
+        let network = instep_net::read_network(&dir.as_ref().join(folder::NETWORK_FILE))?;
+        let dialer = network.dialer_over(options.dialer.unwrap_or_else(|| Arc::new(TcpDialer)));
+        let options = Options { dialer: Some(dialer), ..options };
         (!options.read_only).then(|| key.mend());
         let unsynced = Arc::new(Mutex::new(Some(Arc::new(disk.clone()) as Arc<dyn Disk>)));
         if !options.puts_off_sync {

@@ -8,7 +8,7 @@ use std::{
 
 use instep_disk::{Disk, LOCK_FILE, RealDisk, ShadowDisk, durable};
 use instep_model::{ClusterMap, SecretKey};
-use instep_net::{read_cluster, write_cluster, write_key, write_token};
+use instep_net::{NetworkSettings, read_cluster, write_cluster, write_key, write_network, write_token};
 
 use crate::{
     Error, Result,
@@ -17,19 +17,23 @@ use crate::{
 };
 
 pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
+/// Only a device that needs [`NetworkSettings`] has it.
+pub(crate) const NETWORK_FILE: &str = "network.toml";
 const TOKEN_FILE: &str = "token";
-const SECRET_FILES: [&str; 3] = [KEY_FILE, SPARE_KEY_FILE, TOKEN_FILE];
+/// What a new folder gets beside its cluster file.
+const OWN_FILES: [&str; 4] = [KEY_FILE, SPARE_KEY_FILE, TOKEN_FILE, NETWORK_FILE];
 /// The cluster file's name until all else is there. It is written first, so it marks the files of a call that was killed.
 const UNFINISHED_FILE: &str = "unfinished-cluster.toml";
 
 /// Fills a new, empty or unfinished folder, or leaves nothing.
-pub(crate) fn create(dir: &Path, cluster: &ClusterMap, key: &SecretKey) -> Result<()> {
+pub(crate) fn create(dir: &Path, cluster: &ClusterMap, key: &SecretKey, network: &NetworkSettings) -> Result<()> {
     let absent = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
     let folders: Vec<_> = dir.ancestors().take_while(absent).collect();
-    take_and_fill(dir, cluster, key).inspect_err(|_| folders.iter().for_each(|folder| drop(fs::remove_dir(folder))))
+    take_and_fill(dir, cluster, key, network)
+        .inspect_err(|_| folders.iter().for_each(|folder| drop(fs::remove_dir(folder))))
 }
 
-fn take_and_fill(dir: &Path, cluster: &ClusterMap, key: &SecretKey) -> Result<()> {
+fn take_and_fill(dir: &Path, cluster: &ClusterMap, key: &SecretKey, network: &NetworkSettings) -> Result<()> {
     let disk = RealDisk::open(dir).map_err(cannot_make(dir))?;
     // Looked at twice, so that a folder which is somebody else's gets no lock file.
     ensure_unused(dir)?;
@@ -38,9 +42,9 @@ fn take_and_fill(dir: &Path, cluster: &ClusterMap, key: &SecretKey) -> Result<()
         _ => cannot_make(dir)(error).into(),
     })?;
     ensure_unused(dir)?;
-    fill(&disk, cluster, key).inspect_err(|_| {
+    fill(&disk, cluster, key, network).inspect_err(|_| {
         let _ = disk.rename(CLUSTER_FILE, UNFINISHED_FILE);
-        let _ = SECRET_FILES.iter().chain(&[UNFINISHED_FILE, LOCK_FILE]).try_for_each(|name| disk.remove(name));
+        let _ = OWN_FILES.iter().chain(&[UNFINISHED_FILE, LOCK_FILE]).try_for_each(|name| disk.remove(name));
     })
 }
 
@@ -50,7 +54,7 @@ fn ensure_unused(dir: &Path) -> Result<()> {
         let name = entry.map_err(cannot_make(dir))?.file_name().to_string_lossy().into_owned();
         // A freshly mounted volume, or a folder that a file manager has looked at, counts as empty.
         let is_clutter = name.starts_with('.') || name == "lost+found";
-        let is_leftover = is_unfinished && (name == UNFINISHED_FILE || SECRET_FILES.contains(&&*name));
+        let is_leftover = is_unfinished && (name == UNFINISHED_FILE || OWN_FILES.contains(&&*name));
         if !is_clutter && !is_leftover {
             return Err(Error::Exists(dir.into()));
         }
@@ -58,13 +62,16 @@ fn ensure_unused(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-fn fill(disk: &RealDisk, cluster: &ClusterMap, key: &SecretKey) -> Result<()> {
+fn fill(disk: &RealDisk, cluster: &ClusterMap, key: &SecretKey, network: &NetworkSettings) -> Result<()> {
     let dir = disk.root();
     write_cluster(&dir.join(UNFINISHED_FILE), cluster)?;
-    SECRET_FILES.iter().try_for_each(|name| disk.remove(name)).map_err(cannot_make(dir))?;
+    OWN_FILES.iter().try_for_each(|name| disk.remove(name)).map_err(cannot_make(dir))?;
     write_key(&dir.join(KEY_FILE), key)?;
     key::write(dir, SPARE_KEY_FILE, key).map_err(cannot_make(dir))?;
     write_token(&dir.join(TOKEN_FILE))?;
+    if *network != NetworkSettings::default() {
+        write_network(&dir.join(NETWORK_FILE), network)?;
+    }
     disk.rename(UNFINISHED_FILE, CLUSTER_FILE).map_err(cannot_make(dir))?;
     Ok(durable::sync_name(&dir.join(CLUSTER_FILE)).map_err(cannot_make(dir))?)
 }

@@ -61,7 +61,7 @@ pub use instep_model::{
     ChangeId, ClusterMap, DeviceId, Digest, Heads, Json, Kind, PayloadHash, Role, SecretKey, Selection, SpaceId,
     TreeId, TypeName,
 };
-pub use instep_net::{Approach, Dialer, Dialing, Stream, TcpDialer, Way};
+pub use instep_net::{Approach, Dialer, Dialing, Gateway, NameForServers, NetworkSettings, Stream, TcpDialer, Way};
 #[doc(hidden)]
 pub use instep_replica::row_of_first_put;
 pub use instep_replica::{

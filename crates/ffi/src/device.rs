@@ -2,22 +2,36 @@
 
 use std::{
     fmt, fs,
+    str::FromStr,
     sync::{Arc, OnceLock},
 };
 
-use instep_device::{Options, Pace};
+use instep_device::{NetworkSettings, Options, Pace};
 
 use crate::{
     Space, TimeSpan,
-    error::Result,
+    error::{InstepError, Result},
     records::{FilePath, selection, texts},
     space::Opening,
 };
 
 /// Makes a device folder with a new key, and returns the device's id.
-#[uniffi::export]
-pub fn init_device(folder: FilePath, cluster_file: FilePath) -> Result<String> {
-    Ok(instep_device::Device::init(folder, cluster_file)?.to_string())
+///
+/// The other two are for networks that allow only HTTPS. The device falls back to WebSockets through the URL `gateway`, and
+/// names `server_name` in TLS, in which `{host}` stands for each node's own host.
+#[uniffi::export(default(gateway = None, server_name = None))]
+pub fn init_device(
+    folder: FilePath,
+    cluster_file: FilePath,
+    gateway: Option<String>,
+    server_name: Option<String>,
+) -> Result<String> {
+    let network = NetworkSettings { gateway: parsed(gateway)?, server_name: parsed(server_name)? };
+    Ok(instep_device::Device::init_for_network(folder, cluster_file, &network)?.to_string())
+}
+
+fn parsed<T: FromStr<Err: fmt::Display>>(text: Option<String>) -> Result<Option<T>> {
+    text.map(|text| text.parse().map_err(|error: T::Err| InstepError::Invalid(error.to_string()))).transpose()
 }
 
 /// Checks a stopped device's folder, and returns what is wrong with it: nothing, if it is sound. It writes only with

@@ -9,6 +9,8 @@ use instep_model::{ClusterMap, MapError, NodeIndex, SECRET_MARK, SecretKey};
 use rand::distr::{Distribution, StandardUniform};
 use rand::{Rng, TryRngCore, rngs::OsRng};
 
+use crate::NetworkSettings;
+
 /// Far above the largest cluster file. It keeps a wrong path from filling memory.
 const FILE_BYTES_MAX: u64 = 4 << 20;
 
@@ -39,6 +41,9 @@ pub enum FileError {
     /// The file does not hold a cluster map.
     #[error("{} is not a usable cluster file: {}", .0.display(), .1)]
     NotMap(PathBuf, MapError),
+    /// The file does not hold a device's settings for its network.
+    #[error("{} is not usable: {}", .0.display(), .1.message())]
+    NotNetwork(PathBuf, toml::de::Error),
     /// The map is not as the admin signed it.
     #[error(
         "{} does not match its signature, so a value in it was edited or lost: copy it again from the cluster's \
@@ -115,9 +120,26 @@ pub fn read_cluster(path: &Path) -> Result<ClusterMap, FileError> {
 
 /// Writes or replaces a cluster file, atomically and durably.
 pub fn write_cluster(path: &Path, map: &ClusterMap) -> Result<(), FileError> {
+    write_public(path, &map.to_toml())
+}
+
+/// Reads a device's settings for its network. Without the file they are the defaults.
+pub fn read_network(path: &Path) -> Result<NetworkSettings, FileError> {
+    match read_text(path) {
+        Err(FileError::Read(_, error)) if error.kind() == io::ErrorKind::NotFound => Ok(NetworkSettings::default()),
+        text => toml::from_str(&text?).map_err(|error| FileError::NotNetwork(path.into(), error)),
+    }
+}
+
+/// Writes or replaces those, atomically and durably.
+pub fn write_network(path: &Path, settings: &NetworkSettings) -> Result<(), FileError> {
+    write_public(path, &toml::to_string(settings).expect("they are a table of texts"))
+}
+
+fn write_public(path: &Path, text: &str) -> Result<(), FileError> {
     let write = || {
         let mut file = durable::draft_of(path)?;
-        file.write_all(map.to_toml().as_bytes())?;
+        file.write_all(text.as_bytes())?;
         #[cfg(unix)]
         file.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
         durable::keep(file, path)

@@ -25,13 +25,17 @@ mod shared;
 mod stopwatch;
 mod tls;
 mod turnstile;
+mod websocket;
 
 pub use client::{Client, ClientError, Consent, Edited, FoundObject, Periods, Session, clock_ms};
-pub use dial::{ByteStream, Dialer, Dialing, ProxyDialer, Rerouted, Stream, TcpDialer, Way, check_bbr, tune};
+pub use dial::{
+    BadGateway, BadServerName, ByteStream, Dialer, Dialing, GATEWAY_PATH, Gateway, NameForServers, NetworkSettings,
+    ProxyDialer, Rerouted, Stream, TcpDialer, Way, check_bbr, tune,
+};
 pub use error::LinkError;
 pub use files::{
-    ClusterFolder, FileError, fresh_random, generate_key, is_secret_file, read_cluster, read_key, write_cluster,
-    write_key, write_token,
+    ClusterFolder, FileError, fresh_random, generate_key, is_secret_file, read_cluster, read_key, read_network,
+    write_cluster, write_key, write_network, write_token,
 };
 pub use hello::Mismatch;
 #[cfg(feature = "http-server")]

@@ -62,6 +62,13 @@ impl Metered {
         Self { joins_slices: true, ..self }
     }
 
+    /// The next byte, which stays unread. `None` at the end of the stream.
+    pub(crate) async fn peek(&mut self) -> io::Result<Option<u8>> {
+        // A read into no room fills what is read ahead, and passes nothing on.
+        std::future::poll_fn(|context| Pin::new(&mut *self).poll_read(context, &mut ReadBuf::new(&mut []))).await?;
+        Ok(self.ahead.get(self.passed).copied())
+    }
+
     fn count_sent(&self, written: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         if let Poll::Ready(Ok(bytes)) = written {
             self.traffic.sent.fetch_add(bytes as u64, Relaxed);

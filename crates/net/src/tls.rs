@@ -23,7 +23,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::dial::first_greeted;
 use crate::meter::Metered;
-use crate::{Connection, Dialer, LinkError, SharedStream, Stream, Traffic, hello};
+use crate::{Connection, Dialer, LinkError, SharedStream, Stream, Traffic, hello, websocket};
 
 /// RFC 8410's encodings of an Ed25519 key are these fixed prefixes, followed by the key's 32 bytes.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -149,8 +149,9 @@ impl Endpoint {
         let (began, other_node) = (Instant::now(), OnceLock::new());
         let greet = |stream| async {
             is_answered.store(true, Relaxed);
-            // Keys name the ends. An address in place of a host name keeps the name out of the clear-text hello.
-            let name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));
+            // An address in place of a host name keeps any name out of the clear-text hello.
+            let unnamed = ServerName::from(std::net::IpAddr::from(Ipv4Addr::UNSPECIFIED));
+            let name = dialer.server_name(address).map_or(unnamed, ServerName::DnsName);
             let stream = connector.connect(name, Metered::new(stream, self.traffic.clone()).without_sigpipe()).await;
             let connection = established(stream.map_err(hello::explain)?.into())?;
             if connection.peer != peer {
@@ -186,17 +187,27 @@ impl Endpoint {
         }
     }
 
-    /// Answers a caller. Any key may connect: what it may then do is for the protocol to decide.
+    /// Answers a caller, on the bare stream or inside a WebSocket. Any key may connect: what it may then do is for the protocol to decide.
     pub async fn accept(&self, stream: Stream) -> Result<Connection, LinkError> {
-        let stream = Metered::new(stream, self.traffic.clone());
+        let mut stream = Metered::new(stream, self.traffic.clone());
         in_time(async {
+            let is_websocket = stream.peek().await? == Some(websocket::FIRST_BYTE);
+            if is_websocket {
+                let tunnel = websocket::accept(Box::new(stream)).await.map_err(LinkError::Handshake)?;
+                // Its bytes have been counted on the socket.
+                stream = Metered::new(tunnel, Arc::default());
+            }
             let begun = LazyConfigAcceptor::new(Acceptor::default(), stream).await.map_err(LinkError::Handshake)?;
             if let Some(mismatch) = begun.client_hello().alpn().and_then(hello::mismatch) {
                 return Err(hello::refuse(begun.io, mismatch).await);
             }
             let stream = begun.into_stream(self.server.clone()).await.map_err(LinkError::Handshake)?;
+            let connection = established(stream.into())?;
+            if is_websocket && connection.protocol != Protocol::Device {
+                return Err(LinkError::Handshake(io::Error::other("a WebSocket carries only the protocol of devices")));
+            }
             // The caller's hello follows the end of its handshake at once.
-            self.exchange_hellos(established(stream.into())?).await
+            self.exchange_hellos(connection).await
         })
         .await
     }
@@ -302,7 +313,7 @@ impl ClientCertVerifier for HoldsItsKey {
 
 /// rustls asks for the time even when nothing depends on it, and its default fails on a clock set before 1970.
 #[derive(Debug)]
-struct NoClock;
+pub(crate) struct NoClock;
 
 impl rustls::time_provider::TimeProvider for NoClock {
     fn current_time(&self) -> Option<UnixTime> {

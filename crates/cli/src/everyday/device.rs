@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use instep_api::{ApiError, Code, bodies::DeviceInfo};
-use instep_device::{Device, Error};
+use instep_device::{Device, Error, Gateway, NameForServers, NetworkSettings};
 use serde_json::json;
 use ureq::http::Method;
 
@@ -32,6 +32,12 @@ pub enum DeviceCommand {
         /// The cluster's public file
         #[arg(long, value_name = "FILE", env = "INSTEP_CLUSTER")]
         cluster: PathBuf,
+        /// Fall back to WebSockets through this HTTPS address, which has the routes of `instep cluster routes`
+        #[arg(long, value_name = "URL")]
+        gateway: Option<Gateway>,
+        /// Name this server in TLS, for a firewall or balancer that goes by that; {host} is each node's own host
+        #[arg(long, value_name = "NAME")]
+        server_name: Option<NameForServers>,
         #[command(flatten)]
         format: Format,
     },
@@ -65,8 +71,9 @@ impl DeviceCommand {
     /// Runs the command.
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Init { dir, cluster, format } => {
-                let id = Device::init(&dir, &cluster).map_err(|error| match error {
+            Self::Init { dir, cluster, gateway, server_name, format } => {
+                let network = NetworkSettings { gateway, server_name };
+                let id = Device::init_for_network(&dir, &cluster, &network).map_err(|error| match error {
                     Error::Exists(_) => Code::Invalid.because(error),
                     _ => ApiError::from(error),
                 });

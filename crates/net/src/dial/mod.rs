@@ -1,8 +1,11 @@
 //! The byte stream beneath TLS, and how to get one.
 
+mod gateway;
+mod https;
 mod lookup;
 mod proxy;
 mod race;
+mod settings;
 mod socket;
 
 use std::collections::HashMap;
@@ -11,9 +14,12 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use instep_wire::Approach;
+use rustls::pki_types::DnsName;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub use self::gateway::{BadGateway, GATEWAY_PATH, Gateway};
 pub use self::proxy::ProxyDialer;
+pub use self::settings::{BadServerName, NameForServers, NetworkSettings};
 pub use self::socket::{check_bbr, tune};
 use crate::LinkError;
 
@@ -41,6 +47,11 @@ pub trait Dialer: Send + Sync + 'static {
         vec![self.dial(address).into()]
     }
 
+    /// What to call the node at `address` in TLS's first message. Keys name the ends, so by default that has no name.
+    fn server_name(&self, _address: &str) -> Option<DnsName<'static>> {
+        None
+    }
+
     /// What is known to be wrong with one of its ways, to explain a dial that gets no answer.
     fn obstacle(&self) -> Option<String> {
         None
@@ -57,13 +68,15 @@ pub struct Way<'a> {
     stream: Dialing<'a>,
     /// Is told whether TLS came up, and may say which way a failure was on.
     ended: Box<dyn FnOnce(Outcome) -> Outcome + Send + 'a>,
+    /// How long the way before it has to itself.
+    wait: Duration,
 }
 
 type Outcome = Result<(), LinkError>;
 
 impl<'a> From<Dialing<'a>> for Way<'a> {
     fn from(stream: Dialing<'a>) -> Self {
-        Self { stream, ended: Box::new(|outcome| outcome) }
+        Self { stream, ended: Box::new(|outcome| outcome), wait: WAY_LEAD }
     }
 }
 
@@ -80,19 +93,25 @@ pub(crate) async fn first_greeted<T, F: Future<Output = Result<T, LinkError>>>(
 ) -> Result<T, LinkError> {
     let greet = &greet;
     let mut attempts = Vec::new();
-    for Way { stream, ended } in ways {
-        attempts.push(async move {
+    for Way { stream, ended, wait } in ways {
+        attempts.push((wait, async move {
             match async { greet(stream.await.map_err(LinkError::Dial)?).await }.await {
                 Ok(greeted) => ended(Ok(())).map(|()| greeted),
                 Err(error) => Err(ended(Err(error)).err().unwrap_or(LinkError::ClosedLocally)),
             }
-        });
+        }));
     }
     let join = |earlier, later| match (earlier, later) {
         (known @ LinkError::Version(_), _) | (_, known @ LinkError::Version(_)) => known,
         (earlier, later) => LinkError::Dial(io::Error::other(format!("{}; {}", earlier.cause(), later.cause()))),
     };
-    race::first_of(attempts, WAY_LEAD, join).await.map_err(|error| error.unwrap_or(LinkError::TimedOut))
+    race::first_of(attempts, join).await.map_err(|error| error.unwrap_or(LinkError::TimedOut))
+}
+
+/// The first of the `ways` that gives a stream.
+fn first_stream(ways: Vec<Way<'_>>) -> Dialing<'_> {
+    let first = first_greeted(ways, |stream| std::future::ready(Ok(stream)));
+    Box::pin(async { first.await.map_err(|error| io::Error::other(error.cause())) })
 }
 
 /// Dials TCP, to all of a name's addresses in a race, and through the proxy in `HTTPS_PROXY` unless `NO_PROXY` has the host.

@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 
-use super::{Dialer, Dialing, Stream, Way, first_greeted, race};
+use super::{Dialer, Dialing, Stream, WAY_LEAD, Way, first_stream, race};
 use crate::LinkError;
 
 const REPLY_BYTES: usize = 16 << 10;
@@ -40,8 +40,7 @@ struct Experience {
 
 impl Dialer for ProxyDialer {
     fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
-        let first = first_greeted(self.ways(address, Approach::Usual), |stream| std::future::ready(Ok(stream)));
-        Box::pin(async { first.await.map_err(|error| io::Error::other(error.cause())) })
+        first_stream(self.ways(address, Approach::Usual))
     }
 
     fn ways<'a>(&'a self, address: &'a str, approach: Approach) -> Vec<Way<'a>> {
@@ -112,7 +111,7 @@ impl ProxyDialer {
             experience.is_bypassed &= outcome.is_err();
             outcome
         });
-        Way { stream, ended }
+        Way { stream, ended, wait: WAY_LEAD }
     }
 
     fn for_address(&self, address: &str) -> io::Result<Option<Intercept>> {

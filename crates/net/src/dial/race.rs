@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use super::{lookup, socket};
 
 /// How long an address has to itself.
-const ADDRESS_LEAD: Duration = Duration::from_millis(250);
+pub(super) const ADDRESS_LEAD: Duration = Duration::from_millis(250);
 /// A hurried dial knocks this often, for about as long as a device waits for a silent node.
 const KNOCK_EVERY: Duration = Duration::from_millis(100);
 const KNOCKS: usize = 36;
@@ -25,7 +25,7 @@ pub(super) async fn connect(address: &str, approach: Approach) -> io::Result<Tcp
         true => later,
         false => io::Error::new(later.kind(), format!("{earlier}; {later}")),
     };
-    let won = first_of(attempts, ADDRESS_LEAD, join).await;
+    let won = first_of(attempts.map(|attempt| (ADDRESS_LEAD, attempt)), join).await;
     won.map_err(|error| error.unwrap_or_else(|| io::Error::other("the host has no address")))
 }
 
@@ -54,20 +54,20 @@ fn alternating(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
     ranked.into_iter().map(|(_, address)| address).collect()
 }
 
-/// The first success, or else all failures joined. Each attempt begins once an earlier one has failed, or the last has
-/// had its `lead`.
+/// The first success, or else all failures joined. Each attempt begins once an earlier one has failed, or so long after
+/// the last one as it comes with.
 pub(super) async fn first_of<T, E>(
-    attempts: impl IntoIterator<Item = impl Future<Output = Result<T, E>>>,
-    lead: Duration,
+    attempts: impl IntoIterator<Item = (Duration, impl Future<Output = Result<T, E>>)>,
     join: impl Fn(E, E) -> E,
 ) -> Result<T, Option<E>> {
     let (mut waiting, mut running) = (Vec::from_iter(attempts).into_iter(), FuturesUnordered::new());
     let mut failure = None;
     loop {
-        running.extend(waiting.next());
+        running.extend(waiting.next().map(|(_, attempt)| attempt));
+        let lead = waiting.as_slice().first().map(|(lead, _)| *lead);
         let outcome = tokio::select! {
             outcome = running.next() => outcome,
-            () = tokio::time::sleep(lead), if waiting.len() > 0 => continue,
+            () = tokio::time::sleep(lead.unwrap_or_default()), if lead.is_some() => continue,
         };
         failure = Some(match (outcome, failure) {
             (Some(Ok(won)), _) => return Ok(won),
@@ -91,7 +91,9 @@ mod tests {
             sleep(Duration::from_millis(ms)).await;
             if works { Ok(place) } else { Err(format!("no {place}")) }
         });
-        let won = first_of(attempts, ADDRESS_LEAD, |earlier, later| format!("{earlier}; {later}")).await;
+        let won =
+            first_of(attempts.map(|attempt| (ADDRESS_LEAD, attempt)), |earlier, later| format!("{earlier}; {later}"))
+                .await;
         (won.map_err(Option::unwrap), began.elapsed().as_millis())
     }
 
