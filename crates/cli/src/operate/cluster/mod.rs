@@ -22,6 +22,7 @@ mod restore;
 mod retirement;
 mod revoke;
 mod rollbacks;
+mod routes;
 mod safeguards;
 pub mod space_move;
 mod status;
@@ -155,6 +156,9 @@ pub enum Command {
         #[command(flatten)]
         waiting: Waiting,
     },
+    /// Print the routes with which one HTTPS address can pass devices' WebSockets on to the nodes
+    #[command(after_help = "Example:\n  instep cluster routes prod --format nginx > /etc/nginx/instep-routes.conf")]
+    Routes(routes::Routes),
     /// Withdraw a change of the map that is stuck, such as one whose new node never starts
     Abort {
         #[command(flatten)]
@@ -200,6 +204,7 @@ pub async fn run(command: Command) -> Result<()> {
             note("Keep admin.key secret and backed up. Give each node its own key, and everybody the cluster file.");
             return Ok(writeln!(io::stdout(), "{}", folder.files().cluster_file().display())?);
         }
+        Command::Routes(routes) => return routes::run(routes),
         Command::Up(up) => return up::run(up).await,
         Command::Status(show) => return status::run(show).await,
         Command::Devices(list) => return devices::run(list).await,
