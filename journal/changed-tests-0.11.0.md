@@ -27,3 +27,4 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `checks/record/samples` | Recorded again with the same seeds and parts. The records of 0.10.0 lack conflicts that the rule now asks for | |
 | the case `unremovable_payloads/…` | It passed if either `cluster status` or `verify` failed. It now wants `cluster status --wait` to fail and to give the count, exactly when the file stays. Without `--wait` that command fails only if no node answers | |
 | `reshaping::the_command_of_the_repair_unit…` | It expected "nothing to repair" beside a node that had just died. It now expects those words before the death, and the node's number after it | |
+| fourteen expected failures that [became limits](limits-of-0.11.0.md) | Each keeps its trigger, and now checks the warning and the way out | |

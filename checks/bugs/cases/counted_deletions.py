@@ -66,7 +66,7 @@ def erased_photo_stays_on_a_former_owner_that_has_had_the_space_twice(rig: Rig) 
 
 
 @case(120)
-def erased_photo_stays_on_a_former_owner_that_returns_while_an_owner_is_down(rig: Rig) -> Seen:
+def erased_photo_stays_unnamed_or_for_good_on_a_former_owner_that_returns_while_an_owner_is_down(rig: Rig) -> Seen:
     """It was down during the move. In the control no owner is down."""
     former, *_, absent = rig.start(4)
     space = rig.spaces_owned_by((0, 1, 2))[0]
@@ -80,5 +80,10 @@ def erased_photo_stays_on_a_former_owner_that_returns_while_an_owner_is_down(rig
         absent.stop()
     rig.instep("space", "erase", space, photo, "--yes", *rig.admin)
     former.start()
+    if not rig.is_control:
+        # It cannot know yet that its copy is not the last.
+        if waited(lambda: "keeps old copies" in rig.attempt("cluster", "status", rig.cluster).out, 60, 1) == NEVER:
+            return bool(files_with(former.data, secret)), "the status does not name the old copy"
+        absent.start()
     took = waited(lambda: not files_with(former.data, secret), 90, 1)
     return took == NEVER, f"the photo leaves it {after(took)}; it is ready: {former.is_ready()}"

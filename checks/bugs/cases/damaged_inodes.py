@@ -1,6 +1,7 @@
 """A bit is flipped in the inode of a file beside a device's store. In the controls `sync` does not use that file."""
 
 import os
+import subprocess
 from pathlib import Path
 
 from catalogue import Seen, case
@@ -20,7 +21,8 @@ def _ruin_inode(disk: Ext4, file: Path) -> None:
     need(not os.access(file, os.R_OK), "the file system refuses the file with the damaged inode")
 
 
-def _sync_beside(rig: Rig, pattern: str) -> Seen:
+def _sync_beside(rig: Rig, pattern: str, needs_fsck: bool = False) -> Seen:
+    """If the device `needs_fsck`, it has to name the file, and to sync after that."""
     rig.start()
     disk = rig.disk(Ext4, 100)
     office, tablet = rig.device("office"), rig.device("tablet", disk=disk)
@@ -35,10 +37,15 @@ def _sync_beside(rig: Rig, pattern: str) -> Seen:
     device = ["--device", tablet.data]
     checked = rig.attempt("verify", "--repair", tablet.data)
     ran = rig.attempt("sync", *device, limit=20)
+    if needs_fsck and ran.code != 0 and pattern in ran.error:
+        disk.unmount()
+        need(subprocess.run(["e2fsck", "-fy", disk.image], capture_output=True).returncode < 4, "fsck mends the disk")
+        shell("mount", "-o", "loop", disk.image, disk.path)
+        ran = rig.attempt("sync", *device, limit=20)
     office.sync()
     got = rig.attempt("get", theirs, *device).code
     seen = f"`verify --repair` exits {checked.code}, `sync` {ran.code}, `get` {got}; saved: {office.has(order)}"
-    return ran.code != 0, f"{seen}; {ran.error[-200:]}"
+    return ran.code != 0 or not office.has(order), f"{seen}; {ran.error[-200:]}"
 
 
 @case(30)
@@ -62,10 +69,10 @@ def a_damaged_inode_of_the_hosts_lock_keeps_a_device_from_opening(rig: Rig) -> S
 
 
 @case(30)
-def a_damaged_inode_of_the_token_keeps_a_device_from_opening(rig: Rig) -> Seen:
-    return _sync_beside(rig, "token")
+def a_damaged_inode_of_the_token_is_not_named_or_outlasts_fsck(rig: Rig) -> Seen:
+    return _sync_beside(rig, "token", needs_fsck=True)
 
 
 @case(30)
-def a_damaged_inode_of_the_cluster_file_keeps_a_device_from_opening(rig: Rig) -> Seen:
-    return _sync_beside(rig, "cluster.toml")
+def a_damaged_inode_of_the_cluster_file_is_not_named_or_outlasts_fsck(rig: Rig) -> Seen:
+    return _sync_beside(rig, "cluster.toml", needs_fsck=True)

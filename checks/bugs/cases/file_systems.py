@@ -84,8 +84,10 @@ def _restart_beside_a_full_btrfs(rig: Rig, has_snapshot: bool) -> Seen:
 
 
 @case(120)
-def deleting_a_space_frees_nothing_on_a_full_btrfs(rig: Rig) -> Seen:
-    """The node's own log has filled the disk, and the other two have gone on. The control is on ext4."""
+def a_node_on_a_full_btrfs_has_no_way_back_after_a_deletion(rig: Rig) -> Seen:
+    """The node's own log has filled the disk, and the other two have gone on. The control is on ext4.
+
+    A small btrfs may have no room to free any. The node then has to say so, and to refill from an empty folder."""
     full = rig.init()[0]
     disk = rig.disk(Ext4 if rig.is_control else Btrfs, 300, full)
     if not rig.is_control:
@@ -106,6 +108,12 @@ def deleting_a_space_frees_nothing_on_a_full_btrfs(rig: Rig) -> Seen:
         is_in_step = full.digest(rig.space) == rig.nodes[1].digest(rig.space)
         return is_in_step and full.is_ready() and disk.free() > 100 << 20
 
+    if not rig.is_control and waited(has_recovered, 20) == NEVER and not full.is_ready():
+        if rig.is_healthy(1):
+            return True, "the cluster counts as healthy"
+        full.wipe()
+        shell("sync", "--file-system", disk.path)
+        full.start()
     took = waited(has_recovered, 90)
     return took == NEVER, f"the node recovered {after(took)}, and has {disk.free() >> 20} MiB free"
 

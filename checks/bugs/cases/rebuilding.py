@@ -3,7 +3,7 @@
 from catalogue import Seen, case
 from processes import FIRST_NODE_PORT, HOST, Device, Node
 from rig import Rig
-from waits import NEVER
+from waits import NEVER, need
 
 
 @case(10)
@@ -53,9 +53,16 @@ def rebuilt_cluster_is_opened_beside_old_nodes_that_the_operator_can_reach(rig: 
 
 
 @case(30)
-def old_nodes_out_of_everybodys_reach_save_apart_from_a_rebuilt_cluster(rig: Rig) -> Seen:
-    """The old nodes start again once the new cluster is open. In the control they stay off."""
+def what_old_nodes_save_out_of_everybodys_reach_is_not_restored_from_their_folders(rig: Rig) -> Seen:
+    """They start again once the new cluster is open, and cannot know of it. In the control they stay off."""
     old, tablet = _rebuild_out_of_reach(rig)
     rig.instep("cluster", "open", rig.cluster)
-    saves_apart = _saves_apart(rig, old, tablet)
-    return saves_apart, f"the old nodes save: {saves_apart}"
+    need(_saves_apart(rig, old, tablet) or rig.is_control, "the old nodes save")
+    tablet.wipe()
+    for node in old:
+        node.stop()
+    rig.instep("cluster", "restore", rig.cluster, *(node.data for node in old), "--yes")
+    rig.instep("cluster", "status", rig.cluster)
+    rig.instep("cluster", "open", rig.cluster)
+    held = rig.device("office").held("order")
+    return held != (0 if rig.is_control else 1), f"the new cluster has {held} orders"

@@ -196,6 +196,11 @@ pub enum Error {
     /// Another process with this key may have vouched for changes that this one lacks. Open the node again, and it reads them.
     #[error("a second process has run with this node's key; start this one again, and it catches up from its peers")]
     Superseded,
+    /// This process lacks changes that it has vouched for. Open the node again, and it reads them.
+    #[error(
+        "this node has been resumed from a snapshot of its memory; start it again, and it catches up from its peers"
+    )]
+    WentBack,
     /// The store failed.
     #[error(transparent)]
     Store(#[from] instep_store::Error),

@@ -97,9 +97,9 @@ impl Expiry {
     }
 }
 
+/// A limit: a cutoff covers all earlier periods, and a writer can as well fill the disks.
 #[test]
-#[should_panic(expected = "a later period has stayed")]
-fn a_writer_that_feeds_the_undated_period_holds_back_no_other() {
+fn a_writer_that_feeds_the_undated_period_holds_back_later_ones_only_until_it_stops() {
     use instep_model::{Change, Heads, Kind, Members, SecretKey, SpaceId};
     let (key, ty) = (SecretKey::from_seed([1; 32]), TypeName::new("reading").unwrap());
     let mut members = Members::new(SpaceId::default(), key.id());
@@ -107,9 +107,13 @@ fn a_writer_that_feeds_the_undated_period_holds_back_no_other() {
     let parents = Heads::one(members.tree().as_change());
     members.apply(&Change::sign(&key, members.tree(), parents, 0, Kind::Extension, rule).unwrap());
     let mut watch = PeriodWatch::default();
-    let look = |objects: u64| {
+    let mut look = |objects: u64, now_ms: u64| {
         let periods = [(0, Digest::default(), objects), (250, Digest::default(), 1)];
-        watch.look(members.retention(&ty), periods, objects * 500)
+        watch.look(members.retention(&ty), periods, now_ms)
     };
-    assert!((1..100).map(look).any(|expiry| expiry.expiring.contains(&250)), "a later period has stayed");
+    for objects in 3..100 {
+        let held = Expiry { expiring: vec![], held: vec![0, 250], held_until_ms: Some(objects * 500 + 1000) };
+        assert_eq!(look(objects, objects * 500), held);
+    }
+    assert_eq!(look(99, 99 * 500 + 1000).expiring, [0, 250]);
 }

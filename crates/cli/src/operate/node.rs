@@ -97,7 +97,9 @@ pub async fn run(Command::Run(mut run): Command) -> Result<()> {
             () = server.stopped() => false,
         };
         match server.stop() {
-            Err(instep_server::Error::Node(Error::Damaged | Error::Superseded)) if !is_asked_to_stop => {
+            Err(instep_server::Error::Node(Error::Damaged | Error::Superseded | Error::WentBack))
+                if !is_asked_to_stop =>
+            {
                 run.recover = false;
             }
             outcome => break outcome?,

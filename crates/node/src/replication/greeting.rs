@@ -7,7 +7,7 @@ use instep_wire::{BootId, Now, Position};
 
 use super::Replication;
 use crate::{
-    driver::{PeerConn, Remote},
+    driver::{Error, PeerConn, Remote},
     ledger::Ledger,
     links::inventory,
     log::Log,
@@ -138,6 +138,11 @@ impl Replication {
         let Some(lost) = witnessed.filter(|durable| ledger.resolve(durable, log.end()) != Some(durable.offset)) else {
             return;
         };
+        // This very process has said more than it has, so its memory is from a snapshot, and proves nothing about its log.
+        if lost.node == ledger.me() && lost.boot == ledger.boot() {
+            ready.fatal = Some(Error::WentBack);
+            return;
+        }
         // After an earlier loss, a boot that the node does not know may be from before that, and long made up for.
         let is_certain = ledger.lost_boots.is_empty() || ledger.resolve(&lost, log.end()).is_some();
         if ledger.note_lost(lost.boot) {

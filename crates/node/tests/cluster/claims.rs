@@ -130,9 +130,9 @@ fn beside_a_dead_owner_a_clean_restart_leaves_no_name_claimed() {
     restart_with_an_open_claim(true);
 }
 
+/// A limit: the dead owner may be the only one that has the put.
 #[test]
-#[should_panic(expected = "the name is still claimed")]
-fn beside_a_dead_owner_a_crash_leaves_no_name_claimed() {
+fn after_a_crash_the_name_stays_claimed_until_that_owner_is_back() {
     restart_with_an_open_claim(false);
 }
 
@@ -153,7 +153,16 @@ fn restart_with_an_open_claim(is_clean: bool) {
     cluster.stop(0);
     cluster.start(0);
     cluster.run(seconds(3));
-    let conn = cluster.offer_as(&writer(), 1, space, std::slice::from_ref(&later));
-    cluster.run(seconds(1));
-    assert_eq!(cluster.verdict(conn, &later), Some(Verdict::Saved), "the name is still claimed");
+    let put_again = |cluster: &mut Cluster| {
+        let conn = cluster.offer_as(&writer(), 1, space, std::slice::from_ref(&later));
+        cluster.run(seconds(1));
+        cluster.verdict(conn, &later)
+    };
+    if !is_clean {
+        assert_eq!(put_again(&mut cluster), Some(Verdict::Contested));
+        cluster.start(2);
+        cluster.until_ready();
+        cluster.run(seconds(3));
+    }
+    assert_eq!(put_again(&mut cluster), Some(Verdict::Saved), "the name is still claimed");
 }

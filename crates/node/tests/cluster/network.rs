@@ -412,7 +412,7 @@ impl Cluster {
                     node.tick(self.now);
                 }
                 Output::Job(job) => self.machines[index].jobs.push(job),
-                Output::Fatal(Error::Damaged | Error::Superseded) => {
+                Output::Fatal(Error::Damaged | Error::Superseded | Error::WentBack) => {
                     self.machines[index].jobs.clear();
                     self.reset_links(index);
                     drop(node);

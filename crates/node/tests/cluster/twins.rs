@@ -1,5 +1,6 @@
 //! A second process runs with the key of node 0.
 
+use instep_model::SpaceId;
 use instep_wire::Verdict;
 
 use crate::{
@@ -126,10 +127,8 @@ fn a_peer_that_restarts_does_not_count_a_process_that_a_twin_has_followed() {
     assert_ne!(cluster.read(1, space), Ok(0));
 }
 
-/// A known issue with no fix: each peer hears just what it would hear if the third owner were down.
-#[test]
-#[should_panic(expected = "a saved change is hidden")]
-fn a_process_from_a_snapshot_of_a_nodes_memory_does_not_count_across_a_partition() {
+/// A cluster whose node 0 is frozen, and a further machine with a snapshot of that node's memory and disk.
+fn with_a_snapshot() -> (Cluster, SpaceId, usize) {
     // The same run, made twice, gives the same process twice.
     let [(mut cluster, space), (mut copy, _)] = [(); 2].map(|()| {
         let mut cluster = Cluster::new(3);
@@ -138,8 +137,43 @@ fn a_process_from_a_snapshot_of_a_nodes_memory_does_not_count_across_a_partition
         cluster.freeze(0);
         (cluster, space)
     });
-    let twin = cluster.machines.len();
+    let snapshot = cluster.machines.len();
     cluster.machines.push(copy.machines.remove(0));
+    (cluster, space, snapshot)
+}
+
+#[test]
+fn a_snapshot_of_a_nodes_memory_starts_again_once_a_peer_shows_that_it_has_gone_back() {
+    for (writer, steps) in [0, 1].into_iter().flat_map(|writer| [0, 1, 2, 3, 5, 20, 3000].map(|steps| (writer, steps)))
+    {
+        let (mut cluster, space, snapshot) = with_a_snapshot();
+        cluster.thaw(0);
+        cluster.isolate(2);
+        cluster.write(writer, space, 1, 100);
+        cluster.run(seconds(2));
+        cluster.stop(0);
+        cluster.machines.swap(0, snapshot);
+        cluster.thaw(0);
+        let has_met = |it: &Cluster| it.status(0).peers[0].connected || !it.status(0).awaited.is_empty();
+        cluster.until("it meets a peer", seconds(10), has_met);
+        for _ in 0..steps {
+            cluster.step();
+        }
+        // It has met the one peer that has the change. Now it reaches only the other.
+        cluster.blocked.clear();
+        cluster.isolate(1);
+        cluster.run(seconds(3));
+        assert!([0, 2].iter().all(|node| cluster.read(*node, space) != Ok(0)), "hidden: {writer}, {steps}");
+        cluster.blocked.clear();
+        cluster.until_ready();
+        assert_eq!(cluster.agree(space), 1);
+    }
+}
+
+/// A limit: each peer hears just what it would hear if the third owner were down.
+#[test]
+fn what_a_snapshot_of_a_nodes_memory_hides_across_a_partition_shows_once_that_has_healed_and_the_node_is_restarted() {
+    let (mut cluster, space, twin) = with_a_snapshot();
     cluster.routes.insert((2, 0), twin);
     for (a, b) in [(0, 2), (1, twin), (1, 2)] {
         cluster.cut(a, b);
@@ -149,5 +183,13 @@ fn a_process_from_a_snapshot_of_a_nodes_memory_does_not_count_across_a_partition
     }
     cluster.run(seconds(5));
     cluster.write(2, space, 1, 100);
-    assert_ne!(cluster.read(1, space), Ok(0), "a saved change is hidden");
+    assert_eq!(cluster.read(1, space), Ok(0));
+    for node in [0, twin] {
+        cluster.stop(node);
+    }
+    cluster.routes.clear();
+    cluster.blocked.clear();
+    cluster.start(0);
+    cluster.until_ready();
+    assert_eq!(cluster.agree(space), 1);
 }

@@ -91,7 +91,7 @@ impl Local {
     }
 
     /// Whether a tree with refused changes is in a period that has expired, whatever they were refused for.
-    fn has_expired_writes(&self, core: &Core, tree: TreeId) -> bool {
+    pub(super) fn has_expired_writes(&self, core: &Core, tree: TreeId) -> bool {
         let first = self.refused.of_tree(tree).next().filter(|_| !self.trees.members().retentions().is_empty());
         let stored = first.and_then(|id| Table::Refused.get(&core.store, self.id, &id.0).ok());
         let record = stored.and_then(|stored| RefusedList::decode(&stored, self.id).ok());

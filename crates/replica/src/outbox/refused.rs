@@ -453,6 +453,10 @@ impl Local {
         if let Ok(Some((ty, _))) = core.store.find(self.id, rejection.tree) {
             core.store.note_strays(self.id, &ty);
         }
+        // No erasure can reach an expired object any more, though it may have been erased before.
+        if self.has_expired_writes(core, rejection.tree) {
+            core.store.wipe_outbox();
+        }
         if rejection.ruling.reason == Reason::Expired {
             Table::Alibis.remove(&mut core.store, self.id, &id.0)?;
         }

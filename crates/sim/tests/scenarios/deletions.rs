@@ -483,10 +483,9 @@ fn an_owner_whose_log_has_taken_an_erasure_and_whose_index_has_no_room_for_it_ca
     world.wait_until("the object goes", secs(60), |world| world.file_with_erased(owner).is_none());
 }
 
-/// An open bug: see journal/bugs/full-disks-free-nothing.md.
+/// A limit: no program can keep room from one that takes it the moment that it is freed.
 #[test]
-#[should_panic(expected = "nothing is freed")]
-fn so_does_one_beside_a_program_that_takes_all_room_at_once() {
+fn one_beside_a_program_that_takes_all_room_at_once_is_not_ready_and_frees_the_space_when_that_stops() {
     let (mut world, space, former) = moved_and_unpacked(Options { reserve_bytes: None, ..Options::large(11) });
     world.set_free_bytes(former, Some(100_000_000));
     world.run_for(secs(5));
@@ -497,7 +496,11 @@ fn so_does_one_beside_a_program_that_takes_all_room_at_once() {
         world.set_free_bytes(former, Some(0));
         world.run_for(ms(10));
     }
-    assert_eq!(payloads_on(&world, former, space), 0, "nothing is freed");
+    assert_eq!(payloads_on(&world, former, space), 2);
+    assert!(!world.node(former).status().ready, "it does not say that its disk is full");
+    world.set_free_bytes(former, Some(100_000_000));
+    world.wait_until("the payloads go", secs(120), |world| payloads_on(world, former, space) == 0);
+    assert_eq!(world.file_with_content(former, space), None);
 }
 
 #[test]

@@ -637,6 +637,10 @@ fn return_after_an_erasure_and_an_expiry(are_nodes_refilled: bool) {
             world.start(tablet);
         }
         world.sync(tablet);
+        if are_nodes_refilled {
+            assert!(matches!(world.replica(tablet).save_state(space, late[0].change), Ok(SaveState::Refused(_))));
+            world.call(tablet, |replica, _| replica.discard_refused(space, late[0].change)).unwrap();
+        }
         world.wait_until("the erased write leaves the list", secs(60), |world| world.status(tablet).refused == 1);
         world.run_for(secs(30));
         assert_eq!(world.files_with(world.disk(tablet), &[erased]), [""; 0]);
@@ -704,9 +708,9 @@ fn the_refused_list_gives_up_what_was_erased_before_it_expired_and_keeps_what_ha
     return_after_an_erasure_and_an_expiry(false);
 }
 
+/// A limit: the purge has expired with its period, so no node can show it.
 #[test]
-#[should_panic(expected = "the erased write leaves the list")]
-fn so_it_does_after_the_nodes_have_been_refilled() {
+fn after_the_nodes_have_been_refilled_that_write_stays_on_the_list_until_it_is_discarded() {
     return_after_an_erasure_and_an_expiry(true);
 }
 

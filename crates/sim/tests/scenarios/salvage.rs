@@ -107,10 +107,9 @@ fn a_log_is_kept_while_it_has_the_only_copy_of_changes_whose_parent_is_gone() {
     }
 }
 
-/// A known issue: such a log is kept whole.
+/// A limit: such a log is kept whole.
 #[test]
-#[should_panic(expected = "a quarantined log keeps an erased object")]
-fn another_object_that_is_erased_leaves_such_a_log() {
+fn another_object_that_is_erased_stays_in_such_a_log_which_the_status_names_until_its_folder_is_emptied() {
     let (mut world, _, [a, b, c], writer) = fragile(3);
     let object = world.create(writer, "order").object;
     let changes = saved_changes(&mut world, writer);
@@ -124,7 +123,11 @@ fn another_object_that_is_erased_leaves_such_a_log() {
     world.run_for(secs(120));
     let files = world.files_with(world.disk(a), &[object]);
     assert!(files.iter().all(|path| path.contains("set-apart")), "{files:?}");
-    assert!(files.is_empty(), "a quarantined log keeps an erased object");
+    assert!(!files.is_empty() && world.node(a).status().set_apart_bytes > 0);
+    world.wipe(a);
+    world.start(a);
+    world.wait_until("it has refilled", secs(60), |world| world.node(a).status().ready);
+    assert_eq!((world.files_with(world.disk(a), &[object]), world.node(a).status().set_apart_bytes), (vec![], 0));
 }
 
 /// The damaged owner has the only copy of all but one change, which the third has alone.

@@ -293,12 +293,13 @@ fn a_run_that_an_opening_could_not_delete_goes_without_another_opening() {
     assert_eq!(runs_of_metadata(&disk), needed);
 }
 
-/// A known issue: nothing says that all which the spare lacks can be fetched again.
+/// A limit: nothing says that all which the spare lacks can be fetched again.
 #[test]
-#[should_panic(expected = "it waits for a repair")]
-fn a_device_that_was_killed_in_a_busy_stream_goes_on_without_its_commit_log() {
+fn a_device_that_was_killed_in_a_busy_stream_opens_only_once_its_ruined_commit_log_is_repaired() {
     let disk = with_files_of_all_kinds();
     drop(in_a_busy_stream(&disk));
     disk.ruin_inode("store/index-1/commits/0000000000");
-    assert!(Store::open(disk.shared(), instep_store::Config::device(1)).is_ok(), "it waits for a repair");
+    assert!(Store::open(disk.shared(), instep_store::Config::device(1)).is_err());
+    disk.ruin_inode("");
+    assert_eq!(device(&disk, OVERLAY_BYTES).scan_meta(b"w", b"w").count(), 2, "a confirmed write is lost");
 }

@@ -750,10 +750,9 @@ fn nodes_of_a_lost_map_that_return_before_the_cluster_is_opened_lose_nothing_of_
     }
 }
 
-/// A known issue with no fix: to nodes that are cut off, the others are only down.
+/// A limit: to nodes that are cut off, the others are only down.
 #[test]
-#[should_panic(expected = "nodes of a lost map go on saving")]
-fn nodes_of_a_lost_map_that_are_cut_off_save_nothing_once_the_restored_cluster_is_open() {
+fn what_nodes_of_a_lost_map_save_apart_is_restored_from_their_folders() {
     let mut cluster = Cluster::new(3);
     let spaces = cluster.fill(40, 2);
     let backups = cluster.back_up();
@@ -769,13 +768,20 @@ fn nodes_of_a_lost_map_that_are_cut_off_save_nothing_once_the_restored_cluster_i
     let open = AdminRequest::Open(cluster.status(0).closure.losses().collect());
     cluster.ask(0, &admin(), &open);
     let change = [cluster.client.create(&writer(), apart, 10)];
-    assert_ne!(cluster.decide(3, apart, &change), [Verdict::Saved], "nodes of a lost map go on saving");
+    cluster.save(3, apart, &change);
+    for node in 3..6 {
+        cluster.stop(node);
+    }
+    assert!(!cluster.shows(0, apart, &change[0]));
+    cluster.map = cluster.status(0).map;
+    cluster.restore_from(&[cluster.machines[3].disk.clone()]);
+    cluster.open();
+    assert!((0..3).all(|node| cluster.shows(node, apart, &change[0])));
 }
 
-/// A known issue with no fix: every bit on the three disks is as it would be after a power cut.
+/// A limit: without the flag, every bit on the three disks is as it would be after a power cut.
 #[test]
-#[should_panic(expected = "a revoked device is served")]
-fn snapshots_that_are_all_rolled_back_without_the_flag_keep_a_revoked_device_out() {
+fn snapshots_that_are_all_rolled_back_keep_a_revoked_device_out_once_they_are_started_with_the_flag() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     let backups = cluster.back_up();
@@ -788,7 +794,11 @@ fn snapshots_that_are_all_rolled_back_without_the_flag_keep_a_revoked_device_out
         cluster.start(node);
     }
     cluster.until_ready();
-    assert!(cluster.read(0, space).is_err(), "a revoked device is served");
+    assert!(cluster.read(0, space).is_ok());
+    let folders = cluster.back_up();
+    cluster.restore(&[0, 1, 2], &folders);
+    cluster.until_ready();
+    assert!((0..3).all(|node| cluster.read(node, space) == Err(End::Closed)), "a revoked device is served");
 }
 
 #[test]

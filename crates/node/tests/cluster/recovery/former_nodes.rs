@@ -2,6 +2,7 @@
 
 use instep_disk::SimDisk;
 use instep_model::{Digest, SpaceId};
+use instep_wire::Verdict;
 
 use super::closures::damage_log;
 use crate::{
@@ -279,6 +280,12 @@ fn a_replaced_key_reads(has_new_file: bool) -> bool {
     cluster.wipe(1);
     cluster.start(1);
     cluster.run(seconds(30));
+    let change = [cluster.client.create(&writer(), space, 10)];
+    assert_ne!(
+        cluster.decide(0, space, &change),
+        [Verdict::Saved],
+        "the space is open before the operator has said so"
+    );
     cluster.node(1).space(space).is_some()
 }
 
@@ -287,8 +294,8 @@ fn folders_that_are_put_back_send_nothing_to_a_key_that_the_cluster_file_has_rep
     assert!(!a_replaced_key_reads(true));
 }
 
+/// A limit: nothing that those nodes have says that the key has been replaced.
 #[test]
-#[should_panic(expected = "a replaced key has read a space")]
-fn nor_do_they_with_a_cluster_file_of_their_own_time() {
-    assert!(!a_replaced_key_reads(false), "a replaced key has read a space");
+fn with_a_cluster_file_of_their_own_time_they_do_but_save_nothing_new() {
+    assert!(a_replaced_key_reads(false));
 }
