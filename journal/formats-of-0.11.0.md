@@ -25,7 +25,7 @@ A number that ends up unused stays free. Messages and added fields are numbered 
 | for | device capability | node capability | hash domains | ledger sections | device tables | extension |
 |---|---|---|---|---|---|---|
 | retired with the branches for 0.9.0 | 0, 8 | | | | | |
-| a digest in every beat | 1 | 0 | 41 | | | |
+| a digest in every beat | 1, unused | 0, unused | 41 | | | |
 | conflicts that readers derive | | | 42 | | | |
 | saved work after a restore: offers of denied devices, the head start | 2 | 1 | 43 | 100 to 109 | `B`, `C` | 7 |
 | a backup that follows | 3 | 2 | 44 | 110 to 119 | `F` | |

@@ -71,6 +71,8 @@ pub struct Status {
     pub bytes_received: u64,
     /// Bytes to the network, likewise.
     pub bytes_sent: u64,
+    /// How often a node's digest has shown, since the device opened, that its index had gone wrong unnoticed. It then mends itself.
+    pub digest_mismatches: u64,
     /// How far fetching has come, while anything is pending.
     pub progress: Option<Progress>,
     /// The device cannot store all that it lacks, because its disk is full or fails. `problem` says which.
@@ -110,6 +112,7 @@ impl Status {
             refused: status.refused,
             bytes_received: traffic.bytes_received(),
             bytes_sent: traffic.bytes_sent(),
+            digest_mismatches: status.digest_mismatches,
             progress,
             storage_blocked,
             problem,

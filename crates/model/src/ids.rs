@@ -160,6 +160,7 @@ pub(crate) enum Domain {
     Name = 22,
     Erased = 32,
     Saved = 40,
+    DigestSum = 41,
     JournalLabel = 45,
     JournalContent = 46,
 }

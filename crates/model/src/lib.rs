@@ -31,7 +31,7 @@ pub use cluster::{
     SpacePin, SpaceRange, SpaceUse, TableError, Usage,
 };
 pub use deletion::Deletion;
-pub use digest::{SetHash, space_digest};
+pub use digest::{DigestSum, SetHash, space_digest};
 pub use extension::{Extension, UnknownExtension};
 pub use grant::{Grant, NeededRights, Right, Role, TypeRights};
 pub use heads::{Guess, Heads, Since};

@@ -293,6 +293,8 @@ pub struct Status {
     pub unsaved: u64,
     /// Local changes on the refused list.
     pub refused: u64,
+    /// How often a node's digest has shown, since the device opened, that its index had gone wrong unnoticed. It then mends itself.
+    pub digest_mismatches: u64,
     /// Message bytes received for this space since the replica opened.
     pub bytes_received: u64,
     /// Message bytes sent for this space since the replica opened.

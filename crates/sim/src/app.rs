@@ -387,8 +387,9 @@ impl World {
     }
 
     pub(crate) fn tell_app(&mut self, host: Host, event: Event) {
-        if !matches!(event, Event::Progress { .. }) {
-            self.trace(host, format_args!("{event:?}"));
+        match event {
+            Event::Progress { space } => self.check_no_mismatch(Tablet { host, space }),
+            _ => self.trace(host, format_args!("{event:?}")),
         }
         if let Event::Changed { space, objects, .. } = &event {
             let app = self.apps.get_mut(&Tablet { host, space: *space });

@@ -36,6 +36,8 @@ pub(crate) struct Wiretap {
     /// loses a dead change can keep its last one, and has other records in those places.
     pieces: BTreeMap<(BatchName, u32), Vec<u8>>,
     pub(crate) lies: BTreeMap<Host, Lie>,
+    /// The devices to which a message has been altered.
+    misled: BTreeSet<Host>,
 }
 
 impl World {
@@ -108,8 +110,23 @@ impl World {
             self.record.note_looked_up(device, records);
         }
         let Some(lie) = self.wiretap.lies.get_mut(&device) else { return frame };
+        let truth = message.clone();
         lie(&mut message);
+        if message != truth {
+            self.wiretap.misled.insert(device);
+        }
         encode(&message)
+    }
+
+    /// A device mends an index that lacks the digest of a beat. That must hide no bug, so only an altered message excuses it.
+    pub(crate) fn check_no_mismatch(&self, tablet: Tablet) {
+        let mismatches = self.try_replica(tablet.host).and_then(|replica| replica.digest_mismatches(tablet.space).ok());
+        assert!(
+            mismatches.unwrap_or(0) == 0 || self.wiretap.misled.contains(&tablet.host),
+            "the index of {} lacks the digest of a beat in {:?}, and nothing has caused that",
+            self.name(tablet),
+            tablet.space
+        );
     }
 
     fn overhear_device(&mut self, device: Host, node: Host, frame: &Bytes) {

@@ -56,6 +56,11 @@ impl<S: Side> StoreOf<S> {
         instep_model::space_digest(self.index.catalog.types(space).map(|(_, state)| (state.ty.clone(), state.digest())))
     }
 
+    /// The short form of that, which beats carry. After the first call for a space, it costs only what has changed since the last.
+    pub fn digest_sum(&mut self, space: SpaceId) -> instep_model::DigestSum {
+        self.index.catalog.digest_sum(space)
+    }
+
     /// The full hash behind [`Self::digest`].
     pub fn set_hash(&self, space: SpaceId, ty: &TypeName) -> Result<SetHash> {
         self.index.catalog.number(space, ty).map_or_else(|| Ok(SetHash::default()), |number| self.index.hash(number))

@@ -53,7 +53,7 @@ pub use save_proof::{SaveProof, SaveSignatures};
 use serde::{Serialize, de::DeserializeOwned};
 pub use stamp::{NodeClock, Stamp};
 pub use standing::Standing;
-pub use to_device::{BackupNews, BackupRuns, End, Refusal, ToDevice, TypeState, Verdict, Withheld};
+pub use to_device::{BackupNews, BackupRuns, BeatDigest, End, Refusal, ToDevice, TypeState, Verdict, Withheld};
 pub use to_node::{Fetch, Opening, ToNode};
 
 /// A driver's name for one connection. It is never used again.

@@ -5,7 +5,8 @@
 
 use bytes::Bytes;
 use instep_model::{
-    Change, ChangeId, ClusterMap, Digest, Heads, Members, NodeIndex, Prefix, Since, SpaceId, TreeId, TypeName,
+    Change, ChangeId, ClusterMap, Digest, DigestSum, Heads, Members, NodeIndex, Prefix, Since, SpaceId, TreeId,
+    TypeName,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +79,9 @@ pub enum ToDevice {
         stamp: crate::Stamp,
         /// Whether no type is beyond the goal, so that the device has no part of a later batch.
         is_level: bool,
+        /// What the device's index has to come to. Nodes of 0.10.0 give none.
+        #[serde(with = "crate::added")]
+        digest: Option<BeatDigest>,
     },
     /// The stream is over, and its fetches will not be answered.
     Ended {
@@ -231,7 +235,7 @@ pub enum ToDevice {
         /// stream is over.
         places: Result<Vec<Option<u64>>, End>,
     },
-    /// One `Beat` for many idle subscriptions: level, and with no new token. It is for the same channels as the last of its
+    /// One `Beat` for many idle subscriptions: level, and with the token and the digest of each one's last. It is for the same channels as the last of its
     /// kind on this connection, but for those named. It may come between the fragments of a frame.
     Beats {
         /// The channels that it is now for as well,
@@ -315,6 +319,16 @@ pub struct TypeState {
     pub digest: Digest,
     /// Its number of trees.
     pub trees: u64,
+}
+
+/// A space as one stream has sent it, up to a `Beat`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BeatDigest {
+    /// Over all types, the membership included: each at the round's goal, or at the later state that it has been sent. Periods
+    /// whose cutoff has been sent are no part of it.
+    pub sum: DigestSum,
+    /// The types that are between two states, which the sum leaves out too.
+    pub left_out: Vec<TypeName>,
 }
 
 /// Why a stream is over.

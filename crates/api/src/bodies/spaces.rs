@@ -142,6 +142,8 @@ pub struct Status {
     pub bytes_received: u64,
     /// Bytes to the network since the process started.
     pub bytes_sent: u64,
+    /// How often a node's digest has shown, since the device opened, that its index had gone wrong unnoticed. It then mends itself.
+    pub digest_mismatches: u64,
     /// How far fetching has come, while anything is pending.
     pub progress: Option<Progress>,
     /// The device cannot store all that it lacks, because its disk is full or fails. `problem` says which.
@@ -184,6 +186,7 @@ impl Status {
             refused: status.refused,
             bytes_received: status.bytes_received,
             bytes_sent: status.bytes_sent,
+            digest_mismatches: status.digest_mismatches,
             progress,
             problem: status.problem,
             changes_behind: status.changes_behind,

@@ -137,6 +137,12 @@ fn describe(status: &Status) -> String {
         format!("writes    {unsaved} unsaved, {refused} refused"),
         format!("traffic   {} received, {} sent", HumanBytes(status.bytes_received), HumanBytes(status.bytes_sent)),
     ];
+    if status.digest_mismatches > 0 {
+        lines.push(format!(
+            "mended    the index, after {} unexpected differences from a node's",
+            status.digest_mismatches
+        ));
+    }
     if !status.in_step && (status.changes_behind > 0 || status.seconds_behind.is_some()) {
         lines.insert(2, format!("behind    {}", how_far_behind(status)));
     }

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use instep_model::{SpaceId, TypeName};
+use instep_model::{DigestSum, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::TypeState;
+use instep_wire::{End, TypeState};
 
 use super::{
     chunks::{Chunks, Excerpt, Serial},
@@ -95,6 +95,11 @@ impl History {
     /// The type's state at a cut.
     pub fn state_at(&self, cut: Offset) -> Option<TypeState> {
         Some(self.states[self.states.partition_point(|(changed, _)| *changed <= cut).checked_sub(1)?].1)
+    }
+
+    /// What the type adds to the digest of a beat, at a cut.
+    pub fn term_at(&self, cut: Offset) -> Result<DigestSum, End> {
+        Ok(DigestSum::of(&self.ty, &self.state_at(cut).ok_or(End::Unavailable)?.digest))
     }
 
     /// How many entries end after `from`, and no later than `to`.

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use instep_wire::{Channel, Frame, NodeClock, Now, Stamp, ToDevice, limits::HUSHED_FRAME_BYTES};
+use instep_wire::{BeatDigest, Channel, Frame, NodeClock, Now, Stamp, ToDevice, limits::HUSHED_FRAME_BYTES};
 
 /// Up to so many subscriptions keep their own beats, which are fresher.
 const FEW: usize = 16;
@@ -21,8 +21,8 @@ const FORGOTTEN: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 struct Stream {
-    /// The token of its last beat, if that was level and nothing has followed it.
-    idle_at: Option<u64>,
+    /// The token and the digest of its last beat, if that was level and nothing has followed it.
+    idle_at: Option<(u64, Option<BeatDigest>)>,
     /// When its last beat came, and when that one's goal went out of date.
     heard_at: Now,
     current_at: Now,
@@ -52,13 +52,13 @@ impl Beats {
     pub fn takes(&mut self, frame: &Frame, now: Now) -> bool {
         let Some(channel) = frame.channel else { return false };
         let message = (frame.len() <= 2 * HUSHED_FRAME_BYTES).then(|| instep_wire::decode(&frame.clone().joined()));
-        let Some(Ok(ToDevice::Beat { token, age_ms, stamp, is_level, .. })) = message else {
+        let Some(Ok(ToDevice::Beat { token, age_ms, stamp, is_level, digest, .. })) = message else {
             self.stir(channel);
             return false;
         };
         let queued = NodeClock { sent_at: now, arrived_at: now }.time_on_link(stamp, now);
         let age = Duration::from_millis(age_ms.into()) + queued;
-        let idle_at = (self.are_joined() && is_level && age < OLDEST).then_some(token);
+        let idle_at = (self.are_joined() && is_level && age < OLDEST).then_some((token, digest));
         let stream = self.streams.entry(channel).or_default();
         let is_owed = idle_at.is_some() && idle_at == stream.idle_at;
         *stream = Stream { idle_at, heard_at: now, current_at: now.saturating_sub(age), is_owed, ..*stream };
@@ -95,7 +95,7 @@ mod tests {
     use super::*;
 
     fn beat(channel: Channel, token: u64, is_level: bool, now: Now) -> Frame {
-        Frame::of(&ToDevice::Beat { channel, token, age_ms: 100, stamp: Stamp::of(now), is_level })
+        Frame::of(&ToDevice::Beat { channel, token, age_ms: 100, stamp: Stamp::of(now), is_level, digest: None })
     }
 
     /// Fifty subscriptions whose beats were all in the joint one at second 3.
@@ -121,6 +121,15 @@ mod tests {
         assert!((5..50).all(|channel| beats.takes(&beat(channel, 1, true, now), now)));
         let expected = ToDevice::Beats { added: vec![], removed: vec![1, 3, 4], age_ms: 100, stamp: Stamp::of(now) };
         assert_eq!(beats.next(false, now), Some(expected));
+    }
+
+    #[test]
+    fn nor_does_it_stand_for_one_with_another_digest() {
+        let (mut beats, now) = (idle(), Now::from_secs(4));
+        let (stamp, digest) = (Stamp::of(now), Some(BeatDigest::default()));
+        let other = Frame::of(&ToDevice::Beat { channel: 0, token: 1, age_ms: 100, stamp, is_level: true, digest });
+        assert!(!beats.takes(&other, now));
+        assert!(beats.takes(&other, now));
     }
 
     #[test]

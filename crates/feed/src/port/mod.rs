@@ -31,7 +31,7 @@ use instep_wire::{
 pub use known::KnownKeys;
 pub use load::Load;
 pub(crate) use seat::{Pass, Seat};
-pub(crate) use slot::{Audience, Piece, Slot};
+pub(crate) use slot::{Audience, Lead, Piece, Slot, beat_digest};
 
 /// A device that lets this many bytes of verdicts and the like pile up is disconnected.
 const MOST_QUEUED_BYTES: usize = 32 << 20;

@@ -7,7 +7,7 @@ use instep_wire::{Channel, Codebook, Frame, Now, ToDevice};
 
 use super::{
     load::Load,
-    slot::{Audience, Piece, Slot},
+    slot::{Audience, Piece, Slot, beat_digest},
 };
 
 /// A link that has had no room for a piece this long goes on from its cursors, which put the selected types first and
@@ -96,7 +96,7 @@ impl Seat {
                 }
             }
         };
-        let (Pass { channel, device, token, codebooks, .. }, before) = (&mut self.pass, load.bytes());
+        let (Pass { channel, device, token, selected, codebooks, .. }, before) = (&mut self.pass, load.bytes());
         match *piece {
             Piece::Feed { ref frame, ref writers, ref codebook } => {
                 let needed = codebook.as_ref().zip(audience.place());
@@ -115,7 +115,7 @@ impl Seat {
                     None => load.add_piece(&self.slot, self.passed, *channel),
                 }
             }
-            Piece::Beat { age, is_level } => {
+            Piece::Beat { age, is_level, at_goal, ref leads } => {
                 let age = age + now.saturating_sub(self.slot.made_at);
                 self.in_step_at = Some(now.saturating_sub(age));
                 let (age_ms, stamp) = (age.as_millis().try_into().unwrap_or(u32::MAX), instep_wire::Stamp::of(now));
@@ -125,6 +125,7 @@ impl Seat {
                     age_ms,
                     stamp,
                     is_level,
+                    digest: Some(beat_digest(at_goal, leads.iter().filter(|lead| selected[lead.place]))),
                 }));
             }
         }

@@ -5,7 +5,8 @@ use std::{
     time::Duration,
 };
 
-use instep_wire::{Codebook, Frame, Now};
+use instep_model::{DigestSum, TypeName};
+use instep_wire::{BeatDigest, Codebook, Frame, Now};
 
 use crate::writers::Writers;
 
@@ -36,8 +37,27 @@ pub(crate) enum Piece {
         /// What its readers must have. A seat that lacks it makes a frame of its own that brings it.
         codebook: Option<Arc<Codebook>>,
     },
-    /// Each seat adds its own token, and the time that the piece has waited.
-    Beat { age: Duration, is_level: bool },
+    /// Each seat adds its own token, the time that the piece has waited, and the leads of the types that it selects.
+    Beat { age: Duration, is_level: bool, at_goal: DigestSum, leads: Vec<Lead> },
+}
+
+/// How a type that has been sent beyond a round's goal changes the digest of its beat.
+#[derive(Debug)]
+pub(crate) struct Lead {
+    pub place: usize,
+    pub difference: DigestSum,
+    /// The type, if it is between two states.
+    pub left_out: Option<TypeName>,
+}
+
+/// The digest for a device that has been sent these `leads`.
+pub(crate) fn beat_digest<'a>(at_goal: DigestSum, leads: impl IntoIterator<Item = &'a Lead>) -> BeatDigest {
+    let mut digest = BeatDigest { sum: at_goal, left_out: Vec::new() };
+    for lead in leads {
+        digest.sum += lead.difference;
+        digest.left_out.extend(lead.left_out.clone());
+    }
+    digest
 }
 
 #[derive(Debug)]

@@ -149,8 +149,8 @@ impl Copy {
                 history.push(entry);
             }
             history.lack_content_through(bare_through);
-            if let Some(state) = state {
-                history.note_state(state);
+            if let Some((place, state)) = space.place(&ty).zip(state) {
+                space.note_state(place, state);
             }
         }
         Ok(())

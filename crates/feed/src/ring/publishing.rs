@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use instep_model::DeviceId;
 use instep_store::Offset;
-use instep_wire::{Channel, ConnId, Frame, Now};
+use instep_wire::{Channel, ConnId, End, Frame, Now};
 
 use super::{
     rider::{Ridden, Rider},
@@ -15,7 +15,7 @@ use crate::{
     failure::Failure,
     port::{Audience, Pass, Piece, Seat, Slot},
     space::{Layout, MEMBERS, Mark, Space},
-    stream::{Aim, Halt, Round, Turn},
+    stream::{Aim, Halt, Round, Turn, digest_and_leads},
 };
 
 /// A slot ends at the first chance after this size, so that a burst does not hold up the serving thread.
@@ -224,14 +224,18 @@ impl Ring {
         if round.walk.place < self.streams.types() {
             self.round = Some(round);
         } else if is_ready {
-            let Stop { content, heads, round, next_round } = &self.stop;
-            let beat =
-                Piece::Beat { age: turn.space.age_of_heads(heads, turn.now), is_level: content.offset <= heads.offset };
-            draft
-                .pieces
-                .push(((Audience::Round(*round), beat), Effect::Beat { goal: heads.offset, next_round: *next_round }));
+            draft.pieces.push(self.closing_beat(turn.space, turn.now)?);
         }
         advance
+    }
+
+    /// The piece that ends a round. The skipped types are at its goal, and the selected ones may be beyond it.
+    fn closing_beat(&self, space: &Space, now: Now) -> Result<((Audience, Piece), Effect), End> {
+        let Stop { content, heads, round, next_round } = &self.stop;
+        let (at_goal, leads) = digest_and_leads(space, heads.offset, |place| self.streams.content_track(place))?;
+        let is_level = content.offset <= heads.offset;
+        let beat = Piece::Beat { age: space.age_of_heads(heads, now), is_level, at_goal, leads };
+        Ok(((Audience::Round(*round), beat), Effect::Beat { goal: heads.offset, next_round: *next_round }))
     }
 
     fn begin_round(&mut self, space: &Space, now: Now) -> Option<Round> {

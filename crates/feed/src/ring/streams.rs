@@ -34,6 +34,12 @@ impl Streams {
         self.0[place][usize::from(is_selected)].as_mut()
     }
 
+    /// The track for the seats that select a type, if there are any.
+    pub fn content_track(&self, place: usize) -> Option<&Track> {
+        let [_, content] = &self.0[place];
+        content.as_ref().map(|stream| &stream.track)
+    }
+
     /// The number of the earliest piece at which a seat with this selection can begin, unless it needs a new stream.
     pub fn earliest(&self, selected: &[bool]) -> Option<u64> {
         let mut streams = self.0.iter().zip(selected).map(|(both, is_selected)| &both[usize::from(*is_selected)]);

@@ -9,8 +9,9 @@ use instep_wire::{End, Goal, Now, Stamp, ToDevice};
 use super::state::{ECHO, QUIET, Session, stopped_at};
 use crate::{
     failure::Failure,
+    port::beat_digest,
     space::{FLUSH, MEMBERS, Mark, Space},
-    stream::{Aim, Halt, Round, Turn, Walk},
+    stream::{Aim, Halt, Round, Turn, Walk, digest_and_leads},
 };
 
 /// How many different times within a beat its rounds can begin at.
@@ -92,7 +93,10 @@ impl Session {
         let mut frame = self.advance(turn, &mut round);
         if matches!(frame, Ok(None)) && round.walk.aim == Aim::Heads && round.walk.is_through {
             match turn.is_ready() {
-                Ok(is_ready) => return Ok(self.end_round(turn, &round, is_ready)),
+                Ok(is_ready) => {
+                    self.end_round(turn, &round, is_ready);
+                    return Ok(is_ready.then(|| self.closing_beat(turn, &round)).transpose()?);
+                }
                 Err(failure) => frame = Err(failure),
             }
         }
@@ -215,7 +219,7 @@ impl Session {
         is_overdue
     }
 
-    fn end_round(&mut self, turn: &Turn<'_, '_>, round: &Round, is_ready: bool) -> Option<ToDevice> {
+    fn end_round(&mut self, turn: &Turn<'_, '_>, round: &Round, is_ready: bool) {
         let (goal, now) = (&round.walk.goal, turn.now);
         // Content that trails goes between rounds, so those must leave it room.
         self.content_owed_since.take_if(|_| self.tracks.iter().all(|track| track.trailing.is_none()));
@@ -238,10 +242,19 @@ impl Session {
         if round.is_awaited && std::mem::replace(&mut self.echoed, round.token) != round.token {
             self.echo_until = Some(now + ECHO);
         }
-        let is_level = self.furthest <= goal.offset;
-        let age_ms = turn.space.age_of_heads(goal, now).as_millis().try_into().unwrap_or(u32::MAX);
-        let stamp = Stamp::of(now);
-        is_ready.then_some(ToDevice::Beat { channel: self.channel, token: round.token, age_ms, stamp, is_level })
+    }
+
+    fn closing_beat(&self, turn: &Turn<'_, '_>, round: &Round) -> Result<ToDevice, End> {
+        let goal = &round.walk.goal;
+        let (at_goal, leads) = digest_and_leads(turn.space, goal.offset, |place| self.tracks.get(place))?;
+        Ok(ToDevice::Beat {
+            channel: self.channel,
+            token: round.token,
+            age_ms: turn.space.age_of_heads(goal, turn.now).as_millis().try_into().unwrap_or(u32::MAX),
+            stamp: Stamp::of(turn.now),
+            is_level: self.furthest <= goal.offset,
+            digest: Some(beat_digest(at_goal, &leads)),
+        })
     }
 
     /// The next frame of a type that has news.

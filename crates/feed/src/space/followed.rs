@@ -5,13 +5,14 @@ use std::{
     time::Duration,
 };
 
-use instep_model::{SetHash, SpaceId, TypeName};
+use instep_model::{DigestSum, SetHash, SpaceId, TypeName};
 use instep_store::Offset;
 use instep_wire::{Cut, End, Now, TypeState};
 
 use super::{
     cuts::{Cuts, Mark},
     log::{LogId, SourceLog},
+    sum::Sum,
 };
 use crate::{history::History, seam::Source};
 
@@ -37,6 +38,7 @@ pub(crate) struct Space {
     layout: Layout,
     changed_in: Vec<Layout>,
     pub cuts: Cuts,
+    sum: Sum,
     /// As of the newest cut.
     pub log: SourceLog,
     /// The types that have changed since the last cut, and when one last did.
@@ -62,6 +64,7 @@ impl Space {
             layout: Layout::default(),
             changed_in: Vec::new(),
             cuts,
+            sum: Sum::default(),
             log: SourceLog::default(),
             unstated,
             changed_at: now,
@@ -93,10 +96,10 @@ impl Space {
         {
             return Ok(());
         }
-        for place in self.unstated.drain(..) {
-            let history = &mut self.types[place];
-            let (digest, trees) = (store.digest(self.id, &history.ty), store.summary(self.id, &history.ty).trees);
-            history.note_state(TypeState { digest, trees });
+        for place in std::mem::take(&mut self.unstated) {
+            let ty = &self.types[place].ty;
+            let state = TypeState { digest: store.digest(self.id, ty), trees: store.summary(self.id, ty).trees };
+            self.note_state(place, state);
         }
         let cut = source.cut(self.id, offset);
         if let Some(own) = cut.position(source.me()) {
@@ -105,6 +108,29 @@ impl Space {
         self.cuts.push(offset, cut, now);
         self.vouch(source.current_at(self.id).unwrap_or(now));
         Ok(())
+    }
+
+    /// Notes a type's state with all its entries so far.
+    pub fn note_state(&mut self, place: usize, state: TypeState) {
+        if !self.is_vacant(place) {
+            let history = &mut self.types[place];
+            history.note_state(state);
+            self.sum.set(place, history.changed, DigestSum::of(&history.ty, &state.digest));
+        }
+    }
+
+    /// The sum of all types' digests at a cut, without the periods that have expired since.
+    pub fn sum_at(&self, cut: Offset) -> Result<DigestSum, End> {
+        let mut sum = self.sum.total();
+        for (place, newest) in self.sum.changed_since(cut) {
+            sum += self.types[place].term_at(cut)? - newest;
+        }
+        Ok(sum)
+    }
+
+    /// The places of the types that have another state at a later cut than this.
+    pub fn changed_since(&self, cut: Offset) -> impl Iterator<Item = usize> {
+        self.sum.changed_since(cut).map(|(place, _)| place)
     }
 
     /// On a relay, takes over a cut of the owner's. All types have their states there.
@@ -194,6 +220,7 @@ impl Space {
         if history.changed == 0 {
             history.note_state(TypeState { digest: SetHash::default().digest(), trees: 0 });
         }
+        self.sum.set(place, 0, DigestSum::default());
         self.layout.0 += 1;
         if place < self.types.len() {
             self.types[place] = history;

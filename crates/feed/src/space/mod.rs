@@ -5,6 +5,7 @@ mod followed;
 mod log;
 mod placing;
 mod spaces;
+mod sum;
 
 pub(crate) use cuts::{FLUSH, Mark};
 pub(crate) use followed::{Layout, MEMBERS, Space};

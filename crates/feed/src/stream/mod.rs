@@ -2,10 +2,12 @@
 
 mod content;
 mod heads;
+mod lead;
 mod round;
 mod track;
 mod turn;
 
+pub(crate) use lead::digest_and_leads;
 pub(crate) use round::{Round, Walk};
 pub(crate) use track::{Aim, Halt, Track};
 pub(crate) use turn::Turn;

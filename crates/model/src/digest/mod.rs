@@ -1,11 +1,13 @@
 //! Digests of heads: LtHash over a type's trees, and a plain hash over a space's types.
 
 mod four_lanes;
+mod sum;
 
 use std::fmt;
 
 use rscrypto::{Digest as _, Xof as _};
 
+pub use self::sum::DigestSum;
 use crate::{Digest, Heads, TreeId, TypeName, ids::Domain};
 
 /// Whether `rscrypto` makes long outputs with vectors. Building with `--cfg instep_128_bits` measures Arm's path on x86.

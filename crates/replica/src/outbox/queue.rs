@@ -74,6 +74,11 @@ impl Outbox {
         self.unsaved.range(..self.next_seq(Lane::LostMembers)).copied()
     }
 
+    /// Whether any such edit is queued, saved again or not.
+    pub fn has_lost_member_edits(&self) -> bool {
+        self.changes.range(..self.next_seq(Lane::LostMembers)).next().is_some()
+    }
+
     /// Moves `next` past the next run of a batch among `seqs`, and gives the run's last change.
     pub fn pass(&self, seqs: &BTreeSet<Seq>, next: &mut Seq) -> Option<Seq> {
         let seq = *seqs.range(*next..).next()?;

@@ -104,7 +104,7 @@ impl Replica {
                 self.core.links.open.entry(conn).and_modify(|link| link.idle_channels.clone_from(&channels));
                 let mut bytes = bytes;
                 for channel in channels {
-                    let beat = ToDevice::Beat { channel, token: 0, age_ms, stamp, is_level: true };
+                    let beat = ToDevice::Beat { channel, token: 0, age_ms, stamp, is_level: true, digest: None };
                     self.queue(conn, beat, std::mem::take(&mut bytes));
                 }
             }

@@ -60,6 +60,11 @@ impl Replica {
         local.check_loaded().and_then(|()| local.digest(&self.core))
     }
 
+    /// [`Status::digest_mismatches`] alone.
+    pub fn digest_mismatches(&self, space: SpaceId) -> Result<u64> {
+        Ok(self.space(space)?.stream().mismatches())
+    }
+
     /// A space's members, as far as the device knows them.
     pub fn members(&self, space: SpaceId) -> Result<&Members> {
         Ok(self.local(space)?.trees().members())

@@ -223,10 +223,15 @@ impl Space {
         let Err(error) = work(self, core).and_then(|()| self.commit(core)) else { return };
         tracing::warn!(space = ?self.id(), %error, "syncing has to pause");
         core.note_failure(&error);
+        self.monitor.note_failure(&error);
+        self.start_over(core);
+    }
+
+    /// Goes back to the last commit, and subscribes anew after a pause that grows while this keeps happening.
+    fn start_over(&mut self, core: &mut Core) {
         if core.clock.now > self.rest.until + RECOVERED_AFTER {
             self.rest = Outage::default();
         }
-        self.monitor.note_failure(&error);
         self.reload(core);
     }
 
@@ -417,7 +422,7 @@ impl Space {
     }
 
     /// Takes in a beat that says only that a space which is in step still is, and says whether it was one. It needs no turn.
-    fn take_idle_beat(&mut self, core: &Core, message: &ToDevice) -> bool {
+    fn take_idle_beat(&mut self, core: &mut Core, message: &ToDevice) -> bool {
         let is_idle = self.monitor.has_told_in_step()
             && self.local.outbox().changes.is_empty()
             && !self.local.has_unchecked_puts()
@@ -436,7 +441,12 @@ impl Space {
     }
 
     pub fn apply_inbox(&mut self, core: &mut Core) {
+        let mismatches = self.stream.mismatches();
         self.guarded(core, |space, core| space.stream.apply_inbox(core, &mut space.local, space.syncs.are_waiting()));
+        // Memory may have parted from the store. The next subscription mends the index itself, since it checks every type.
+        if self.stream.mismatches() > mismatches {
+            self.start_over(core);
+        }
     }
 
     pub fn remap(&mut self, core: &Core) {

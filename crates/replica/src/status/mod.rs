@@ -60,6 +60,7 @@ impl Parts<'_> {
         let is_followed = |ty, trees| trees == 0 || following.types().contains_key(ty);
         let mut types = core.store.types(trees.space());
         let is_whole = following.covers(0)
+            && following.is_verified()
             && !core.store.needs_scrub()
             && self.local.outbox().changes.is_empty()
             && types.all(|(ty, summary)| is_followed(ty, summary.trees) && trees.pending(core, ty) == 0);
@@ -172,6 +173,7 @@ impl Monitor {
             counts: total(&by_type),
             unsaved: local.outbox().unsaved.len() as u64,
             refused: local.refused().changes.len() as u64,
+            digest_mismatches: stream.mismatches(),
             bytes_received: self.received,
             bytes_sent: stream.sent_bytes() + self.uploaded_bytes,
             link,

@@ -11,7 +11,7 @@ use super::{
     Following, Phase, Position, Stream, brief,
     cover::Cover,
     doubts::{Next, Setback, goes_back},
-    following::Fault,
+    following::{Fault, Trouble},
     inbox::{Arrival, SIGNATURE_COST},
     phase::Subscription,
     resolve,
@@ -99,10 +99,14 @@ impl Stream {
                 opening.send_cursors(core, local.trees(), &self.position, &groups);
             }
             (Phase::Following(following), message) => {
-                if let Some(why) =
-                    following.finish(core, local, (&mut self.position, &mut self.guesses), message, at)?
-                {
-                    self.fail_session(core, why);
+                match following.finish(core, local, (&mut self.position, &mut self.guesses), message, at)? {
+                    Some(Trouble::Fault(why)) => self.fail_session(core, why),
+                    Some(Trouble::Mismatch) => {
+                        tracing::warn!(space = ?self.space, "the index does not have the digest of a beat");
+                        self.mismatches += 1;
+                        self.fail_session(core, "the digests differ");
+                    }
+                    None => {}
                 }
             }
             _ => {}

@@ -54,6 +54,11 @@ impl Comparing {
         self.has_state() && !self.has_matched
     }
 
+    /// The node's last state, unless the index had its digest.
+    pub fn unmatched_state(&self) -> Option<TypeState> {
+        self.state.filter(|_| !self.has_matched)
+    }
+
     /// Whether the node has no tree of the type.
     pub fn is_lacked(&self) -> bool {
         self.state.is_some_and(|state| state.trees == 0)

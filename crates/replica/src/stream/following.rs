@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{NodeIndex, SetHash, SpaceId, TreeId, TypeName};
-use instep_wire::{ConnId, Cut, Now, ToDevice, TreeRef, TypeState};
+use instep_wire::{BeatDigest, ConnId, Cut, Now, ToDevice, TreeRef, TypeState};
 
 use super::{
     Position,
@@ -14,6 +14,7 @@ use super::{
     phase::{Opening, Subscription, followed},
     requests::{Asked, Request, Requests},
     steps::Steps,
+    verifying::{self, Agreement},
 };
 use crate::{
     Result,
@@ -27,6 +28,14 @@ const CATCH_UP_LULL: Duration = Duration::from_secs(1);
 
 /// What a node has done that no sound one does. The device turns to another.
 pub(super) type Fault = &'static str;
+
+/// Why a session cannot go on after a message.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Trouble {
+    Fault(Fault),
+    /// The index does not come to a beat's digest, and nothing explains that. Either end may be wrong.
+    Mismatch,
+}
 
 /// Where the stream is in one type.
 #[derive(Debug, Default)]
@@ -103,6 +112,9 @@ pub(crate) struct Following {
     current_at: Now,
     /// Whether all types are at that cut.
     is_level: bool,
+    /// The last that a beat has given. A joint beat has none of its own, and stands for this.
+    digest: Option<BeatDigest>,
+    agreement: Agreement,
     requests: Requests,
 }
 
@@ -128,8 +140,29 @@ impl Following {
         self.current_at
     }
 
+    /// Whether the index had the digest of the last beat.
+    pub fn is_verified(&self) -> bool {
+        self.agreement != Agreement::Awaited
+    }
+
+    /// Whether all types are at the last beat's cut, and its digest has shown that.
     pub fn is_level(&self) -> bool {
-        self.is_level
+        self.is_level && self.agreement == Agreement::Whole
+    }
+
+    /// Whether it is not level, and another round could make it so.
+    pub fn needs_round(&self, core: &Core, local: &Local) -> bool {
+        match self.agreement {
+            Agreement::Awaited if self.is_level => !self.may_differ(core, local),
+            _ => !self.is_level(),
+        }
+    }
+
+    /// Whether the index may rightly lack a beat's digest: damage is being mended, or the two ends know different cutoffs.
+    fn may_differ(&self, core: &Core, local: &Local) -> bool {
+        let is_mending = core.store.needs_scrub() || !local.trees().unheeded().is_empty();
+        let brings_back_members = local.outbox().has_lost_member_edits();
+        is_mending || brings_back_members || !self.knows_cutoffs(core)
     }
 
     /// The token of the subscription's own barrier.
@@ -245,6 +278,8 @@ impl Following {
             beat: None,
             current_at: Now::ZERO,
             is_level: false,
+            digest: None,
+            agreement: Agreement::Awaited,
             requests: Requests::default(),
         };
         let nothing = TypeState { digest: SetHash::default().digest(), trees: 0 };
@@ -341,15 +376,30 @@ impl Following {
         false
     }
 
-    pub(super) fn take_idle_beat(&mut self, core: &Core, message: &ToDevice) -> Option<Now> {
-        let &ToDevice::Beat { token, age_ms, stamp, is_level: true, .. } = message else { return None };
+    /// Takes a beat that repeats the last, if the index still comes to its digest. Any other has to be queued.
+    pub(super) fn take_idle_beat(&mut self, core: &mut Core, message: &ToDevice) -> Option<Now> {
+        let &ToDevice::Beat { token, age_ms, stamp, is_level: true, ref digest, .. } = message else { return None };
         let (now, conn) = (core.clock.now, self.conn());
         let at = now.saturating_sub(Duration::from_millis(age_ms.into()));
-        let is_idle = self.is_level && self.subscription.inbox.is_empty();
-        let beat = self.beat.as_mut().filter(|beat| is_idle && token <= beat.covered && at >= beat.at)?;
+        let is_idle =
+            self.is_level() && self.subscription.inbox.is_empty() && (digest.is_none() || *digest == self.digest);
+        if !is_idle || self.digest.as_ref().is_some_and(|digest| digest.sum != core.store.digest_sum(self.space)) {
+            return None;
+        }
+        let beat = self.beat.as_mut().filter(|beat| token <= beat.covered && at >= beat.at)?;
         beat.at = at;
         self.current_at = at.saturating_sub(core.links.time_on_link(conn, stamp, now));
         Some(self.current_at)
+    }
+
+    /// Holds the index against a beat's `digest`. Gives `None` if they differ for no known reason.
+    fn verify(&mut self, core: &mut Core, local: &Local, digest: Option<BeatDigest>) -> Option<Agreement> {
+        self.digest = digest.or(self.digest.take());
+        let Some(digest) = &self.digest else { return Some(Agreement::Whole) };
+        if !verifying::comes_to(&mut core.store, self.space, &self.types, digest) {
+            return self.may_differ(core, local).then_some(Agreement::Awaited);
+        }
+        Some(if digest.left_out.is_empty() { Agreement::Whole } else { Agreement::Partial })
     }
 
     /// Takes in that heads are about to move, in a frame that may be `passing` a pause.
@@ -369,7 +419,7 @@ impl Following {
         (position, guesses): (&mut Position, &mut Guesses),
         message: ToDevice,
         at: Now,
-    ) -> Result<Option<Fault>> {
+    ) -> Result<Option<Trouble>> {
         let (now, asked_token) = (core.clock.now, self.subscription.token());
         match message {
             ToDevice::Goal { goal, .. } => position.goal = Some(goal),
@@ -392,9 +442,11 @@ impl Following {
                 }
             }
             ToDevice::Beat { .. } if self.types.values().any(|ty| ty.is_listed && !ty.comparing.has_state()) => {
-                return Ok(Some("the first round left out a type"));
+                return Ok(Some(Trouble::Fault("the first round left out a type")));
             }
-            ToDevice::Beat { token, age_ms, stamp, is_level, .. } => {
+            ToDevice::Beat { token, age_ms, stamp, is_level, digest, .. } => {
+                let Some(agreement) = self.verify(core, local, digest) else { return Ok(Some(Trouble::Mismatch)) };
+                self.agreement = agreement;
                 let covered = self.beat.map_or(0, |beat| beat.covered).max(token.min(asked_token));
                 let beat = Beat { covered, at: at.saturating_sub(Duration::from_millis(age_ms.into())) };
                 self.current_at = beat.at.saturating_sub(core.links.time_on_link(self.conn(), stamp, at));
@@ -404,18 +456,20 @@ impl Following {
             }
             ToDevice::Compared { request, .. } => {
                 if let Some(request) = self.requests.take_compared(request) {
-                    return Ok(self.end_pass_if_done(core, &request.ty));
+                    return Ok(self.end_pass_if_done(core, &request.ty).map(Trouble::Fault));
                 }
             }
             ToDevice::Page { request, batch, rest } => {
                 let Some(Request { ty, asked, .. }) = self.requests.take_fetched(request, now) else { return Ok(None) };
-                let Asked::Page { first, last } = asked else { return Ok(Some("an answer of the wrong kind")) };
+                let Asked::Page { first, last } = asked else {
+                    return Ok(Some(Trouble::Fault("an answer of the wrong kind")));
+                };
                 let filler = &mut self.types.entry(ty.clone()).or_default().filler;
                 filler.page_applied(core, local.trees(), &ty, first..=last, (batch.len(), rest))?;
             }
             ToDevice::Pulled { request, batch, answered, diverged, rest } => {
                 let Some(Request { ty, asked, .. }) = self.requests.take_fetched(request, now) else { return Ok(None) };
-                let Asked::Pull(asked) = asked else { return Ok(Some("an answer of the wrong kind")) };
+                let Asked::Pull(asked) = asked else { return Ok(Some(Trouble::Fault("an answer of the wrong kind"))) };
                 let pulled = Pulled { asked, answered: answered as usize, bytes: batch.len(), diverged, rest };
                 self.pull_applied(core, local, guesses, &ty, pulled)?;
             }

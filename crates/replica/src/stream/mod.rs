@@ -9,6 +9,7 @@
 //! | `inbox` | queues frames; `steps`, `signatures`, `resolve` and `brief` read and check them |
 //! | `apply` | gives their items to the trees; `cover` and `doubts` work out what heads cover |
 //! | `following` | a stream that has begun: each type's state, and the `requests` that are open |
+//! | `verifying` | checks the whole index against the digest of a beat |
 //! | `expired` | leaves off following the periods that have expired |
 //! | `compare`, `fill` | mend heads that differ; fetch pending content |
 //!
@@ -35,6 +36,7 @@ mod session;
 mod signatures;
 mod slice;
 mod steps;
+mod verifying;
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -85,6 +87,7 @@ pub(crate) struct Stream {
     token: u64,
     /// What sessions that have ended, and appeals, have sent.
     sent_bytes: u64,
+    mismatches: u64,
     notices: VecDeque<Notice>,
 }
 
@@ -102,6 +105,7 @@ impl Stream {
             lacked: Lacking::default(),
             token: 0,
             sent_bytes: 0,
+            mismatches: 0,
             notices: VecDeque::new(),
         }
     }
@@ -173,6 +177,11 @@ impl Stream {
 
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes + self.phase.line().map_or(0, Line::sent_bytes)
+    }
+
+    /// How often the index has lacked the digest of a beat, for no known reason. Each time, the session was ended.
+    pub fn mismatches(&self) -> u64 {
+        self.mismatches
     }
 
     /// The payload for which a node has been left, if it is still missed.
@@ -274,7 +283,7 @@ impl Stream {
     }
 
     /// Takes in a beat that only makes the last one more recent, and gives the time as of which the index is then current.
-    pub fn take_idle_beat(&mut self, core: &Core, message: &ToDevice) -> Option<Now> {
+    pub fn take_idle_beat(&mut self, core: &mut Core, message: &ToDevice) -> Option<Now> {
         let Phase::Following(following) = &mut self.phase else { return None };
         if self.position.goal.is_some() { None } else { following.take_idle_beat(core, message) }
     }

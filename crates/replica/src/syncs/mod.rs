@@ -306,7 +306,7 @@ impl Syncs {
         self.look_up(core, local, stream)?;
         stream.heed_demands(local);
         self.expect_echoes(local, stream, core.clock.now);
-        self.steer_last_step(core, local.trees(), stream, supply);
+        self.steer_last_step(core, local, stream, supply);
         self.ask_for_barrier(core, local, stream);
         for token in Vec::from_iter(self.waiters.keys().copied()) {
             let Some(mut waiter) = self.waiters.remove(&token) else { continue };
@@ -347,7 +347,8 @@ impl Syncs {
     }
 
     /// Decides whether the feed is paused, for the syncs that have had what they were owed.
-    fn steer_last_step(&mut self, core: &mut Core, trees: &Trees, stream: &Stream, supply: Supply<'_>) {
+    fn steer_last_step(&mut self, core: &mut Core, local: &Local, stream: &Stream, supply: Supply<'_>) {
+        let trees = local.trees();
         let Self { waiters, last_step, look_ups, .. } = self;
         if !waiters.values().any(|waiter| waiter.is_closing) {
             *last_step = LastStep::default();
@@ -362,8 +363,8 @@ impl Syncs {
         };
         let is_in_the_way =
             look_ups.is_any_fetch_held_up() || supply.withheld.is_some_and(|withheld| is_in_the_way(withheld, trees));
-        if !following.is_level() {
-            // A comparison, or a change of node or of a relay's owner, has moved a type on.
+        if following.needs_round(core, local) {
+            // A comparison, or a change of node or of a relay's owner, has moved a type on. Or the digest could not be checked.
             pause.barrier = None;
         } else if last_step.judge_pause(now, (is_in_the_way, core.links.lag()), backlog, &mut core.clock) {
             // What is pending now is owed, and the next try comes once that is here.

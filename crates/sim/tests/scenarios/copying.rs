@@ -151,9 +151,11 @@ fn a_copy_comes_with_the_index_of_its_long_histories() {
     world.create_space();
     world.wait_until("it has logged that", secs(5), |world| world.node(c).status().log_bytes > 0);
     world.hold_jobs(c, None);
-    world.wait_until("it has copied", secs(5), |world| has_copied(world, c));
-    let store = world.node(c).store();
     let (ty, tree) = (&"order".parse().unwrap(), first.object);
+    let has_tree = |world: &mut World| world.node(c).store().stub(space, ty, tree).unwrap().is_some();
+    world.wait_until("it has the tree", secs(5), has_tree);
+    assert!(has_copied(&world, c));
+    let store = world.node(c).store();
     let tip = store.stub(space, ty, tree).unwrap().unwrap().held;
     assert!(store.is_indexed(&tip) && !store.is_indexing());
     let ids: Vec<_> = store.history(space, ty, tree, &tip).map(|stored| stored.unwrap().change.id()).collect();

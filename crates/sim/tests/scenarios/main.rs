@@ -10,6 +10,7 @@ mod comparing;
 mod copying;
 mod dead_ends;
 mod deletions;
+mod digests;
 mod erasure;
 mod expiry_in_the_feed;
 mod far_behind;

@@ -7,11 +7,11 @@ use std::{
 
 use foldhash::HashMap;
 use instep_model::{
-    Digest, SpaceId, TreeId, TypeName,
+    Digest, DigestSum, SpaceId, TreeId, TypeName,
     codec::{Reader, put_varint},
 };
 
-use super::hashing::LazyHash;
+use super::{hashing::LazyHash, sums::Sums};
 use crate::{
     Offset, Result, Stub,
     log::Segments,
@@ -191,6 +191,7 @@ pub struct Catalog {
     by_number: BTreeSet<u64>,
     /// How each type that has uncommitted changes was before them.
     undo: HashMap<u64, Option<Box<TypeState>>>,
+    sums: Sums,
 }
 
 impl Catalog {
@@ -241,6 +242,9 @@ impl Catalog {
     fn replace(&mut self, number: u64, state: Option<Box<TypeState>>) -> Option<Box<TypeState>> {
         let before = self.states.remove(&number);
         self.by_number.remove(&number);
+        for state in before.iter().chain(&state) {
+            self.sums.note(state.space, number);
+        }
         if let Some(before) = &before
             && let Some(types) = self.numbers.get_mut(&before.space)
             && types.get(&before.ty) == Some(&number)
@@ -250,6 +254,7 @@ impl Catalog {
             if types.is_empty() {
                 self.numbers.remove(&before.space);
                 self.by_name.remove(&before.space);
+                self.sums.forget(before.space);
             }
         }
         if let Some(state) = state {
@@ -299,7 +304,30 @@ impl Catalog {
         }
     }
 
+    /// The sum over a space's types, with their uncommitted changes.
+    pub fn digest_sum(&mut self, space: SpaceId) -> DigestSum {
+        self.note_edits_in_sums();
+        let Some(numbers) = self.by_name.get(&space) else { return DigestSum::default() };
+        let term = |number| {
+            let state = self.states.get(&number).filter(|state| numbers.get(&state.ty) == Some(&number))?;
+            Some(DigestSum::of(&state.ty, &state.digest()))
+        };
+        self.sums.of(space, numbers.values().copied(), term)
+    }
+
+    fn note_edits_in_sums(&mut self) {
+        if self.sums.is_empty() {
+            return;
+        }
+        for number in self.undo.keys() {
+            if let Some(state) = self.states.get(number) {
+                self.sums.note(state.space, *number);
+            }
+        }
+    }
+
     pub fn commit(&mut self) {
+        self.note_edits_in_sums();
         self.undo.clear();
         self.undo.shrink_to(USUAL_EDITS);
     }

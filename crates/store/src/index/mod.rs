@@ -21,6 +21,7 @@ mod prior;
 mod recent;
 mod root_range;
 mod roots;
+mod sums;
 mod unchecked;
 mod unflushed;
 

@@ -188,7 +188,14 @@ impl Shared {
                 self.beating.extend(added);
                 self.beating.retain(|channel| !removed.contains(channel));
                 for channel in self.beating.clone() {
-                    self.hand_out(Some(ToDevice::Beat { channel, token: 0, age_ms, stamp, is_level: true }));
+                    self.hand_out(Some(ToDevice::Beat {
+                        channel,
+                        token: 0,
+                        age_ms,
+                        stamp,
+                        is_level: true,
+                        digest: None,
+                    }));
                 }
             }
             None | Some(ToDevice::Echo { .. }) => {

@@ -325,3 +325,16 @@ fn read_across_a_revocation(lead_ms: usize) {
     hot.world.run_held_jobs(owner);
     hot.write_for(1);
 }
+
+#[test]
+fn a_relays_beats_show_a_frame_that_was_lost() {
+    let mut hot = HotSpace::new();
+    let (tablet, _) = hot.relayed()[0];
+    let has_beat = crate::digests::lose_next_frame(&mut hot.world, tablet, "log");
+    hot.world.select(hot.writer, &["order", "photo", "log"]);
+    let object = hot.world.create(hot.writer, "log").object;
+    hot.write_for(1);
+    hot.world.wait_until("a beat follows", secs(5), |_| has_beat.get());
+    hot.world.run_for(ms(50));
+    crate::digests::mends_itself(&mut hot.world, tablet, object);
+}
