@@ -50,7 +50,7 @@ fun aTabletWorksOfflineSkipsAPhotoAndFetchesIt(site: Site) {
     var cursor = office.eventCursor()
     val tabletDevice = Device(folder)
     val tablet = tabletDevice.space(north)
-    tablet.sync(WAIT)
+    same(tablet.sync(WAIT).refused.size, 0)
     tablet.waitSaved(order, ChronoUnit.FOREVER.duration)
     do {
         val page = office.events(cursor, WAIT)
@@ -68,7 +68,7 @@ fun aTabletWorksOfflineSkipsAPhotoAndFetchesIt(site: Site) {
 
     same(tablet.fetch(photo.id, WAIT).entry.state, State.PRESENT)
     check(tablet.openBytes(photo.id)!!.use { it.read(0u, 2_000_000u) } contentEquals pixels)
-    tablet.change(order.id, Content.Json("""{"title":null,"sim":89490200001234567890,"x":1234567890123456.78}"""))
+    tablet.edit(tablet.get(order.id), Content.Json("""{"title":null,"sim":89490200001234567890,"x":1234567890123456.78}"""))
     same(tablet.get(order.id).json, """{"sim":89490200001234567890,"x":1234567890123456.78}""")
     tablet.delete(order.id)
     fails<InstepException.Deleted> { tablet.change(order.id, Content.Json("{}")) }

@@ -60,10 +60,10 @@ func aTabletWorksOfflineTakesAPhotoAndFetchesAnother() throws {
     try fails("Locked") { try Device(folder: "tablet") }
 
     try tabletDevice.setPace(pace: .live)
-    try tablet.sync(timeout: patience)
+    try same(tablet.sync(timeout: patience).refused.count, 0)
     try tablet.waitSaved(written: order, timeout: .infinity)
     try tablet.waitSaved(written: photo, timeout: .greatestFiniteMagnitude)
-    try office.sync(timeout: patience)
+    try same(office.sync(timeout: patience).refused.count, 0)
     try same(office.openBytes(id: photo.id)?.read(offset: 0, length: 2_000_000), pixels.prefix(500_000))
     try same(officeDevice.changed(typeName: "work_order", values: true).items.last?.name, "A-1")
     try office.keepTable(typeName: "work_order", indexes: [["title"]])

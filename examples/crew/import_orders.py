@@ -58,6 +58,8 @@ def import_orders(space: instep.Space, path: Path) -> None:
         for number, put in space.put_all_named("work_order", batch).items():
             if put.passed_over:
                 print(f"order {number} has been deleted, and stays so")
+            if put.overridden:
+                print(f"order {number} keeps a crew's edit of {', '.join(put.overridden)}")
     space.sync(WAIT)
     if space.status().refused > refused_before:
         sys.exit(f"the cluster refused some orders: {space.refused().items[-1].reason}")

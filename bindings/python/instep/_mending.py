@@ -6,7 +6,7 @@ from datetime import timedelta
 from typing import Any
 
 from ._native import instep as _native
-from ._native.instep import Content, Event, Pace, State, Write, Written
+from ._native.instep import Content, Event, ObjectView, Pace, State, Write, Written
 
 _errors: Any = _native.InstepError
 
@@ -62,6 +62,7 @@ def check_arguments() -> None:
     _require(_native._UniffiFfiConverterTypeContent, Content, "a Content, such as patch({...}) or Content.BYTES(...)")
     _require(_native._UniffiFfiConverterTypeWrite, Write, "a Write, such as Write.CREATE(...)")
     _require(_native._UniffiFfiConverterTypeWritten, Written, "the Written that a write has returned")
+    _require(_native._UniffiFfiConverterTypeObjectView, ObjectView, "the ObjectView that a read has returned")
     _require(_native._UniffiFfiConverterTypeState, State, "a State, such as State.PRESENT")
     _require(_native._UniffiFfiConverterTypePace, Pace, "a Pace, such as Pace.LIVE")
     _require(_native._UniffiFfiConverterMapStringTypeContent, Mapping, "a dict of names and their Content")

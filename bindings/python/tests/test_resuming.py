@@ -2,6 +2,7 @@
 
 import json
 from datetime import timedelta
+from datetime import timedelta
 
 import pytest
 from conftest import Site
@@ -50,3 +51,25 @@ def test_a_row_that_is_put_again_undoes_no_edit(site: Site) -> None:
     assert json.loads(space.get(order.id).json) == {"state": "done", "due": 2}
     with pytest.raises(instep.Invalid):
         space.put_named("work_order", "WO-7", instep.Content.BYTES(b"{}"))
+
+
+def test_a_put_names_the_fields_that_edits_override_and_can_overwrite_them(site: Site) -> None:
+    space = site.join(site.enrol("tablet"), None, offline=True)
+    row = instep.patch({"state": "open"})
+    order = space.put_row("work_order", "WO-7", row).written
+    space.change(order.id, instep.patch({"state": "done"}))
+    assert space.put_row("work_order", "WO-7", row).overridden == ["/state"]
+    assert space.put_all_named("work_order", {"WO-7": row}, overwrite=True)["WO-7"].overridden == []
+    assert json.loads(space.get(order.id).json) == {"state": "open"}
+
+
+def test_an_edit_of_what_was_shown_overwrites_nothing_that_has_arrived_since(site: Site) -> None:
+    space = site.join(site.enrol("tablet"), None)
+    order = space.create("work_order", instep.patch({"state": "open"}))
+    shown = space.get(order.id)
+    space.change(order.id, instep.patch({"state": "cancelled"}))
+    space.edit(shown, instep.patch({"state": "done"}))
+    assert [conflict.path for conflict in space.get(order.id).conflicts] == ["/state"]
+    assert space.sync(timedelta(seconds=30)).refused == []
+    with pytest.raises(TypeError, match="ObjectView"):
+        space.edit(order.id, instep.patch({}))  # type: ignore[arg-type]

@@ -4,8 +4,9 @@ import os
 import time
 
 from catalogue import Seen, case
+from network import Link
 from rig import Rig
-from waits import Repeating, until
+from waits import Repeating, need, side_by_side, until
 
 
 @case(10)
@@ -57,3 +58,32 @@ def a_changed_row_of_a_pending_order_is_lost_unseen(rig: Rig) -> Seen:
     found = laptop.get(order)
     is_lost = status == 200 and found["value"] != row and not found["conflicts"]
     return is_lost, f"the put of {row} gives {status}; the value is {found['value']}, conflicts: {found['conflicts']}"
+
+
+@case(20)
+def a_put_of_a_pending_object_pins_it_for_good(rig: Rig) -> Seen:
+    """A far tablet has the type on demand, and the office puts the same names. In the control no second put is made."""
+    rig.start()
+    office, tablet = rig.device("office"), rig.device("tablet", [], link=Link(rtt=0.6))
+    tablet.ok("PUT", tablet.base, {"types": [], "on_demand": ["job"]})
+    tablet.sync()
+
+    def put_while_pending(number: int) -> str | None:
+        time.sleep(number * 0.07)
+        path = f"{office.base}/named/job/A-{number}"
+        job: str = tablet.ok("PUT", path, {"due": 1})["id"]
+        time.sleep(0.1)
+        office.ok("PUT", path, {"crew": 1})
+        while (state := tablet.get(job)["state"]) == "present":
+            time.sleep(0.005)
+        if state == "pending" and not rig.is_control:
+            tablet.call("PUT", path, {"due": 2})
+        return job if state == "pending" else None
+
+    jobs = [job for job in side_by_side(put_while_pending, range(30), 30) if job]
+    need(jobs, "an object is pending while its write keeps it")
+    tablet.sync()
+    tablet.restart()
+    tablet.sync()
+    kept = sum(tablet.get(job)["state"] != "skipped" for job in jobs)
+    return kept > 0, f"of {len(jobs)} objects that were pending, {kept} are kept once all is saved"

@@ -84,6 +84,12 @@ impl Inquiry {
         if must_pin {
             space.pin(self.object)?;
         }
+        self.fetch_if_kept(slice.saturating_sub(began.elapsed()))
+    }
+
+    /// [`Inquiry::fetch`] of an object that the index has, without a pin. It fails once nothing else keeps the object.
+    pub(crate) fn fetch_if_kept(&self, slice: Duration) -> Result<Object> {
+        let (began, space) = (Instant::now(), Space::new(self.driver.clone(), self.space));
         // Even a present object can have payloads that wait to be sent. If it is not kept, the wait below says why.
         self.driver.update(|core, now| Ok(core.replica.want(self.space, self.object, now)?)).ok();
         loop {

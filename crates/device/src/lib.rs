@@ -16,7 +16,12 @@
 //! let order = space.create("work_order", Content::json(&json!({"title": "Replace rail clip"})))?;
 //! space.wait_saved(&order, Duration::from_secs(10))?;
 //!
-//! space.sync(Duration::from_secs(60))?;
+//! let shown = space.get(order.id)?;
+//! space.edit(&shown, Content::json(&json!({"done": true})))?;
+//!
+//! for refused in space.sync_and_report(Duration::from_secs(60))?.refused {
+//!     println!("not saved: {}", refused.reason);
+//! }
 //! for entry in space.list(&Query::default())?.items {
 //!     println!("{} {} {}", entry.id, entry.ty, entry.state);
 //! }
@@ -70,7 +75,7 @@ pub use instep_replica::{
 };
 #[doc(hidden)]
 pub use moments::Moment;
-pub use named::PutRow;
-pub use space::{Space, types};
+pub use named::{Edits, PutRow};
+pub use space::{Space, Synced, types};
 pub use views::{Progress, Query, Status, Verified};
 pub use write::{Content, Write, Written};

@@ -7,8 +7,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use instep_model::{Name, Right, Root, TreeId, TypeName};
-use instep_replica::{Pace, Put, Puts, Staged};
+use bytes::Bytes;
+use instep_model::{DeviceId, Heads, Name, Right, Root, TreeId, TypeName};
+use instep_replica::{Overridden, Pace, Put, Puts, Staged, Target};
 
 use crate::{ChangeInfo, Entry, Error, Result, Space, State, Written, batch::Batch};
 
@@ -17,29 +18,65 @@ const TRIES: usize = 8;
 /// How long a batch waits in all for pending objects that are on their way.
 const ARRIVAL_PATIENCE: Duration = Duration::from_secs(5);
 
-/// What has become of one row of [`Space::put_all_named`].
+/// What a put does about the fields of its row that edits have given other values.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Edits {
+    /// They keep those values, unless the row has changed there since the last put.
+    #[default]
+    Keep,
+    /// They get the row's values, by an ordinary edit that is written with the put. Fields that the row does not name stay.
+    Overwrite,
+}
+
+impl Edits {
+    /// For an interface that has a flag.
+    pub fn overwrite_if(overwrites: bool) -> Self {
+        if overwrites { Self::Overwrite } else { Self::Keep }
+    }
+}
+
+/// What has become of a row that was put.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PutRow {
-    /// The object's last put, which may be an earlier one. For an erased object it is its one head.
+    /// The last change of this row, or else the object's last put. For an erased object it is its one head.
     pub written: Written,
     /// Whether the row was passed over, because its object is erased, or it has changed and its object is deleted.
     pub is_passed_over: bool,
     /// Whether the row has written nothing. `written` is then not of this batch, and says nothing of whether that is saved.
     pub is_unchanged: bool,
+    /// The fields that the row names, null ones included, in which edits keep the object from having the row's values.
+    /// Each is a JSON pointer. There are none after [`Edits::Overwrite`].
+    pub overridden: Vec<String>,
 }
 
 impl PutRow {
-    fn made(written: Written) -> Self {
-        Self { written, is_passed_over: false, is_unchanged: false }
-    }
-
-    fn unchanged(written: Written) -> Self {
-        Self { written, is_passed_over: false, is_unchanged: true }
-    }
-
     fn passed_over(written: Written) -> Self {
-        Self { written, is_passed_over: true, is_unchanged: true }
+        Self { written, is_passed_over: true, is_unchanged: true, overridden: Vec::new() }
     }
+}
+
+/// What all the rows of a batch go by.
+struct Terms {
+    ty: TypeName,
+    edits: Edits,
+    /// The most that the batch's records may take.
+    most_bytes: usize,
+}
+
+/// What it takes to put one row.
+enum Step {
+    /// This write, after which these fields are still overridden.
+    Write(Staged, Vec<String>),
+    Nothing(PutRow),
+}
+
+/// A row's step, and what that rests on.
+struct Plan {
+    step: Step,
+    /// Whether it starts its object.
+    is_new: bool,
+    /// If the puts so far give the row already, the heads that they lead up to.
+    same_at: Option<Heads>,
 }
 
 /// The last row of a batch under one name.
@@ -70,49 +107,65 @@ impl Space {
     /// has lost. So putting a row again undoes no edit, and writes nothing: it gives the last put. A row that has changed
     /// fails with [`Error::Deleted`] if its object is deleted, and any row with [`Error::Erased`] if that is erased.
     ///
-    /// If the device had missed an older put that has changed a field, and the row has the earlier value, that shows as a
-    /// conflict once the device has caught up.
+    /// If the device had missed a put that has changed a field, and the row has the earlier value, that shows as a conflict.
     ///
     /// A device that reaches a node, at a live pace, waits up to 5 s for a pending object. If that stays pending, the put fails with
     /// [`Error::NotHeld`]. An offline device cannot fetch, so it takes a row that differs from the puts that it holds.
+    ///
+    /// [`Space::put_row`] also tells which fields of the row edits have overridden, and can overwrite them.
     pub fn put_named(&self, ty: &str, name: &str, row: &(impl Display + ?Sized)) -> Result<Written> {
-        let PutRow { written, is_passed_over, .. } = self.put_all_named(ty, &[(name, row)])?.remove(0);
-        match is_passed_over {
-            true if written.change == written.id.erased_head() => Err(instep_replica::Error::Erased(written.id).into()),
-            true => Err(instep_replica::Error::Deleted(written.id).into()),
-            false => Ok(written),
+        Ok(self.put_row(ty, name, row, Edits::Keep)?.written)
+    }
+
+    /// [`Space::put_named`], with a choice about `edits`. Its result names the fields in which the object is not as the row.
+    pub fn put_row(&self, ty: &str, name: &str, row: &(impl Display + ?Sized), edits: Edits) -> Result<PutRow> {
+        let put = self.put_rows(ty, &[(name, row)], edits)?.remove(0);
+        let Written { id, change, .. } = put.written;
+        match put.is_passed_over {
+            true if change == id.erased_head() => Err(instep_replica::Error::Erased(id).into()),
+            true => Err(instep_replica::Error::Deleted(id).into()),
+            false => Ok(put),
         }
     }
 
     /// [`Space::put_named`] for each name and row, as one [batch](Space::batch). Of rows with one name, the last counts.
     /// A deleted or erased object does not fail the others. All rows are saved once each one's `written` is.
     pub fn put_all_named(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)]) -> Result<Vec<PutRow>> {
-        self.put_rows(ty, rows, usize::MAX)
+        self.put_rows(ty, rows, Edits::Keep)
     }
 
-    /// [`Space::put_all_named`], which fails with [`Error::TooLarge`] if the puts may have more bytes than are saved whole.
+    /// [`Space::put_all_named`], with a choice about `edits`.
+    pub fn put_rows(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)], edits: Edits) -> Result<Vec<PutRow>> {
+        self.put_batch(&Terms { ty: ty.parse()?, edits, most_bytes: usize::MAX }, rows)
+    }
+
+    /// [`Space::put_rows`], which fails with [`Error::TooLarge`] if the puts may have more bytes than are saved whole.
     /// Short rows can, since a put names each field that it removes.
     #[doc(hidden)]
-    pub fn put_all_named_whole(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)]) -> Result<Vec<PutRow>> {
-        self.put_rows(ty, rows, Staged::BATCH_BYTES)
+    pub fn put_rows_whole(
+        &self,
+        ty: &str,
+        rows: &[(impl AsRef<str>, impl Display)],
+        edits: Edits,
+    ) -> Result<Vec<PutRow>> {
+        self.put_batch(&Terms { ty: ty.parse()?, edits, most_bytes: Staged::BATCH_BYTES }, rows)
     }
 
-    fn put_rows(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)], most_bytes: usize) -> Result<Vec<PutRow>> {
-        let ty: TypeName = ty.parse()?;
+    fn put_batch(&self, terms: &Terms, rows: &[(impl AsRef<str>, impl Display)]) -> Result<Vec<PutRow>> {
         let names = rows.iter().map(|(name, _)| parse_name(name.as_ref())).collect::<Result<Vec<_>>>()?;
         let last_places = HashMap::<_, _>::from_iter(names.iter().zip(0..));
         let lasts = names.iter().zip(rows).enumerate().filter(|(at, (name, _))| last_places[name] == *at);
         let lasts = Vec::from_iter(lasts.map(|(_, (name, (_, row)))| Row {
             name,
-            object: Root::named(self.id(), ty.clone(), name).id(),
+            object: Root::named(self.id(), terms.ty.clone(), name).id(),
             json: row.to_string().trim_start_matches('\u{feff}').into(),
         }));
         self.driver.ensure_writable()?;
-        self.check_may_write(&ty, Right::Create)?;
+        self.check_may_write(&terms.ty, Right::Create)?;
         // Two differences from the same earlier puts would add up to a row that nobody has put.
         let _turn = self.driver.put_turns.take(lasts.iter().map(|row| row.object).collect());
         for _ in 0..TRIES {
-            match self.try_puts(&ty, &lasts, most_bytes) {
+            match self.try_puts(terms, &lasts) {
                 Ok(Some(written)) => return Ok(names.iter().map(|name| written[name].clone()).collect()),
                 Ok(None) | Err(Error::Erased(_)) => {}
                 Err(error) => return Err(error),
@@ -122,70 +175,100 @@ impl Space {
     }
 
     /// Gives `None`, and writes nothing, if an object that it would start has come meanwhile.
-    fn try_puts<'a>(
-        &self,
-        ty: &TypeName,
-        rows: &[Row<'a>],
-        most_bytes: usize,
-    ) -> Result<Option<HashMap<&'a Name, PutRow>>> {
+    fn try_puts<'a>(&self, terms: &Terms, rows: &[Row<'a>]) -> Result<Option<HashMap<&'a Name, PutRow>>> {
         let (driver, space) = (&*self.driver, self.id());
         let device = driver.read(|replica| Ok(replica.id()))?;
-        let (mut batch, mut written) = (Batch::new(driver, space), HashMap::new());
+        let (mut batch, mut results) = (Batch::new(driver, space), HashMap::new());
         let (mut changed, mut new, mut same, mut bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
         let mut arrivals = Arrivals { patience: ARRIVAL_PATIENCE, is_offline: None };
-        for Row { name, object, json } in rows {
-            let object = *object;
-            let entry = self.entry_once_here(ty, object, &mut arrivals)?;
-            if entry.as_ref().is_some_and(Entry::is_erased) {
-                let purge = Written { id: object, change: object.erased_head(), parents: Default::default() };
-                written.insert(*name, PutRow::passed_over(purge));
-                continue;
-            }
-            let is_new = !is_held(&entry);
-            // A put that has yet to arrive may have changed a field that this row changes back.
-            if is_pending(&entry) && (is_new || arrivals.is_offline != Some(true)) {
-                // No sync would help a create-only device whose name is taken.
-                self.check_may_write(ty, Right::Write)?;
-                return Err(pending(name));
-            }
-            let earlier = if is_new { Puts::default() } else { self.puts_of(object)? };
-            if earlier.are_by_others_than(&device) {
-                self.check_may_write(ty, Right::Write)?;
-            }
-            if json.len() > instep_model::limits::INLINE_PAYLOAD_BYTES {
-                batch.expect_large_payload()?;
-            }
-            let heads = earlier.heads().clone();
-            match driver.stager.put((space, ty, name), json.as_bytes(), earlier)? {
-                Put::Same(_) if is_pending(&entry) => return Err(pending(name)),
-                Put::Same(last) => {
-                    written.insert(*name, PutRow::unchanged((&last).into()));
-                    same.push((object, heads));
-                }
-                Put::Deleted(last) => _ = written.insert(*name, PutRow::passed_over((&last).into())),
-                Put::Write(staged) => {
+        for row in rows {
+            let plan = self.plan(terms, row, device, &mut arrivals, &mut batch)?;
+            new.extend(plan.is_new.then_some(row.object));
+            same.extend(plan.same_at.map(|heads| (row.object, heads)));
+            match plan.step {
+                Step::Nothing(result) => _ = results.insert(row.name, result),
+                Step::Write(staged, overridden) => {
                     bytes += staged.most_record_bytes();
-                    if bytes > most_bytes {
+                    if bytes > terms.most_bytes {
                         let cause =
                             "with the fields that they remove, these puts are too long for one batch; put fewer";
                         return Err(Error::TooLarge(cause.into()));
                     }
                     batch.push(staged)?;
-                    changed.push(*name);
-                    new.extend(is_new.then_some(object));
+                    changed.push((row.name, overridden));
                 }
             }
         }
         // Even if it writes nothing, the last put may still be waiting for its fsync.
         let mut batch = batch.close()?;
         batch.same_puts = Some(same);
-        let made = driver.write(self.id(), |replica, now| {
-            if replica.entries(space, ty, &new)?.iter().any(is_held) {
+        let made = driver.write(space, |replica, now| {
+            if replica.entries(space, &terms.ty, &new)?.iter().any(is_held) {
                 return Ok((replica.make_durable(now), None));
             }
             batch.commit(replica, now).map(|(commit, made)| (commit, Some(made)))
         })?;
-        Ok(made.map(|made| changed.into_iter().zip(made.into_iter().map(PutRow::made)).chain(written).collect()))
+        let Some(made) = made else { return Ok(None) };
+        for ((name, overridden), written) in changed.into_iter().zip(made) {
+            results.insert(name, PutRow { written, is_passed_over: false, is_unchanged: false, overridden });
+        }
+        Ok(Some(results))
+    }
+
+    /// Prepares one row of a `batch` that this `device` puts.
+    fn plan(
+        &self,
+        Terms { ty, edits, .. }: &Terms,
+        Row { name, object, json }: &Row<'_>,
+        device: DeviceId,
+        arrivals: &mut Arrivals,
+        batch: &mut Batch<'_>,
+    ) -> Result<Plan> {
+        let (object, stager) = (*object, &self.driver.stager);
+        let pass_over = |last| Plan { step: Step::Nothing(PutRow::passed_over(last)), is_new: false, same_at: None };
+        let entry = self.entry_once_here(ty, object, arrivals)?;
+        if entry.as_ref().is_some_and(Entry::is_erased) {
+            return Ok(pass_over(Written { id: object, change: object.erased_head(), parents: Heads::default() }));
+        }
+        let is_new = !is_held(&entry);
+        // A put that has yet to arrive may have changed a field that this row changes back.
+        if is_pending(&entry) && (is_new || arrivals.is_offline != Some(true)) {
+            // No sync would help a create-only device whose name is taken.
+            self.check_may_write(ty, Right::Write)?;
+            return Err(pending(name));
+        }
+        let (earlier, overridden) = if is_new { Default::default() } else { self.earlier_writes(object, json)? };
+        if earlier.are_by_others_than(&device) {
+            self.check_may_write(ty, Right::Write)?;
+        }
+        if json.len() > instep_model::limits::INLINE_PAYLOAD_BYTES {
+            batch.expect_large_payload()?;
+        }
+        let (overwrite, overridden) = match (overridden, edits) {
+            (None, _) => (None, Vec::new()),
+            (Some(overridden), Edits::Keep) => (None, overridden.fields),
+            (Some(overridden), Edits::Overwrite) => {
+                (Some(stager.patch(overridden.patch.to_string().into())?), Vec::new())
+            }
+        };
+        let heads = earlier.heads().clone();
+        match (stager.put((self.id(), ty, name), json.as_bytes(), earlier)?, overwrite) {
+            (Put::Deleted(last), _) => Ok(pass_over((&last).into())),
+            (Put::Same(_), _) if is_pending(&entry) => Err(pending(name)),
+            (Put::Same(last), None) => {
+                let result = PutRow { written: (&last).into(), is_passed_over: false, is_unchanged: true, overridden };
+                Ok(Plan { step: Step::Nothing(result), is_new, same_at: Some(heads) })
+            }
+            (Put::Same(_), Some(overwrite)) => {
+                let target = Target::Append { object, parents: Some(heads.clone()) };
+                let staged = Staged { target, contents: vec![overwrite] };
+                Ok(Plan { step: Step::Write(staged, overridden), is_new, same_at: Some(heads) })
+            }
+            (Put::Write(mut staged), overwrite) => {
+                staged.contents.extend(overwrite);
+                Ok(Plan { step: Step::Write(staged, overridden), is_new, same_at: None })
+            }
+        }
     }
 
     /// An object's entry. If its content is on its way, this waits for that.
@@ -201,7 +284,7 @@ impl Space {
                 *arrivals.is_offline.get_or_insert_with(|| matches!(inquiry.check(Duration::MAX), Ok(false)));
             let may_fetch = !is_offline && self.driver.read(|replica| Ok(replica.pace()))? == Pace::Live;
             // The entry says all that a put needs to know of a failure.
-            let has_come = may_fetch && matches!(inquiry.fetch(Duration::MAX), Ok(_) | Err(Error::Erased(_)));
+            let has_come = may_fetch && matches!(inquiry.fetch_if_kept(Duration::MAX), Ok(_) | Err(Error::Erased(_)));
             arrivals.patience =
                 if has_come { arrivals.patience.saturating_sub(started.elapsed()) } else { Duration::ZERO };
         }
@@ -212,13 +295,17 @@ impl Space {
         self.driver.read(|replica| replica.check_may_write(self.id(), ty, needed))
     }
 
-    fn puts_of(&self, object: TreeId) -> Result<Puts> {
-        let history = self.history(object, Some(object.as_change()), usize::MAX)?;
-        Puts::of(object, &history.items, |change: &ChangeInfo| {
+    /// What an object's held puts come to, and where its edits override the row with this `json`.
+    fn earlier_writes(&self, object: TreeId, json: &str) -> Result<(Puts, Option<Overridden>)> {
+        let history = self.history(object, Some(object.as_change()), usize::MAX)?.items;
+        let read = |change: &ChangeInfo| -> Result<Bytes> {
             let mut bytes = Vec::new();
             self.payload(object, change.id)?.read_to_end(&mut bytes)?;
             Ok(bytes.into())
-        })
+        };
+        let puts = Puts::of(object, &history, read)?;
+        let overridden = Overridden::find(&history, &puts, json.as_bytes(), read)?;
+        Ok((puts, overridden))
     }
 }
 

@@ -152,15 +152,38 @@ impl Written {
     }
 }
 
-/// What a batch of puts has done with one row.
+/// What has become of a row that was put.
 #[derive(uniffi::Record)]
 pub struct PutRow {
-    /// The object's last put, which may be an earlier one.
+    /// The last change of this row, or else the object's last put.
     pub written: Written,
     /// Whether the row was passed over, because it has changed and its object is deleted.
     pub passed_over: bool,
     /// Whether the row has written nothing. `written` is then not of this batch, and says nothing of whether that is saved.
     pub unchanged: bool,
+    /// The fields that the row names, null ones included, in which edits keep the object from having the row's values.
+    /// Each is a JSON pointer. There are none after an overwrite.
+    #[uniffi(default = [])]
+    pub overridden: Vec<String>,
+}
+
+impl From<device::PutRow> for PutRow {
+    fn from(put: device::PutRow) -> Self {
+        Self {
+            written: put.written.into(),
+            passed_over: put.is_passed_over,
+            unchanged: put.is_unchanged,
+            overridden: put.overridden,
+        }
+    }
+}
+
+/// What a sync has come to.
+#[derive(uniffi::Record)]
+pub struct Synced {
+    /// The first 1,000 of the device's changes that the cluster has refused, during this sync or earlier, and that have not
+    /// been retried or discarded.
+    pub refused: Vec<RefusedChange>,
 }
 
 pub(crate) type State = device::State;

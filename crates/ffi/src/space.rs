@@ -11,7 +11,7 @@ use std::{
 };
 
 use instep_device::{
-    Error, Query,
+    Edits, Error, Query,
     output_file::{OutputFile, PRIVATE, cannot_write},
 };
 
@@ -19,7 +19,7 @@ use crate::{
     ChangePage, ChangedPage, Content, Entry, EntryPage, EventPage, ObjectPage, ObjectView, RefusedPage, Status,
     TimeSpan, UnsavedPage, Write, Written,
     error::Result,
-    records::{FilePath, PutRow, State, heads, selection},
+    records::{FilePath, PutRow, State, Synced, heads, selection},
 };
 
 /// What a device's readers need to know of it, since they do not go through it.
@@ -80,16 +80,24 @@ impl Space {
         Ok(self.0.put_named(type_name, name, &row.into_row()?)?.into())
     }
 
-    /// `put_named` for each name and row, as one batch. A deleted object does not fail the others.
-    pub fn put_all_named(&self, type_name: &str, rows: HashMap<String, Content>) -> Result<HashMap<String, PutRow>> {
+    /// `put_named`, whose result also names the fields of the row that edits have overridden. With `overwrite`, those get
+    /// the row's values.
+    #[uniffi::method(default(overwrite = false))]
+    pub fn put_row(&self, type_name: &str, name: &str, row: Content, overwrite: bool) -> Result<PutRow> {
+        Ok(self.0.put_row(type_name, name, &row.into_row()?, Edits::overwrite_if(overwrite))?.into())
+    }
+
+    /// `put_row` for each name and row, as one batch. A deleted object does not fail the others.
+    #[uniffi::method(default(overwrite = false))]
+    pub fn put_all_named(
+        &self,
+        type_name: &str,
+        rows: HashMap<String, Content>,
+        overwrite: bool,
+    ) -> Result<HashMap<String, PutRow>> {
         let rows = rows.into_iter().map(|(name, row)| Ok((name, row.into_row()?))).collect::<Result<Vec<_>>>()?;
-        let puts = self.0.put_all_named(type_name, &rows)?.into_iter();
-        let puts = puts.map(|put| PutRow {
-            written: put.written.into(),
-            passed_over: put.is_passed_over,
-            unchanged: put.is_unchanged,
-        });
-        Ok(rows.into_iter().map(|(name, _)| name).zip(puts).collect())
+        let puts = self.0.put_rows(type_name, &rows, Edits::overwrite_if(overwrite))?;
+        Ok(rows.into_iter().map(|(name, _)| name).zip(puts.into_iter().map(PutRow::from)).collect())
     }
 
     /// The id of the object with this type and name, whether or not it exists.
@@ -97,7 +105,14 @@ impl Space {
         Ok(self.0.named_id(type_name, name)?.to_string())
     }
 
-    /// Changes an object, on top of `parents` or else of the heads that the device holds.
+    /// Changes an object as it was `shown`. A change that has arrived since it was read stays concurrent, so if both write
+    /// one field, that is a conflict.
+    pub fn edit(&self, shown: ObjectView, content: Content) -> Result<Written> {
+        self.change(shown.entry.id, content, Some(shown.entry.held_heads))
+    }
+
+    /// Changes an object, on top of `parents` or else of the heads that the device holds now. The latter overwrites, with
+    /// no conflict, whatever has arrived since the app read it.
     #[uniffi::method(default(parents = None))]
     pub fn change(&self, id: String, content: Content, parents: Option<Vec<String>>) -> Result<Written> {
         Ok(self.0.write(Write::Change { id, content, parents }.into_device()?)?.into())
@@ -120,8 +135,9 @@ impl Space {
     }
 
     /// Waits until the device has all that was saved before the call, and its own earlier writes are saved or refused.
-    pub fn sync(&self, timeout: TimeSpan) -> Result<()> {
-        Ok(self.0.sync(timeout.0)?)
+    /// The result lists the refused ones.
+    pub fn sync(&self, timeout: TimeSpan) -> Result<Synced> {
+        Ok(Synced { refused: self.0.sync_and_report(timeout.0)?.refused.into_iter().map(Into::into).collect() })
     }
 
     /// An object, its value and its conflicts.

@@ -65,7 +65,7 @@ pub use problem::Problem;
 pub use read::{Changed, ChangedCursor, Passed, Snapshot};
 pub use replica::Replica;
 pub use stage::{
-    Content, Edit, PayloadReader, Put, Puts, Stager, Target, Written, row_of_first_put,
+    Content, Edit, Overridden, PayloadReader, Put, Puts, Stager, Target, Written, row_of_first_put,
     write_key::{Staged, WriteKey},
 };
 pub use stream::{HEADS_JOB, PREPARE_JOB};

@@ -18,5 +18,5 @@ pub use tables::{Rows, SqlQuery, Table};
 #[doc(hidden)]
 pub use transfer::{BroughtBack, Descent, KnownBy};
 pub use writes::{
-    Batch, BatchWrite, BatchWritten, Refusal, Refusals, Unsaved, UnsavedChanges, Written, WrittenInBatch,
+    Batch, BatchWrite, BatchWritten, Refusal, Refusals, Synced, Unsaved, UnsavedChanges, Written, WrittenInBatch,
 };

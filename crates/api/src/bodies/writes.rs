@@ -4,7 +4,7 @@ use instep_model::{ChangeId, Heads, TreeId, TypeName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Base64, Id, Type};
+use super::{Base64, Id, Status, Type};
 use crate::JsonText;
 
 /// A write that waits to be saved.
@@ -56,6 +56,25 @@ pub struct Refusal {
     pub in_doubt: bool,
 }
 
+impl From<instep_device::RefusedChange> for Refusal {
+    fn from(refused: instep_device::RefusedChange) -> Self {
+        let instep_device::RefusedChange { id, object, ty, parents, time_ms, reason, in_doubt } = refused;
+        Self { id, object, ty: ty.to_string(), parents, time_ms, reason, in_doubt }
+    }
+}
+
+/// What a sync has come to.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Synced {
+    /// The status at its end.
+    #[serde(flatten)]
+    pub status: Status,
+    /// The first 1,000 of the device's changes that the cluster has refused, during this sync or earlier, and that have not
+    /// been retried or discarded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub refusals: Vec<Refusal>,
+}
+
 /// A page of refused changes.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Refusals {
@@ -77,6 +96,16 @@ pub struct Written {
     pub change: ChangeId,
     /// Whether two nodes are known to have it too.
     pub saved: bool,
+    /// After a put: the fields that its row names, null ones included, in which edits keep the object from having the row's
+    /// values. Each is a JSON pointer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overridden: Vec<String>,
+}
+
+impl From<&instep_device::Written> for Written {
+    fn from(written: &instep_device::Written) -> Self {
+        Self { id: written.id, change: written.change, saved: false, overridden: Vec::new() }
+    }
 }
 
 /// One write of a batch. Give `type` or `object`, and `patch`, `bytes` or both, which are written in that order.
@@ -131,6 +160,10 @@ pub struct WrittenInBatch {
     /// The write has a `name`, and has written nothing. `change` is then an earlier one, which is not saved with this batch.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unchanged: bool,
+    /// After a put: the fields that its row names, null ones included, in which edits keep the object from having the row's
+    /// values. Each is a JSON pointer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overridden: Vec<String>,
 }
 
 /// What a batch wrote.

@@ -25,7 +25,7 @@ pub async fn bring_back(space: Joined, headers: HeaderMap, body: Body) -> Result
         written.map_err(|error| body.failure.take().unwrap_or(error))
     };
     let written = space.call(call).await?;
-    Ok(Json(Written { id: written.id, change: written.change, saved: false }))
+    Ok(Json(Written::from(&written)))
 }
 
 fn write(space: &device::Space, mut body: impl BufRead) -> Result<device::Written> {

@@ -1,7 +1,7 @@
 //! Routes for objects whose ids follow from their names.
 
 use axum::{Json, body::Body, http::HeaderMap};
-use instep_device as device;
+use instep_device::{self as device, Edits};
 use instep_model::limits::PATCH_BYTES;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -11,7 +11,7 @@ use crate::{
     Code, JsonText,
     bodies::{self, BatchWrite, BatchWritten, Type, Written, WrittenInBatch},
     error::Result,
-    extract::{Joined, Path, Patience, SpacePath},
+    extract::{Joined, Path, Patience, Query, SpacePath},
 };
 
 #[derive(Deserialize, IntoParams)]
@@ -26,11 +26,25 @@ pub struct NamedPath {
     name: String,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Overwrite {
+    /// Gives the fields of each row that edits have overridden the row's values again. Fields that it does not name stay.
+    overwrite: Option<bool>,
+}
+
+impl Overwrite {
+    pub fn edits(&self) -> Edits {
+        Edits::overwrite_if(self.overwrite == Some(true))
+    }
+}
+
 /// Starts or updates the object with this type and name, which has the same id on every device. The body is a JSON object.
 ///
 /// It writes only the fields that differ from the earlier puts that this device holds, so putting a row again undoes no edit.
+/// The answer names the fields that edits have overridden.
 #[utoipa::path(
-    put, path = "/v1/spaces/{space}/named/{type}/{name}", tag = "objects", params(SpacePath, NamedPath, Wait, Patience),
+    put, path = "/v1/spaces/{space}/named/{type}/{name}", tag = "objects", params(SpacePath, NamedPath, Overwrite, Wait, Patience),
     request_body(content((Object = "application/json"))),
     responses(
         (status = 200, description = "Fsynced, and saved if that was asked for. If nothing differs, this is the last put", body = Written),
@@ -40,13 +54,17 @@ pub struct NamedPath {
 pub async fn put_named(
     space: Joined,
     Path(path): Path<NamedPath>,
+    Query(overwrite): Query<Overwrite>,
     until: UntilSaved,
     headers: HeaderMap,
     body: Body,
 ) -> Answer {
     let body = upload(&headers, body, PATCH_BYTES)?;
-    let put = move |space: device::Space| Ok(space.put_named(&path.ty, &path.name, &body.json::<JsonText>()?.0)?);
-    until.answer(&space, space.call(put).await?).await
+    let put = move |space: device::Space| {
+        Ok(space.put_row(&path.ty, &path.name, &body.json::<JsonText>()?.0, overwrite.edits())?)
+    };
+    let put = space.call(put).await?;
+    until.answer_with(&space, put.written, put.overridden).await
 }
 
 /// The state, heads, value and conflicts of the object with this type and name.
@@ -59,7 +77,7 @@ pub async fn get_named(space: Joined, Path(path): Path<NamedPath>) -> Result<Jso
 }
 
 /// Makes a batch whose writes have names.
-pub fn put_all(space: &device::Space, writes: Vec<BatchWrite>) -> Result<BatchWritten> {
+pub fn put_all(space: &device::Space, writes: Vec<BatchWrite>, edits: Edits) -> Result<BatchWritten> {
     let first_type = writes.first().and_then(|write| write.ty.clone()).unwrap_or_default();
     let mut rows = Vec::with_capacity(writes.len());
     for (index, write) in writes.into_iter().enumerate() {
@@ -81,9 +99,15 @@ pub fn put_all(space: &device::Space, writes: Vec<BatchWrite>) -> Result<BatchWr
         }
     }
     let mut answer = BatchWritten { writes: Vec::with_capacity(rows.len()), passed_over: Vec::new() };
-    for (index, row) in space.put_all_named_whole(&first_type, &rows)?.into_iter().enumerate() {
+    for (index, row) in space.put_rows_whole(&first_type, &rows, edits)?.into_iter().enumerate() {
         let device::Written { id, change, .. } = row.written;
-        answer.writes.push(WrittenInBatch { id, change, saved: false, unchanged: row.is_unchanged });
+        answer.writes.push(WrittenInBatch {
+            id,
+            change,
+            saved: false,
+            unchanged: row.is_unchanged,
+            overridden: row.overridden,
+        });
         answer.passed_over.extend(row.is_passed_over.then_some(index));
     }
     Ok(answer)

@@ -220,16 +220,7 @@ pub async fn list_unsaved(space: Joined, Query(paging): Query<PagingByPlace>) ->
 )]
 pub async fn list_refused(space: Joined, Query(paging): Query<Paging>) -> Result<Json<Refusals>> {
     let page = space.call(move |space| Ok(space.refused(paging.after, paging.limit())?)).await?;
-    let refusal = |device::RefusedChange { id, object, ty, parents, time_ms, reason, in_doubt }| Refusal {
-        id,
-        object,
-        ty: ty.to_string(),
-        parents,
-        time_ms,
-        reason,
-        in_doubt,
-    };
-    Ok(Json(Refusals { changes: page.items.into_iter().map(refusal).collect(), next: page.next }))
+    Ok(Json(Refusals { changes: page.items.into_iter().map(Refusal::from).collect(), next: page.next }))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -16,7 +16,7 @@ use utoipa::IntoParams;
 use super::writes::upload;
 use crate::{
     Code,
-    bodies::{DeviceInfo, Pacing, Resolved, Select, Status, Types},
+    bodies::{DeviceInfo, Pacing, Resolved, Select, Status, Synced, Types},
     error::{Result, once_done},
     extract::{Joined, Path, Patience, Query, SpacePath},
     limits,
@@ -129,12 +129,14 @@ pub async fn retry_refused(space: Joined) -> Result<Json<Status>> {
 /// Waits until the device has all that was saved before the request, and its own earlier writes are saved or refused.
 #[utoipa::path(
     post, path = "/v1/spaces/{space}/sync", tag = "spaces", params(SpacePath, Patience),
-    responses((status = 200, description = "The status afterwards", body = Status)),
+    responses((status = 200, description = "The status afterwards, and the refused changes", body = Synced)),
 )]
-pub async fn sync(space: Joined, Query(patience): Query<Patience>) -> Result<Json<Status>> {
+pub async fn sync(space: Joined, Query(patience): Query<Patience>) -> Result<Json<Synced>> {
     // This future is dropped if the client leaves, and the thread that waits for it must then be free for others.
     let request = Arc::new(());
     let wanted = Arc::downgrade(&request);
     let sync = move |space: Space, left| space.sync_and_look(left, || wanted.strong_count() > 0, || Status::of(&space));
-    space.wait(patience.timeout(), sync).await.map(Json)
+    let status = space.wait(patience.timeout(), sync).await?;
+    let synced = space.call(|space| Ok(instep_device::Synced::of(&space)?)).await?;
+    Ok(Json(Synced { status, refusals: synced.refused.into_iter().map(Into::into).collect() }))
 }

@@ -9,11 +9,12 @@ use axum::{
     http::{HeaderMap, StatusCode, header::CONTENT_TYPE, request::Parts},
 };
 use headers::{ContentLength, HeaderMapExt};
-use instep_device::{self as device, Content, Kind, TypeName, Write};
+use instep_device::{self as device, Content, Edits, Kind, TypeName, Write};
 use instep_model::limits::{PATCH_BYTES, PAYLOAD_BYTES};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
+use super::named::Overwrite;
 use crate::{
     ApiError, Code,
     bodies::{Batch, BatchWrite, BatchWritten, Entry, Pinned, Type, Written, WrittenInBatch},
@@ -58,7 +59,12 @@ pub type Answer = Result<(StatusCode, Json<Written>)>;
 
 impl UntilSaved {
     pub async fn answer(self, space: &Joined, written: device::Written) -> Answer {
-        let unsaved = Written { id: written.id, change: written.change, saved: false };
+        self.answer_with(space, written, Vec::new()).await
+    }
+
+    /// [`UntilSaved::answer`], with the `overridden` fields of a put.
+    pub async fn answer_with(self, space: &Joined, written: device::Written, overridden: Vec<String>) -> Answer {
+        let unsaved = Written { overridden, ..Written::from(&written) };
         let Some(timeout) = self.0 else { return Ok((StatusCode::OK, Json(unsaved))) };
         let saved = gets_saved(space, written, timeout).await?;
         Ok((if saved { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(Written { saved, ..unsaved })))
@@ -117,7 +123,7 @@ pub async fn wait_saved(
 ) -> Result<Json<Written>> {
     let written = device::Written { id, change, parents: device::Heads::default() };
     space.wait_in_slices(patience.timeout(), move |space, left| space.wait_saved(&written, left)).await?;
-    Ok(Json(Written { id, change, saved: true }))
+    Ok(Json(Written { id, change, saved: true, overridden: Vec::new() }))
 }
 
 /// Accepts a request's body, of up to `limit` bytes.
@@ -254,7 +260,7 @@ pub struct BatchKey {
 
 /// Makes up to 10,000 writes, or none of them, with one fsync. The cluster saves or refuses them together.
 #[utoipa::path(
-    post, path = "/v1/spaces/{space}/batch", tag = "objects", params(SpacePath, BatchKey, Wait, Patience),
+    post, path = "/v1/spaces/{space}/batch", tag = "objects", params(SpacePath, BatchKey, Overwrite, Wait, Patience),
     request_body = Batch,
     responses(
         (status = 200, description = "Fsynced, and saved if that was asked for", body = BatchWritten),
@@ -264,6 +270,7 @@ pub struct BatchKey {
 pub async fn write_batch(
     space: Joined,
     Query(BatchKey { key }): Query<BatchKey>,
+    Query(overwrite): Query<Overwrite>,
     until: UntilSaved,
     headers: HeaderMap,
     body: Body,
@@ -285,13 +292,22 @@ pub async fn write_batch(
         let checked = |writes: Vec<_>| writes.into_iter().enumerate().map(numbered).collect::<Result<Vec<_>>>();
         let written = match (key, writes.iter().any(|write| write.name.is_some())) {
             (Some(_), true) => return Err(Code::Invalid.because("writes with a `name` need no `key`, and take none")),
-            (None, true) => return super::named::put_all(&space, writes),
+            (None, true) => return super::named::put_all(&space, writes, overwrite.edits()),
+            (_, false) if overwrite.edits() == Edits::Overwrite => {
+                return Err(Code::Invalid.because("`overwrite` is only for writes with a `name`"));
+            }
             (Some(key), false) => space.batch_keyed(&key, checked(writes)?)?,
             (None, false) => space.batch(checked(writes)?)?,
         };
         let writes = written
             .into_iter()
-            .map(|written| WrittenInBatch { id: written.id, change: written.change, saved: false, unchanged: false })
+            .map(|written| WrittenInBatch {
+                id: written.id,
+                change: written.change,
+                saved: false,
+                unchanged: false,
+                overridden: Vec::new(),
+            })
             .collect();
         Ok(BatchWritten { writes, passed_over: Vec::new() })
     };

@@ -22,6 +22,7 @@ pub use self::{
     device::DeviceCommand,
     space::{SHORTEST_SPACE_PREFIX, Space},
     sync::{CatchUp, wait_for_types, wait_until_synced},
+    write::describe_overridden,
 };
 use crate::{output::Format, signals::Meaning, transfer};
 

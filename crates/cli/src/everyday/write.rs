@@ -63,6 +63,9 @@ pub struct Put {
     /// the earlier puts are written
     #[arg(long, conflicts_with_all = ["object", "key", "kind"])]
     name: Option<Name>,
+    /// With --name, give the fields that edits have overridden the row's values again
+    #[arg(long, requires = "name", conflicts_with_all = ["object", "key", "kind"])]
+    overwrite: bool,
     /// How to read the payload [default: json for a .json file, or a JSON object with no extension; else bytes.
     /// Text for an object that has only JSON is not taken for bytes]
     #[arg(long = "as", value_name = "KIND")]
@@ -171,6 +174,7 @@ impl Action for Put {
         };
         let parents = object.zip(self.parents).map(|(object, list)| space.heads(object, &list)).transpose()?;
         let request = request.query_if("key", self.key).query_if("parents", parents);
+        let request = request.query_if("overwrite", self.overwrite.then_some(true));
         let name = self.file.display();
         let input = open_input(&self.file)?;
         let file = seekable(input, space).with_context(|| format!("cannot copy {name} into the device's folder"))?;
@@ -185,7 +189,7 @@ impl Action for Put {
         }
         signals::tidy(CUT_OFF);
         let guess = || guess_kind(&self.file, &file, object.map(|object| (space, object)));
-        let written = match self.name.map(|_| Kind::Json).or(self.kind).map_or_else(guess, Ok)? {
+        let written: Written = match self.name.map(|_| Kind::Json).or(self.kind).map_or_else(guess, Ok)? {
             Kind::Json => {
                 let text = json_text(&file).with_context(|| format!("cannot read {name}"))?;
                 let is_bad = text.len() as u64 > PATCH_BYTES || serde_json::from_slice::<IgnoredAny>(&text).is_err();
@@ -201,8 +205,18 @@ impl Action for Put {
                 space.upload(request, file, &bar).with_context(|| format!("cannot put {name}"))?
             }
         };
+        if !written.overridden.is_empty() {
+            note(format_args!("{}; --overwrite undoes that", describe_overridden(&written.overridden)));
+        }
         self.waiting.report(space, written, format)
     }
+}
+
+/// Says that edits keep these fields from having a row's values.
+pub fn describe_overridden(fields: &[String]) -> String {
+    const NAMED_FIELDS: usize = 10;
+    let more = if fields.len() > NAMED_FIELDS { " and more" } else { "" };
+    format!("edits override the row in {}{more}", plain(&fields[..fields.len().min(NAMED_FIELDS)].join(", ")))
 }
 
 /// Text as one segment of a path.

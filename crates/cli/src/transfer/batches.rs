@@ -6,10 +6,11 @@ use instep_api::{
     Code, IMPORT_HEADER,
     bodies::{Batch, BatchWrite, BatchWritten},
 };
+use instep_device::Edits;
 use ureq::http::Method;
 
 use crate::{
-    everyday::{CatchUp, Space, wait_for_types},
+    everyday::{CatchUp, Space, describe_overridden, wait_for_types},
     exit::code_of,
     link::{CutOff, Request},
     output::{count, note},
@@ -23,6 +24,8 @@ const BYTES: usize = 512 << 10;
 const CUTS: u32 = 5;
 /// How often one batch of puts waits for objects that have become pending during the import.
 const CATCH_UPS: u32 = 5;
+/// How many records that edits override are named. A nightly import may have thousands.
+const NAMED_OVERRIDES: u64 = 20;
 
 /// The writes of one import.
 pub struct Batches<'a> {
@@ -35,10 +38,13 @@ pub struct Batches<'a> {
     left_out: u64,
     /// How many records an earlier import has made, if these are records.
     skipped_records: Option<u64>,
+    edits: Edits,
     /// How many writes are durable, with the records that were left out before them.
     pub written: u64,
     /// How many of those were not made after all, since their named objects are deleted.
     pub passed_over: u64,
+    /// How many are of named objects that edits keep from having their values.
+    pub overridden: u64,
 }
 
 impl<'a> Batches<'a> {
@@ -52,14 +58,16 @@ impl<'a> Batches<'a> {
             progress: 0,
             left_out: 0,
             skipped_records: None,
+            edits: Edits::Keep,
             written: 0,
             passed_over: 0,
+            overridden: 0,
         }
     }
 
     /// [`Batches::new`], for the records that follow those `skipped`. Its errors say how many are in.
-    pub fn of_records(space: &'a Space, bar: &'a ProgressBar, skipped: u64) -> Self {
-        Self { skipped_records: Some(skipped), ..Self::new(space, bar) }
+    pub fn of_records(space: &'a Space, bar: &'a ProgressBar, skipped: u64, edits: Edits) -> Self {
+        Self { skipped_records: Some(skipped), edits, ..Self::new(space, bar) }
     }
 
     /// Adds a write, which moves the bar by `progress` once it is durable.
@@ -94,6 +102,21 @@ impl<'a> Batches<'a> {
         Ok(())
     }
 
+    /// Tells of the records that their named objects do not show.
+    fn note_rows(&mut self, answer: &BatchWritten) {
+        let name_at = |at: usize| self.batch.writes.get(at)?.name.as_ref();
+        for name in answer.passed_over.iter().filter_map(|at| name_at(*at)) {
+            self.bar.suspend(|| note(format_args!("passed over {name:?}, whose object is deleted or erased")));
+            self.passed_over += 1;
+        }
+        for (at, row) in answer.writes.iter().enumerate().filter(|(_, row)| !row.overridden.is_empty()) {
+            if let Some(name) = name_at(at).filter(|_| self.overridden < NAMED_OVERRIDES) {
+                self.bar.suspend(|| note(format_args!("{name:?}: {}", describe_overridden(&row.overridden))));
+            }
+            self.overridden += 1;
+        }
+    }
+
     /// A folder's import finds out for itself what an earlier one has made. Batches of records without names get
     /// keys: if the host dies, the next is sent the same batch, and stores it only if it has not got it.
     fn send(&mut self, request: Request) -> Result<()> {
@@ -102,7 +125,8 @@ impl<'a> Batches<'a> {
         };
         let has_names = self.batch.writes.iter().any(|write| write.name.is_some());
         let key = (!has_names).then(|| format!("import {:032x}", instep_net::fresh_random::<u128>()));
-        let keyed = request.query_if("key", key);
+        let keyed =
+            request.query_if("key", key).query_if("overwrite", (self.edits == Edits::Overwrite).then_some(true));
         let (done, more) = (skipped + self.written, self.batch.writes.len() as u64);
         let in_doubt = format!(
             "the first {} were imported, and it is not known whether the next {} were; `instep export --records` shows \
@@ -116,11 +140,7 @@ impl<'a> Batches<'a> {
         loop {
             match self.space.client.write_json::<BatchWritten>(keyed.clone(), &self.batch) {
                 Ok(answer) => {
-                    for name in answer.passed_over.iter().filter_map(|at| self.batch.writes.get(*at)?.name.as_ref()) {
-                        self.bar
-                            .suspend(|| note(format_args!("passed over {name:?}, whose object is deleted or erased")));
-                        self.passed_over += 1;
-                    }
+                    self.note_rows(&answer);
                     return Ok(());
                 }
                 Err(error) if error.is::<CutOff>() && cuts < CUTS => cuts += 1,

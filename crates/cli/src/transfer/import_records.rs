@@ -11,7 +11,7 @@ use instep_api::{
     Code, JsonText, as_utf8,
     bodies::{BatchWrite, Entries},
 };
-use instep_device::TypeName;
+use instep_device::{Edits, TypeName};
 use instep_model::{Json, Name, Root, limits::PATCH_BYTES};
 use serde_json::json;
 
@@ -31,6 +31,8 @@ pub struct Records<'a> {
     pub ty: &'a TypeName,
     /// The field that has each record's name, if they are put under names.
     pub name_field: Option<&'a str>,
+    /// What those puts do about edits.
+    pub edits: Edits,
     /// How many of the first records an earlier import has made.
     pub skip: u64,
     /// Whether the command goes on to say that the cluster has saved them.
@@ -55,7 +57,7 @@ impl Records<'_> {
             note(format_args!("a later line replaces {} of the same name", count(superseded.len() as u64, "record")));
         }
         let bar = object_bar("importing", records.saturating_sub(skip));
-        let mut batches = Batches::of_records(space, &bar, skip);
+        let mut batches = Batches::of_records(space, &bar, skip, self.edits);
         for (index, line) in (0..).zip(BufReader::new(copy).lines()).skip(skip.try_into()?) {
             let line = line.with_context(|| batches.how_far())?;
             if superseded.contains(&index) {
@@ -71,6 +73,10 @@ impl Records<'_> {
         let mut report = json!({"imported": imported});
         if name_field.is_some() {
             report["passed_over"] = batches.passed_over.into();
+        }
+        if batches.overridden > 0 {
+            report["overridden"] = batches.overridden.into();
+            note(format_args!("edits override {}; --overwrite undoes that", count(batches.overridden, "record")));
         }
         Ok((report, format!("imported {}", count(imported, "record"))))
     }

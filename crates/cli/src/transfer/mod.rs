@@ -72,6 +72,9 @@ pub struct Import {
     /// Name each record's object by this field. Importing a record again then writes only what has changed in it
     #[arg(long, value_name = "FIELD", conflicts_with = "folder")]
     name_field: Option<String>,
+    /// With --name-field, give the fields that edits have overridden their records' values again
+    #[arg(long, requires = "name_field", conflicts_with = "folder")]
+    overwrite: bool,
     /// Leave out this many records, which an interrupted import has made already
     #[arg(long, value_name = "COUNT", default_value_t = 0, hide_default_value = true, conflicts_with = "folder")]
     skip: u64,
@@ -97,7 +100,8 @@ impl Action for Import {
             }
             (None, Some(file), Some(ty)) => {
                 let name_field = self.name_field.as_deref();
-                Records { file, ty, name_field, skip: self.skip, waits: self.wait }.import(space)?
+                let edits = instep_device::Edits::overwrite_if(self.overwrite);
+                Records { file, ty, name_field, edits, skip: self.skip, waits: self.wait }.import(space)?
             }
             _ => unreachable!("the parser requires a folder, or records and a type"),
         };

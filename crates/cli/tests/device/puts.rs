@@ -251,3 +251,21 @@ fn puts_at_once_on_one_device_leave_one_of_their_rows() {
         assert!(rows.contains(&object["value"]), "{object}");
     }
 }
+
+#[test]
+fn a_put_and_an_import_say_which_fields_edits_override_and_can_overwrite_them() {
+    let cluster = Cluster::offline();
+    let office = cluster.device("office", "order");
+    office.run("pace paused").text();
+    let put = "put - --type order --name A-1";
+    let order = office.pipe(put, OPEN).text();
+    for (command, overridden) in [(put, json!(["/state"])), (IMPORT, json!(1))] {
+        office.pipe(&format!("put - --object {order}"), r#"{"state": "done"}"#).text();
+        let kept = office.pipe(&format!("{command} --json"), OPEN);
+        assert!(kept.notes.contains("edits override the row in /state"), "{kept:?}");
+        assert_eq!((&kept.json()["overridden"], &value(&office, &order)["state"]), (&overridden, &json!("done")));
+
+        let overwritten = office.pipe(&format!("{command} --json --overwrite"), OPEN).json();
+        assert_eq!((&overwritten["overridden"], &value(&office, &order)["state"]), (&Value::Null, &json!("open")));
+    }
+}

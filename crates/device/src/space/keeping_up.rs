@@ -8,12 +8,39 @@ use std::{
 use instep_model::Digest;
 
 use super::{Space, WANTED_POLL, check_limit};
-use crate::{Changed, ChangedCursor, Error, Event, EventCursor, Result, Status, SyncId, driver::Topic};
+use crate::{Changed, ChangedCursor, Error, Event, EventCursor, RefusedChange, Result, Status, SyncId, driver::Topic};
+
+/// How many refused changes a sync tells of.
+const TOLD_REFUSALS: usize = 1000;
+
+/// What a [`Space::sync_and_report`] has come to.
+#[derive(Debug, Clone)]
+#[must_use = "the cluster may have refused some writes"]
+#[non_exhaustive]
+pub struct Synced {
+    /// The device's changes that the cluster has refused, during this sync or earlier, and that have not been retried or
+    /// discarded. These are the first 1,000, and [`Space::refused`] lists all.
+    pub refused: Vec<RefusedChange>,
+}
+
+impl Synced {
+    /// What a sync of this space that has just ended has come to.
+    #[doc(hidden)]
+    pub fn of(space: &Space) -> Result<Self> {
+        Ok(Self { refused: space.refused(None, TOLD_REFUSALS)?.items })
+    }
+}
 
 /// # Keeping up
 impl Space {
     /// Waits until the device has all that was saved before the call, and its own earlier writes are saved or refused.
-    /// Fails with [`Error::NotPermitted`] if the cluster does not let the device read the space.
+    /// The result lists the refused ones. Fails with [`Error::NotPermitted`] if the cluster does not let the device read the space.
+    pub fn sync_and_report(&self, timeout: Duration) -> Result<Synced> {
+        self.sync(timeout)?;
+        Synced::of(self)
+    }
+
+    /// [`Space::sync_and_report`] without its result, for a device that only reads. It succeeds even if writes were refused.
     pub fn sync(&self, timeout: Duration) -> Result<()> {
         self.sync_and_look(timeout, || true, || Ok(()))
     }

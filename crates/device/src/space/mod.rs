@@ -9,6 +9,7 @@ use std::{fmt, time::Duration};
 use instep_model::{Selection, SpaceId, TreeId, TypeName};
 use instep_replica::Replica;
 
+pub use self::keeping_up::Synced;
 use crate::{
     Error, Inquiry, Object, Page, Result,
     driver::{Effect, Handle, Topic},

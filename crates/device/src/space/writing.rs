@@ -7,7 +7,7 @@ use instep_replica::{Renewal, Replica, SaveState, Target};
 
 use super::{LIST_STEP, Space, WANTED_POLL};
 use crate::{
-    Content, Error, Page, RefusedChange, Result, State, Status, UnsavedChange, Write, Written,
+    Content, Error, Object, Page, RefusedChange, Result, State, Status, UnsavedChange, Write, Written,
     batch::{Batch, Closed, wall_clock_ms},
     driver::{Effect, Topic},
 };
@@ -30,7 +30,14 @@ impl Space {
         self.driver.write(self.id, |replica, now| batch.commit_one(replica, now))
     }
 
-    /// Changes an object, on top of the heads that the device holds.
+    /// Changes an object as it was `shown`. A change that has arrived since it was read stays concurrent, so if both write
+    /// one field, that is a conflict.
+    pub fn edit(&self, shown: &Object, content: Content<'_>) -> Result<Written> {
+        self.write(Write::change_from(shown.entry.id, shown.entry.held_heads.clone(), content))
+    }
+
+    /// Changes an object, on top of the heads that the device holds now. That overwrites, with no conflict, whatever has
+    /// arrived since the app read it. Use [`Space::edit`] for a change that rests on what was read.
     pub fn change(&self, object: TreeId, content: Content<'_>) -> Result<Written> {
         self.write(Write::change(object, content))
     }

@@ -2,6 +2,7 @@
 
 mod content;
 mod deleted;
+mod edits;
 mod folder;
 mod keys;
 mod lanes;

@@ -3,6 +3,7 @@
 mod edit;
 mod named;
 mod origin;
+mod overridden;
 mod periods;
 mod row_text;
 mod sign;
@@ -25,6 +26,7 @@ use rand::rngs::StdRng;
 
 pub use self::edit::{Edit, Target, Written};
 pub use self::named::{Put, Puts};
+pub use self::overridden::Overridden;
 pub use self::row_text::row_of_first_put;
 pub(crate) use self::sign::Signed;
 use self::{periods::Periods, sign::Guess, write_key::Derived};

@@ -20,14 +20,16 @@ use crate::{ChangeInfo, Content, Edit, Error, Result, Stager, Target, Written};
 /// What the held puts of a named object have come to.
 #[derive(Debug, Default)]
 pub struct Puts {
-    row: Json,
+    pub(super) row: Json,
     /// Of those that are not first changes.
     operations: HashSet<OperationId>,
     /// The put to wait for: of those that have an effect, the last that is unsaved, or else the last.
     last: Option<Written>,
     /// Who has made the puts that give `row`: the first puts, or else the last later one and its twins.
     authors: HashSet<DeviceId>,
-    is_deleted: bool,
+    pub(super) is_deleted: bool,
+    /// Whether the object has any patch that is no put.
+    pub(super) are_edited: bool,
     heads: Heads,
 }
 
@@ -58,7 +60,10 @@ impl Puts {
             let operation = match (change.kind, &change.mark) {
                 (Some(Kind::Patch), Some(Mark::Name(_))) => None,
                 (Some(Kind::Patch), Some(Mark::Put(operation))) => Some(*operation),
-                _ => continue,
+                (kind, _) => {
+                    puts.are_edited |= kind == Some(Kind::Patch);
+                    continue;
+                }
             };
             let written = Written { object, change: change.id, parents: change.parents.clone() };
             let has_effect = operation.is_none_or(|operation| puts.operations.insert(operation));
@@ -106,6 +111,16 @@ impl Puts {
     }
 }
 
+/// What a caller has `given`, without its null fields.
+pub(super) fn row_of(given: Json) -> Result<Json> {
+    if !given.is_object() {
+        return Err(Error::Invalid("what is put under a name must be a JSON object".into()));
+    }
+    let mut row = Json::Null;
+    merge_patch(&mut row, given);
+    Ok(row)
+}
+
 /// The patch that starts an object with `row`. It keeps the row's `text`, unless that would be too long or mean something else.
 fn first_patch(text: &[u8], row: &Json) -> Bytes {
     let patch = patch_of_row(text.trim_ascii());
@@ -117,11 +132,7 @@ fn first_patch(text: &[u8], row: &Json) -> Bytes {
 impl Stager {
     /// Prepares the put of a row, the `text` of a JSON object, after the `earlier` ones that are held. A field that is null counts as absent.
     pub fn put(&self, (space, ty, name): (SpaceId, &TypeName, &Name), text: &[u8], earlier: Puts) -> Result<Put> {
-        let (given, mut row) = (parse_patch(text)?, Json::Null);
-        if !given.is_object() {
-            return Err(Error::Invalid("what is put under a name must be a JSON object".into()));
-        }
-        merge_patch(&mut row, given);
+        let row = row_of(parse_patch(text)?)?;
         let root = Root::named(space, ty.clone(), name);
         let (target, patch, mark) = match (earlier.last.clone(), patch_between(&earlier.row, &row)) {
             (Some(last), None) => return Ok(Put::Same(last)),

@@ -204,9 +204,13 @@ pub(super) struct Open {
 
 impl Open {
     pub fn to_conflict(&self) -> Conflict {
-        let steps = self.path.iter().map(|name| format!("/{}", name.replace('~', "~0").replace('/', "~1")));
-        Conflict { path: steps.collect(), values: self.sides.clone() }
+        Conflict { path: self.path.iter().map(|name| pointer_step(name)).collect(), values: self.sides.clone() }
     }
+}
+
+/// What a field's name adds to a JSON pointer.
+pub(crate) fn pointer_step(name: &str) -> String {
+    format!("/{}", name.replace('~', "~0").replace('/', "~1"))
 }
 
 #[derive(Default)]
