@@ -29,3 +29,4 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `reshaping::the_command_of_the_repair_unit…` | It expected "nothing to repair" beside a node that had just died. It now expects those words before the death, and the node's number after it | |
 | fourteen expected failures that [became limits](limits-of-0.11.0.md) | Each keeps its trigger, and now checks the warning and the way out | |
 | `copying::a_copy_comes_with_the_index_of_its_long_histories` | It waited for the copy's file, which a job renames a moment before the node takes it in, and could look in between. It now looks as soon as the index has the tree, and requires that file then | |
+| the simulator's search for erased bytes | It took the payload of a refused repeat of a keyed write, which is another object, for that of its erased original. Such an original is now sought by its signature alone | |

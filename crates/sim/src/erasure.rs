@@ -33,11 +33,17 @@ impl World {
 
     fn markers_of(&self, objects: &[TreeId]) -> Vec<Bytes> {
         let changes = objects.iter().flat_map(|object| &self.record.trees[object].changes);
+        // A refused repeat of a keyed write is an object of its own, with the payload of its original.
+        let is_also_of_another = |payload: &Bytes| {
+            let mut repeats = self.record.second_objects.iter().map(|id| &self.record.changes[id]);
+            repeats.any(|it| it.payload.as_ref() == Some(payload) && !objects.contains(&it.tree))
+        };
         let mut markers = Vec::new();
         for written in changes.map(|id| &self.record.changes[id]) {
             let Some(payload) = &written.payload else { continue };
             markers.extend(written.signature.map(|signature| Bytes::copy_from_slice(&signature.0)));
-            markers.extend((payload.len() >= MARKER_BYTES).then(|| payload.slice(..MARKER_BYTES)));
+            let is_its_own = payload.len() >= MARKER_BYTES && !is_also_of_another(payload);
+            markers.extend(is_its_own.then(|| payload.slice(..MARKER_BYTES)));
         }
         markers
     }
