@@ -61,3 +61,28 @@ tests:
         eval_time: 40m
         exp_samples:
           - { labels: '{alertname="InstepSpacesLackACopy"}', value: 1 }
+  - name: a backup that dies is a warning, but a node that alone has old news of it is none
+    interval: 1m
+    input_series:
+      - { series: 'instep_backup_lag_seconds{job="instep",instance="a"}', values: 1x5 61+60x5 }
+      - { series: 'instep_backup_lag_seconds{job="instep",instance="b"}', values: 1+60x11 }
+      - { series: 'instep_backup_failing{job="instep",instance="a"}', values: 0x11 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 5m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="InstepBackupBehind"}', value: 1 }
+  - name: a backup that fails, and one that has never been complete, are warnings
+    interval: 1m
+    input_series:
+      - { series: 'instep_backup_failing{job="one",instance="a"}', values: 1x11 }
+      - { series: 'instep_backup_lag_seconds{job="one",instance="a"}', values: 1x11 }
+      - { series: 'instep_backup_failing{job="two",instance="b"}', values: 0x11 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - { labels: '{alertname="InstepBackupFailing"}', value: 2 }

@@ -128,6 +128,23 @@ groups:
         annotations:
           summary: "Nodes have lost data together, so spaces admit no device. `instep cluster status` lists them, and says how to open them."
 
+      # Nodes count the lag on by themselves, so this also fires when the backup's process or machine is dead. If you run
+      # `cluster backup` from a timer instead of with --follow, raise the limit to twice its interval.
+      - alert: InstepBackupBehind
+        expr: min by (job) (instep_backup_lag_seconds) > 30
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The backup is {{ $value | humanizeDuration }} behind the cluster. Check that it runs; `instep cluster status` shows what it last said."
+
+      # Only a backup that has never been complete has no lag.
+      - alert: InstepBackupFailing
+        expr: min by (job) (instep_backup_failing) == 1 or (min by (job) (instep_backup_failing) unless min by (job) (instep_backup_lag_seconds))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The backup reports a failure, or has yet to be complete for the first time. `instep cluster status` shows which."
+
       - alert: InstepDiskDamage
         expr: max_over_time(instep_set_apart_bytes[1h]) > 0 or increase(instep_damaged_log_bytes_total[1h]) > 0 or increase(instep_mended_blocks_total[1h]) > 0 or increase(instep_repaired_trees_total[1h]) > 0
         labels: { severity: warning }

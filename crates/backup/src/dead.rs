@@ -9,6 +9,7 @@ use instep_wire::{PayloadKey, Record};
 
 use crate::{Result, archive::filter};
 
+#[derive(Default)]
 pub(crate) struct Dead(BTreeMap<SpaceId, Deletions>);
 
 impl FromIterator<(SpaceId, Deletion)> for Dead {

@@ -12,7 +12,7 @@ pub enum Error {
     #[error(transparent)]
     Folder(#[from] instep_node::Error),
     /// Another command has the backup.
-    #[error("another backup or restore is using it")]
+    #[error("another backup is using it")]
     Locked,
     /// The destination has files of something else.
     #[error("it is not empty, and has no backup's catalog")]

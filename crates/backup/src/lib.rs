@@ -6,7 +6,7 @@
 //! | module | job |
 //! |---|---|
 //! | `archive` | the files of a backup, and taking deleted data out of them |
-//! | `backing_up` | getting what is new from the nodes |
+//! | `backing_up` | getting what is new from the nodes, once or all the time |
 //! | `restoring` | offering what backups and nodes' folders have |
 //! | `journal` | the revocations and deletions that a backup may be too old to have, and their signed copies in a backup |
 
@@ -19,10 +19,12 @@ mod network;
 mod restoring;
 
 pub use archive::{Archive, Pruned};
-pub use backing_up::{BackedUp, BackupOptions, back_up, back_up_and_prune};
+pub use backing_up::{
+    BackedUp, BackupOptions, Clock, FollowOptions, News, Surroundings, back_up, back_up_and_prune, follow,
+};
 pub use error::{Error, Result};
 pub use journal::{
     Entry, Gap, Handed, Intent, Journal, JournalCopy, JournalFetcher, Pending, Reach, Scope, Signer, hand_over,
 };
-pub use network::{Heard, Network};
+pub use network::{Heard, Lane, Link, Network};
 pub use restoring::{Plan, Restored, Source, Version};

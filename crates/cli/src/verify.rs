@@ -1,6 +1,9 @@
 //! `instep verify`: checks a stopped device's or node's folder, or a backup.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -15,6 +18,8 @@ use crate::{
     output::{Format, count, plain, spinner},
     ownership::why_read_only,
 };
+
+const READINGS_OF_A_BACKUP: usize = 3;
 
 /// Check a stopped device's or node's store, or a backup, against its hashes, signatures and digests
 ///
@@ -76,11 +81,11 @@ impl Verify {
         if let Some(why) = why_read_only(&self.dir).filter(|_| self.repair) {
             return Err(failure(Code::Invalid, format!("nothing was repaired: {dir} {why}")));
         }
+        if Archive::is_in(&ShadowDisk::over(&self.dir)?).with_context(|| format!("cannot verify {dir}"))? {
+            return check_backup(&self.dir).with_context(|| format!("cannot verify {dir}"));
+        }
         let disk: Arc<dyn Disk> =
             if self.repair { Arc::new(RealDisk::open(&self.dir)?) } else { Arc::new(ShadowDisk::over(&self.dir)?) };
-        if Archive::is_in(&*disk).with_context(|| format!("cannot verify {dir}"))? {
-            return check_backup(disk).with_context(|| format!("cannot verify {dir}"));
-        }
         if instep_node::is_node_folder(&*disk) {
             let report = instep_node::verify(disk);
             let mut report = report.with_context(|| format!("cannot verify {dir}; is its node stopped?"))?;
@@ -97,9 +102,20 @@ impl Verify {
     }
 }
 
+/// A backup that is being pruned is read again, since the files that have gone look like damage.
+fn check_backup(dir: &Path) -> Result<(Verified, Vec<String>)> {
+    for _ in 0..READINGS_OF_A_BACKUP {
+        let archive = Archive::open_to_read(Arc::new(ShadowDisk::over(dir)?))?;
+        let (verified, notes) = check_archive(&archive)?;
+        if verified.problems.is_empty() || !archive.has_changed() {
+            return Ok((verified, notes));
+        }
+    }
+    bail!("a run keeps replacing its files, as it does while it prunes; try again later")
+}
+
 /// A backup has no index, so its counts include repeats.
-fn check_backup(disk: Arc<dyn Disk>) -> Result<(Verified, Vec<String>)> {
-    let archive = Archive::open(disk)?;
+fn check_archive(archive: &Archive) -> Result<(Verified, Vec<String>)> {
     let (mut objects, mut changes) = (0, 0);
     let problems = archive.verify(|offered| {
         objects += offered.records.iter().filter(|it| it.nonce.is_some() && !it.ty.is_members()).count() as u64;
@@ -107,7 +123,7 @@ fn check_backup(disk: Arc<dyn Disk>) -> Result<(Verified, Vec<String>)> {
     })?;
     let lacking = archive.lacking_payloads().count() as u64;
     let note = (lacking > 0).then(|| format!("it lacks {} that no owner has given", count(lacking, "large payload")));
-    let partial = archive.partial_spaces(u64::MAX)?.into_iter();
+    let partial = archive.partial_spaces(u64::MAX).into_iter();
     let notes = partial.map(|space| format!("no run has reached the end of space {space}")).chain(note);
     Ok((Verified { objects, changes, problems }, notes.collect()))
 }

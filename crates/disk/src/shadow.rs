@@ -100,6 +100,24 @@ impl Disk for ShadowDisk {
         Ok(Arc::new(ShadowFile { real: None, content }))
     }
 
+    /// A file that has been neither opened nor written here is read as it is now, since another process may be replacing it.
+    fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
+        let changes = locked(&self.changes);
+        let content = match changes.files.get(path) {
+            Some(content) => content.clone(),
+            None if changes.hides(path) => None,
+            None => {
+                let real = self.root.join(path);
+                return missing_is_fine(fs::read(&real).map(Some)).map_err(|error| naming(&real, error));
+            }
+        };
+        drop(changes);
+        let Some(content) = content else { return Ok(None) };
+        let mut bytes = vec![0; locked(&content).len as usize];
+        self.open(path)?.read_at(0, &mut bytes)?;
+        Ok(Some(bytes))
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let changes = &mut *locked(&self.changes);
         let content = self.find(changes, from)?;

@@ -29,7 +29,25 @@ pub enum BackupRequest {
         /// The chunk's number.
         chunk: u32,
     },
+    /// Says how far a backup that follows has got, for the node's status. It has no answer.
+    Progress(Progress),
 }
+
+/// How far a backup that follows has got.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Progress {
+    /// It has all that was saved longer ago than this, large payloads included. `None` if no such time is known.
+    pub lag_ms: Option<u64>,
+    /// What is wrong with the backup as a whole, such as a full disk.
+    pub failure: Option<String>,
+    /// How many spaces it has not got for some seconds, or has found to lack something in the cluster.
+    pub troubled_spaces: u64,
+    /// One of those, and why.
+    pub first_trouble: Option<(SpaceId, String)>,
+}
+
+instep_wire::extensible!(Progress);
 
 /// What the node answers.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +92,7 @@ pub enum Coverage {
     UnknownCut,
     /// Nothing, since the space is closed, and may lack what a restore has yet to bring.
     Closed,
-    /// Nothing, since the node does not serve it now.
+    /// Nothing, since the node does not serve it now, or its barrier takes far longer than those of other spaces.
     Unavailable,
 }
 

@@ -107,6 +107,9 @@ pub struct Status {
     /// Large payloads of erased, expired or deleted objects that its disk refuses to remove.
     #[serde(with = "instep_wire::added")]
     pub unremoved_payloads: u64,
+    /// How far the cluster's backup has got, if the node knows of one.
+    #[serde(with = "instep_wire::added")]
+    pub backup: Option<crate::backup_protocol::Progress>,
 }
 
 impl Status {

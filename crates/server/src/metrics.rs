@@ -139,6 +139,12 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
         ("damaged_trees", "Trees that follow from a change which no owner has.", status.damaged_trees),
     ];
     gauges.extend(disk.into_iter().filter_map(|(name, help, value)| Some((name, help, value?))));
+    if let Some(backup) = &status.backup {
+        let is_failing = backup.failure.is_some() || backup.troubled_spaces > 0;
+        gauges.push(("backup_failing", "1 while the backup that follows reports a failure.", is_failing.into()));
+        let help = "The backup has all that was saved longer ago than this. It grows while no backup runs.";
+        gauges.extend(backup.lag_ms.map(|lag_ms| ("backup_lag_seconds", help, lag_ms.div_ceil(1000))));
+    }
     gauges
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use instep_backup::{Archive, BackedUp, BackupOptions, Network, Plan, Pruned, Restored, Result, Source};
 use instep_disk::SimDisk;
-use instep_model::{ChangeId, ClusterMap};
+use instep_model::{ChangeId, ClusterMap, SpaceId};
 use instep_node::AdminRequest;
 use instep_wire::{ToNode, encode};
 
@@ -44,6 +44,14 @@ pub fn back_up(stage: &mut dyn Stage, dest: &SimDisk, options: &BackupOptions) -
         }
     }
     Ok(done)
+}
+
+/// Makes one run for only some `spaces`, which leaves the others behind.
+pub fn back_up_spaces(world: &mut World, dest: &SimDisk, spaces: &[SpaceId]) {
+    let mut archive = Archive::open_or_create(dest.shared(), world.admin.id()).expect("a backup opens");
+    let options = BackupOptions { payloads_at_once: 1, ..BackupOptions::at(0) };
+    instep_backup::back_up(&mut Command::start(world), &mut archive, spaces, &options, &mut |_| ())
+        .expect("a run ends");
 }
 
 /// Tells all nodes that a run of the backup begins, as the command does. Returns its time.

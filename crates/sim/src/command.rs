@@ -6,8 +6,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use instep_backup::{Heard, Network};
-use instep_model::{ClusterMap, NodeIndex};
+use instep_backup::{Heard, Link as CommandLink, Network};
+use instep_model::ClusterMap;
 use instep_wire::{ConnId, Now, ToDevice, ToNode, decode, encode, limits};
 
 use crate::{
@@ -27,6 +27,11 @@ pub trait Stage {
 
     /// Is called before each message that the command gets. Returns false to kill the command.
     fn before_message(&mut self) -> bool {
+        true
+    }
+
+    /// Is called after each moment in which the command has waited. Returns false to kill the command.
+    fn while_waiting(&mut self) -> bool {
         true
     }
 }
@@ -50,6 +55,19 @@ impl<F: FnMut(&mut World) -> bool> Stage for Meanwhile<'_, F> {
     }
 }
 
+/// A [`Stage`] with a closure for what happens in each moment, for a command that runs until it is killed.
+pub struct During<'a, F>(pub &'a mut World, pub F);
+
+impl<F: FnMut(&mut World) -> bool> Stage for During<'_, F> {
+    fn world(&mut self) -> &mut World {
+        self.0
+    }
+
+    fn while_waiting(&mut self) -> bool {
+        self.1(self.0)
+    }
+}
+
 struct Connection {
     conn: ConnId,
     /// `None` once it is up.
@@ -65,7 +83,7 @@ pub(crate) struct Command<'a> {
     now: Now,
     heartbeat_at: Now,
     dials: u64,
-    connections: BTreeMap<NodeIndex, Connection>,
+    connections: BTreeMap<CommandLink, Connection>,
 }
 
 impl<'a> Command<'a> {
@@ -94,7 +112,7 @@ impl<'a> Command<'a> {
         }
     }
 
-    fn take(&mut self, input: Input) -> Option<Heard> {
+    fn take(&mut self, input: Input) -> Option<Heard<CommandLink>> {
         let conn = match input {
             Input::Connected { conn, .. }
             | Input::Received(conn, _)
@@ -103,17 +121,17 @@ impl<'a> Command<'a> {
             Input::DialFailed(dial) => ConnId(dial),
             Input::Sent(..) | Input::OtherMap(_) | Input::Tick => return None,
         };
-        let (&node, connection) = self.connections.iter_mut().find(|(_, it)| it.conn == conn)?;
+        let (&link, connection) = self.connections.iter_mut().find(|(_, it)| it.conn == conn)?;
         connection.heard = self.now;
         if matches!(input, Input::Arriving(..)) {
             connection.moved_at = self.now;
         }
         match input {
-            Input::DialFailed(_) | Input::Closed(_) => return Some((node, Err("the link has ended".into()))),
+            Input::DialFailed(_) | Input::Closed(_) => return Some((link, Err("the link has ended".into()))),
             Input::Received(_, frame) if !frame.is_empty() => {
                 match decode(&frame).expect("a node's frames can be decoded") {
                     ToDevice::Map(map) if map.version > self.map.version => self.map = map,
-                    message => return Some((node, Ok(message))),
+                    message => return Some((link, Ok(message))),
                 }
             }
             _ => {}
@@ -125,7 +143,7 @@ impl<'a> Command<'a> {
     }
 
     /// Lets a moment pass, and gives a node that has been silent for too long.
-    fn wait(&mut self) -> Option<Heard> {
+    fn wait(&mut self) -> Option<Heard<CommandLink>> {
         let world = self.stage.world();
         if world.now >= self.heartbeat_at {
             self.heartbeat_at = world.now + limits::HEARTBEAT;
@@ -136,7 +154,7 @@ impl<'a> Command<'a> {
         let silent = self.connections.iter().find(|(_, it)| self.now > it.heard + limits::node_silence(ms(0)));
         world.run_for(ms(2));
         self.now = world.now;
-        silent.map(|(node, _)| (*node, Err("it is silent".into())))
+        silent.map(|(link, _)| (*link, Err("it is silent".into())))
     }
 }
 
@@ -149,15 +167,15 @@ impl Network for Command<'_> {
         self.now
     }
 
-    fn moved_at(&self, node: NodeIndex) -> Now {
-        self.connections.get(&node).map_or(Now::ZERO, |connection| connection.moved_at)
+    fn link_moved_at(&self, link: CommandLink) -> Now {
+        self.connections.get(&link).map_or(Now::ZERO, |connection| connection.moved_at)
     }
 
-    fn send(&mut self, node: NodeIndex, message: ToNode) {
+    fn send_on(&mut self, link: CommandLink, message: ToNode) {
         let world = self.stage.world();
-        let connection = self.connections.entry(node).or_insert_with(|| {
+        let connection = self.connections.entry(link).or_insert_with(|| {
             self.dials += 1;
-            world.dial(self.host, self.dials, world.nodes[usize::from(node)]);
+            world.dial(self.host, self.dials, world.nodes[usize::from(link.node)]);
             Connection { conn: ConnId(self.dials), queued: Some(Vec::new()), heard: self.now, moved_at: self.now }
         });
         match &mut connection.queued {
@@ -166,19 +184,26 @@ impl Network for Command<'_> {
         }
     }
 
-    fn close(&mut self, node: NodeIndex) {
-        if let Some(connection) = self.connections.remove(&node) {
+    fn close_link(&mut self, link: CommandLink) {
+        if let Some(connection) = self.connections.remove(&link) {
             self.stage.world().close(self.host, connection.conn);
         }
     }
 
-    fn receive(&mut self, patience: Duration) -> instep_backup::Result<Option<Heard>> {
+    fn receive_on_any(&mut self, patience: Duration) -> instep_backup::Result<Option<Heard<CommandLink>>> {
         let deadline = self.now + patience;
         loop {
             let heard = match self.next_input() {
                 Some(input) => self.take(input),
                 None if self.now >= deadline => return Ok(None),
-                None => self.wait(),
+                None => {
+                    let silent = self.wait();
+                    if !self.stage.while_waiting() {
+                        return Err(instep_backup::Error::Interrupted);
+                    }
+                    self.now = self.stage.world().now;
+                    silent
+                }
             };
             if heard.is_some() {
                 return if self.stage.before_message() { Ok(heard) } else { Err(instep_backup::Error::Interrupted) };

@@ -17,6 +17,7 @@ mod durability;
 mod erasure;
 mod faults;
 mod fetches;
+mod following;
 mod journals;
 mod keyed;
 mod logs;
@@ -41,11 +42,13 @@ mod world;
 
 pub use app::Tablet;
 pub use backups::{
-    back_up, back_up_and_prune, back_up_unchecked, begin_run, carry_out, end_run, plan_restore, restore, restore_until,
+    back_up, back_up_and_prune, back_up_spaces, back_up_unchecked, begin_run, carry_out, end_run, plan_restore,
+    restore, restore_until,
 };
-pub use command::{Meanwhile, Stage};
+pub use command::{During, Meanwhile, Stage};
 pub use disk_copies::DiskCopy;
 pub use faults::Crash;
+pub use following::{Followed, LOSS_WINDOW, brisk_following, follow, follow_unchecked};
 pub use journals::{back_up_journals, hand_over_journal, restore_journal};
 pub use keyed::KeyedWrite;
 pub use logs::{Holes, run_log_seed};

@@ -1,48 +1,75 @@
-//! The one file that says what a backup has. Whatever it does not name does not count.
+//! The one file that says what a backup has, and the only one that is ever replaced. Beside what it names, only later segments count.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use instep_disk::Disk;
-use instep_model::{Deletion, DeviceId, NodeIndex, SpaceId, TypeName};
+use instep_model::{Deletion, DeviceId, NodeIndex, SpaceId};
 use instep_node::backup_protocol::Horizon;
 use instep_wire::{Cut, PayloadKey};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    pack::Span,
+    additions::Notes,
+    format_1,
+    pack::{self, Span},
     sealed::{seal, unseal},
 };
 use crate::{Error, Result};
 
 /// They are replaced in this order, so the first that is sound counts.
 pub(super) const COPIES: [&str; 2] = ["catalog", "spare-catalog"];
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+/// The end of a first run that is under way.
+pub(super) const NOT_YET: u64 = u64::MAX;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Catalog {
     pub admin: DeviceId,
+    /// `None` until a run has noted it.
+    pub fork: Option<Fork>,
     /// The latest run.
     pub run: Run,
     /// In the order in which a restore reads them.
     pub packs: Vec<Pack>,
-    pub next_pack: u64,
+    pub last_pack: u64,
+    /// How many segments it has taken in.
+    pub last_segment: u64,
     pub spaces: BTreeMap<SpaceId, Progress>,
     /// Each node's last, with only the spaces that had no progress then.
     pub horizons: BTreeMap<NodeIndex, Horizon>,
+    /// For the spaces that their first run has not taken whole: the times from that until a run had reached their ends.
+    pub first_runs: BTreeMap<SpaceId, Range<u64>>,
     /// The large payloads that changes in the packs name, and that are not here yet.
     pub lacking: BTreeSet<PayloadKey>,
+    /// Those of them that no owner had, or that were here and have been damaged. The others have only not been fetched yet, and a
+    /// restore can do without their changes.
+    pub lost_payloads: BTreeSet<PayloadKey>,
     /// The deletions whose data is still kept, oldest first.
     pub undoable: Vec<Undoable>,
     /// The spaces whose deletions are in the packs.
     pub deleted: BTreeSet<SpaceId>,
-    /// The latest cutoff that it has for each type.
-    pub cutoffs: BTreeMap<SpaceId, BTreeMap<TypeName, u64>>,
     /// The packs that have been found lost, each with the spaces that no run of its era has taken again since.
     pub lost_packs: BTreeMap<u64, BTreeSet<SpaceId>>,
     /// When deleted data was last taken out.
     pub pruned_ms: u64,
     /// A restore to an earlier time than this would lack what has been taken out.
     pub undoable_from_ms: u64,
+    #[serde(skip)]
+    pub forgotten: Forgotten,
+}
+
+/// The fork of the cluster's map. A separate cluster has the real one's admin key, and its deletions must not reach the real data.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Fork(pub Option<u64>);
+
+/// The cuts that the catalog has forgotten, and that a backup which follows may still be going on from.
+#[derive(Debug, Default)]
+pub(crate) struct Forgotten {
+    pub is_all: bool,
+    pub spaces: BTreeSet<SpaceId>,
 }
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -55,10 +82,16 @@ pub(crate) struct Run {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Pack {
     pub number: u64,
-    /// Its time is later than the run's if the run has brought a deletion that may have been saved after it began.
+    /// None of its blocks is earlier than that run's time.
     pub run: Run,
-    /// Its list of blocks, which ends the file.
+    /// Its list of blocks, which ends a pack.
     pub index: Span,
+}
+
+impl Pack {
+    pub fn is_segment(&self) -> bool {
+        self.number > pack::SEGMENTS
+    }
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -76,11 +109,11 @@ pub(crate) struct FreshStart {
     pub completed_ms: Option<u64>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Undoable {
     pub space: SpaceId,
     pub deletion: Deletion,
-    /// That of its pack, or less than a second earlier.
+    /// That of its block, or less than a second earlier.
     pub time_ms: u64,
 }
 
@@ -110,23 +143,56 @@ impl Catalog {
         let Some(bytes) = disk.read(path)? else { return Ok(None) };
         let catalog = match unseal(&bytes) {
             Some([FORMAT, fields @ ..]) => instep_wire::decode(fields).ok(),
+            Some([1, fields @ ..]) => {
+                instep_wire::decode::<format_1::Catalog>(fields).ok().map(|old| old.upgrade(disk)).transpose()?
+            }
             Some([later, ..]) => return Err(Error::Format(*later)),
             _ => None,
         };
         catalog.map(Some).ok_or_else(|| Error::Damaged(path.into()))
     }
 
-    /// Where the next run goes on with a space that has these `owners`.
-    pub fn cut(&self, space: &SpaceId, owners: &[NodeIndex]) -> Cut {
-        if let Some(progress) = self.spaces.get(space) {
-            return progress.cut.clone();
+    /// Takes in what a `run` says of the blocks that it has added.
+    pub(super) fn take_notes(&mut self, run: Run, notes: Notes) {
+        self.run = Run { time_ms: self.run.time_ms, ..run };
+        for (space, cut) in notes.cuts {
+            let is_forgotten = self.spaces.get(&space).is_some_and(|progress| progress.cut.0.is_empty());
+            let progress = self.spaces.entry(space).or_default();
+            if notes.fresh_starts.contains(&space) {
+                progress.fresh_starts.retain(|earlier| earlier.completed_ms.is_some());
+                progress.fresh_starts.push(FreshStart { run, completed_ms: None });
+                progress.cut = cut;
+            } else if !is_forgotten {
+                progress.cut = cut;
+            }
         }
-        let horizons = owners.iter().filter_map(|owner| self.horizons.get(owner));
-        Cut(horizons.filter(|horizon| !horizon.spaces.contains(space)).map(|horizon| horizon.position).collect())
+        self.horizons.extend(notes.horizons);
+        for (space, time_ms) in notes.first_runs_begun {
+            self.first_runs.entry(space).or_insert(time_ms..NOT_YET);
+        }
+        for (space, time_ms) in notes.first_runs_ended {
+            self.first_runs.entry(space).and_modify(|times| times.end = times.end.min(time_ms));
+        }
+        self.first_runs.retain(|_, times| !times.is_empty());
+        for undoable in notes.deletions {
+            if undoable.deletion == Deletion::Space {
+                self.deleted.insert(undoable.space);
+            }
+            // So a run that comes a whole number of days later finds it due.
+            let time_ms = undoable.time_ms - undoable.time_ms.saturating_sub(run.time_ms) % 1000;
+            self.undoable.push(Undoable { time_ms, ..undoable });
+        }
+        self.lacking.extend(notes.lacking_payloads);
+        for key in &notes.fetched_payloads {
+            self.lacking.remove(key);
+            self.lost_payloads.remove(key);
+        }
+        self.lost_payloads.extend(notes.lost_payloads.into_iter().filter(|key| self.lacking.contains(key)));
     }
 
     /// Has every space begin afresh.
     pub fn forget_cuts(&mut self) {
+        self.forgotten.is_all = true;
         for progress in self.spaces.values_mut() {
             progress.cut = Cut::default();
         }
@@ -134,6 +200,7 @@ impl Catalog {
 
     /// Has one space begin afresh.
     pub fn forget_cut(&mut self, space: SpaceId) {
+        self.forgotten.spaces.insert(space);
         self.spaces.entry(space).or_default().cut = Cut::default();
     }
 
@@ -180,6 +247,6 @@ impl Catalog {
         for path in COPIES {
             disk.replace(path, &bytes)?;
         }
-        Ok(())
+        format_1::remove_files(disk)
     }
 }

@@ -91,7 +91,7 @@ impl Archive {
         let (flaws, payloads) = self.check(due, |_| ())?;
         let mut found = Vec::from_iter(flaws.iter().map(Flaw::to_string).chain(payloads.iter().map(describe)));
         found.dedup();
-        self.lost_payloads.keys.extend(payloads.iter().cloned());
+        self.catalog.lost_payloads.extend(payloads.iter().cloned());
         self.catalog.lacking.extend(payloads);
         for Flaw { pack, space, .. } in flaws {
             match space {
@@ -122,7 +122,7 @@ impl Archive {
         Ok(lost.into_iter().map(pack::path).collect())
     }
 
-    fn has_lost_its_list(&self, pack: &Pack) -> bool {
+    pub(super) fn has_lost_its_list(&self, pack: &Pack) -> bool {
         matches!(PackReader::open(&*self.disk, pack), Err(Error::Damaged(_)))
     }
 
@@ -133,7 +133,7 @@ impl Archive {
         packs.retain(|pack| !(is_taken_again(pack) && self.has_lost_its_list(pack)));
         if packs.len() < self.catalog.packs.len() {
             self.catalog.packs = packs;
-            self.catalog.give_up_times_before(self.pack_time_ms());
+            self.catalog.give_up_times_before(self.latest_ms());
         }
         self.catalog.lost_packs.retain(|_, spaces| !spaces.is_empty());
     }

@@ -78,7 +78,7 @@ impl Archive {
         let shortfalls = self.shortfalls(&starts, &self.undoable())?;
         for space in starts.keys() {
             match shortfalls.get(space) {
-                None => self.catalog.complete_fresh_start(*space, self.pack_time_ms()),
+                None => self.catalog.complete_fresh_start(*space, self.latest_ms()),
                 Some(Shortfall { flaw: Some(_), .. }) => self.catalog.forget_cut(*space),
                 Some(_) => {}
             }

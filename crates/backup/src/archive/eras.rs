@@ -1,21 +1,21 @@
 //! Which cluster a backup is of, and what a restore of that cluster means for the earlier packs.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use instep_model::{ClusterMap, SpaceId};
 
-use super::{Archive, catalog::Run, pack::PackReader};
+use super::{
+    Archive,
+    catalog::{Fork, Run},
+    pack::PackReader,
+};
 use crate::{Error, Result};
-
-/// An empty file names the map's fork. A separate cluster has the real one's admin key, and its deletions must not reach the real data.
-const FORK_PREFIX: &str = "fork-";
 
 impl Archive {
     /// Refuses a cluster of another fork than the backup's. A backup that names none takes this one's.
     pub(crate) fn require_fork_of(&mut self, map: &ClusterMap) -> Result<()> {
-        let name = format!("{FORK_PREFIX}{}", map.fork.map_or("none".into(), |fork| fork.to_string()));
-        if let Some(named) = self.disk.list("")?.into_iter().find(|it| it.starts_with(FORK_PREFIX)) {
-            return if named == name { Ok(()) } else { Err(Error::OtherFork) };
+        if let Some(named) = self.catalog.fork {
+            return if named == Fork(map.fork) { Ok(()) } else { Err(Error::OtherFork) };
         }
         let packs = &self.catalog.packs;
         let fork_era = map.fork.map(|version| ClusterMap { version, ..map.clone() }.era());
@@ -25,10 +25,9 @@ impl Archive {
         // The release that named no fork also went on after a restore that had undone an erasure. A full run shows that.
         if packs.iter().any(|pack| pack.run.era != map.era()) {
             self.catalog.forget_cuts();
-            self.commit()?;
         }
-        self.disk.create(&name)?.sync()?;
-        Ok(self.disk.sync_dir("")?)
+        self.catalog.fork = Some(Fork(map.fork));
+        Ok(())
     }
 
     /// The first run after a restore is a full one, since only that shows what the cluster lacks.
@@ -37,7 +36,7 @@ impl Archive {
             self.catalog.forget_cuts();
         }
         self.catalog.run = Run { number: self.catalog.run.number + 1, time_ms, era };
-        self.delay = Duration::ZERO;
+        self.latest_deletion_ms = 0;
     }
 
     /// Counts a sound pack of another era as one of this, if the cluster has all changes of its spaces, as it has of the `whole`

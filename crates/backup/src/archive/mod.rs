@@ -1,27 +1,29 @@
 //! The folder of a backup: packs of changes, large payloads as a node keeps them, and the catalog that makes them count.
+//!
+//! No file but the catalog changes once it has its name, so the same layout fits a bucket.
 
+pub(crate) mod additions;
 pub(crate) mod catalog;
 mod checking;
 mod comparing;
 mod eras;
-mod first_runs;
-mod lost_payloads;
+mod format_1;
 mod pack;
 mod pruning;
 mod reading;
 mod reserve;
 mod sealed;
+pub(crate) mod segments;
 mod spares;
 
-use std::{collections::BTreeSet, io::ErrorKind, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
 
-use catalog::{Catalog, Run, Undoable};
+use catalog::{Catalog, NOT_YET, Run};
 use instep_disk::{Disk, LOCK_FILE, Lock};
-use instep_model::{Deletion, DeviceId};
-use instep_node::backup_protocol::{Block, Parcel};
+use instep_model::{DeviceId, SpaceId};
+use instep_node::backup_protocol::Block;
 use instep_payload::Files;
 use instep_wire::{Offered, PayloadKey, Record};
-use lost_payloads::LostPayloads;
 use pack::PackWriter;
 pub use pruning::Pruned;
 
@@ -30,16 +32,19 @@ use crate::{Error, Result};
 /// What an empty folder may have, as the root of a file system or after a first run that was killed at once.
 const NO_CONTENT: [&str; 3] = [LOCK_FILE, "lost+found", "catalog.new"];
 
-/// A backup's folder, locked.
+/// A backup's folder.
 pub struct Archive {
     disk: Arc<dyn Disk>,
     pub(crate) files: Files,
     pub(crate) catalog: Catalog,
-    pub(crate) lost_payloads: LostPayloads,
-    writer: Option<PackWriter>,
-    /// How much later than the run its next pack is dated.
-    delay: Duration,
-    _lock: Lock,
+    /// The time of the latest deletion that this run has brought. It may have been saved after the run began.
+    latest_deletion_ms: u64,
+    /// A reader holds none.
+    lock: Option<Lock>,
+}
+
+fn lock(disk: &dyn Disk) -> Result<Lock> {
+    disk.lock().map_err(|error| if error.kind() == ErrorKind::WouldBlock { Error::Locked } else { error.into() })
 }
 
 pub(crate) fn decode(block: &Block) -> Result<Offered> {
@@ -67,7 +72,38 @@ impl Archive {
         Ok(disk.list("")?.iter().any(|name| catalog::COPIES.contains(&name.as_str())))
     }
 
-    /// Opens a backup.
+    /// Opens a backup as it is now, even while a run adds to it. Give it a disk that keeps its writes in memory.
+    pub fn open_to_read(disk: Arc<dyn Disk>) -> Result<Self> {
+        let is_being_written = matches!(lock(&*disk), Err(Error::Locked));
+        loop {
+            let catalog = Catalog::load(&*disk)?.ok_or(Error::NoSource)?;
+            let last_pack = catalog.last_pack;
+            let archive = Self::with(disk.clone(), catalog, None).and_then(|archive| {
+                if is_being_written {
+                    archive.hold_segments_in_memory()?;
+                }
+                Ok(archive)
+            });
+            // Otherwise a merge may have removed segments before they were read.
+            if Catalog::load(&*disk)?.is_some_and(|later| later.last_pack == last_pack) {
+                return archive;
+            }
+        }
+    }
+
+    /// Whether a run has taken out or replaced anything since the backup was opened. To a reader, that looks like damage.
+    pub fn has_changed(&self) -> bool {
+        let Ok(Some(later)) = Catalog::load(&*self.disk) else { return false };
+        let listed = BTreeSet::from_iter(later.packs.iter().map(|pack| pack.number));
+        let is_gone = |pack: &catalog::Pack| match pack.is_segment() {
+            true => pack.number <= pack::SEGMENTS + later.last_segment && self.has_lost_its_list(pack),
+            false => true,
+        };
+        later.undoable_from_ms != self.catalog.undoable_from_ms
+            || self.catalog.packs.iter().any(|pack| !listed.contains(&pack.number) && is_gone(pack))
+    }
+
+    /// Opens a backup, and locks it.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
         Self::open_or(disk, |_| Err(Error::NoSource))
     }
@@ -97,19 +133,34 @@ impl Archive {
     }
 
     fn open_or(disk: Arc<dyn Disk>, create: impl FnOnce(&dyn Disk) -> Result<Catalog>) -> Result<Self> {
-        let lock =
-            disk.lock().map_err(|it| if it.kind() == ErrorKind::WouldBlock { Error::Locked } else { it.into() })?;
+        let lock = lock(&*disk)?;
         let catalog = Catalog::load(&*disk)?.map_or_else(|| create(&*disk), Ok)?;
-        let lost_payloads = LostPayloads::load(&*disk, &catalog.lacking);
-        Ok(Self {
-            files: Files::open(disk.clone())?,
-            disk,
-            catalog,
-            lost_payloads,
-            writer: None,
-            delay: Duration::ZERO,
-            _lock: lock,
-        })
+        // No pruning would reach what a kill has left there.
+        let draft = pack::draft_path(u64::MAX);
+        if disk.open(&draft).is_ok() {
+            disk.remove(&draft)?;
+            disk.sync_dir(pack::SEGMENTS_FOLDER)?;
+        }
+        Self::with(disk, catalog, Some(lock))
+    }
+
+    fn with(disk: Arc<dyn Disk>, catalog: Catalog, lock: Option<Lock>) -> Result<Self> {
+        let mut archive = Self { files: Files::open(disk.clone())?, disk, catalog, latest_deletion_ms: 0, lock };
+        archive.take_in_segments()?;
+        Ok(archive)
+    }
+
+    /// Goes back to what is on the disk, as is needed after an error.
+    pub(crate) fn reload(&mut self) -> Result<()> {
+        let stored = Catalog::load(&*self.disk)?.ok_or(Error::NoSource)?;
+        self.catalog = Catalog { forgotten: std::mem::take(&mut self.catalog.forgotten), ..stored };
+        self.take_in_segments()
+    }
+
+    /// The spaces that a run had set out to take by this time, and that none had taken to their ends.
+    pub fn partial_spaces(&self, until_ms: u64) -> BTreeSet<SpaceId> {
+        let until_ms = until_ms.min(NOT_YET - 1);
+        self.catalog.first_runs.iter().filter(|(_, times)| times.contains(&until_ms)).map(|(space, _)| *space).collect()
     }
 
     /// The large payloads that no owner has given yet.
@@ -118,78 +169,40 @@ impl Archive {
         self.catalog.lacking.iter().filter(move |key| !dead.has_payload(key))
     }
 
-    /// Objects and payloads leave up to 64 MiB free, so that a deletion can still be added, and a pack written again.
-    pub(crate) fn spare_bytes(&self) -> u64 {
-        let room = self.disk.room();
-        room.free_bytes.saturating_sub(room.headroom_bytes() / 4)
+    /// Those of them that a run has only not come to. A restore leaves their changes out.
+    pub fn unfetched_payloads(&self) -> BTreeSet<PayloadKey> {
+        &self.catalog.lacking - &self.catalog.lost_payloads
     }
 
-    /// Adds a parcel's changes to the next commit. They were saved at most `delay` after the run began.
-    pub(crate) fn add(&mut self, parcel: &Parcel, delay: Duration) -> Result<()> {
-        // A restore to a time before a deletion has to leave its pack out.
-        if !parcel.deletions.is_empty() && delay > self.delay {
-            self.finish_pack()?;
-            self.delay = delay;
-        }
-        let began_ms = self.catalog.run.time_ms;
-        for block in &parcel.blocks {
-            let writer = match self.writer.take() {
-                Some(writer) => writer,
-                None => self.new_pack(Run { time_ms: self.pack_time_ms(), ..self.catalog.run })?,
-            };
-            self.writer.insert(writer).add(block)?;
-        }
-        for (space, deletion) in parcel.deletions.iter().cloned() {
-            if deletion == Deletion::Space {
-                self.catalog.deleted.insert(space);
-            }
-            if let Deletion::Cutoff { ty, end_ms } = &deletion {
-                let latest = self.catalog.cutoffs.entry(space).or_default().entry(ty.clone()).or_default();
-                *latest = (*latest).max(*end_ms);
-            }
-            self.catalog.undoable.push(Undoable { space, deletion, time_ms: began_ms + 1000 * self.delay.as_secs() });
-        }
-        Ok(())
-    }
-
-    /// The time of the run's latest pack.
-    fn pack_time_ms(&self) -> u64 {
-        self.catalog.run.time_ms + self.delay.as_millis() as u64
+    /// The time of the run's latest block.
+    fn latest_ms(&self) -> u64 {
+        self.catalog.run.time_ms.max(self.latest_deletion_ms)
     }
 
     fn new_pack(&mut self, run: Run) -> Result<PackWriter> {
-        self.catalog.next_pack += 1;
-        PackWriter::create(&*self.disk, self.catalog.next_pack, run)
+        self.catalog.last_pack += 1;
+        PackWriter::create(&*self.disk, self.catalog.last_pack, run)
     }
 
-    /// The size of the records that have been added since the last commit.
-    pub(crate) fn uncommitted_bytes(&self) -> u64 {
-        self.writer.as_ref().map_or(0, |writer| writer.record_bytes)
-    }
-
-    /// Makes all that has been added count, together with the cuts that describe it. After an error, open the backup again.
+    /// Makes the packs that have been added count, together with the cuts that describe them. After an error, open the backup again.
     pub(crate) fn commit(&mut self) -> Result<()> {
-        self.finish_pack()?;
-        self.lost_payloads.store(&*self.disk, &self.catalog.lacking)?;
         self.catalog.store(&*self.disk)
     }
 
-    fn finish_pack(&mut self) -> Result<()> {
-        if let Some(writer) = self.writer.take() {
-            self.catalog.packs.push(writer.finish(&*self.disk)?);
-        }
-        Ok(())
-    }
-
-    /// Deletes the packs that have been replaced, or that a killed run has left. Call it only while nothing is uncommitted.
+    /// Deletes the packs and segments that have been replaced, or that a killed run has left. The catalog on the disk has to name
+    /// the same packs as the one in memory.
     pub(crate) fn remove_unlisted_packs(&self) -> Result<()> {
         let listed = BTreeSet::from_iter(self.catalog.packs.iter().map(|pack| pack.number));
-        for folder in [pack::FOLDER, spares::FOLDER] {
-            for name in self.disk.list(folder)? {
-                if name.parse().is_ok_and(|number| !listed.contains(&number)) {
-                    self.disk.remove(&format!("{folder}/{name}"))?;
-                    self.disk.sync_dir(folder)?;
-                }
+        let last_known = pack::SEGMENTS + self.catalog.last_segment;
+        for (folder, base) in [(pack::FOLDER, 0), (spares::FOLDER, 0), (pack::SEGMENTS_FOLDER, pack::SEGMENTS)] {
+            let is_unlisted = |number: u64| number <= last_known && !listed.contains(&number);
+            let mut names = self.disk.list(folder)?;
+            names.retain(|name| name.parse().is_ok_and(|count| is_unlisted(base.saturating_add(count))));
+            for name in &names {
+                self.disk.remove(&format!("{folder}/{name}"))?;
+            }
+            if !names.is_empty() {
+                self.disk.sync_dir(folder)?;
             }
         }
         Ok(())

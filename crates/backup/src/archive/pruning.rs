@@ -14,7 +14,7 @@ use super::{
     Archive,
     catalog::{Pack, Undoable},
     comparing::Starts,
-    pack::{Listed, PackReader},
+    pack::{Listed, PackReader, PackWriter},
 };
 use crate::{Error, Result, dead::Dead};
 
@@ -38,6 +38,14 @@ struct Rewritten {
     changes_taken_out: u64,
     /// The spaces whose damaged blocks it has inherited.
     damaged: Vec<SpaceId>,
+}
+
+/// What has been copied of a pack.
+#[derive(Default)]
+pub(super) struct Copied {
+    changes: u64,
+    /// The spaces whose blocks were damaged, and still are.
+    pub damaged: Vec<SpaceId>,
 }
 
 impl Archive {
@@ -66,11 +74,12 @@ impl Archive {
         for (space, shortfall) in self.shortfalls(&starts, &self.dead_under(|it| is_due(it.time_ms)))? {
             starts.remove(&space);
             spared.insert(space);
-            self.catalog.spaces.insert(space, Default::default());
+            self.catalog.spaces.remove(&space);
+            self.catalog.forget_cut(space);
             pruned.failed.insert(space, shortfall.to_string());
         }
         let is_applied = |it: &Undoable| is_due(it.time_ms) && !spared.contains(&it.space);
-        // A deletion's pack can be dated nearly a second after it.
+        // A deletion's block can be dated nearly a second after it.
         let deletions = self.catalog.undoable.iter().filter(|it| is_applied(it)).map(|it| it.time_ms + 999);
         let fresh_starts = starts.keys().flat_map(|space| &self.catalog.spaces[space].fresh_starts);
         let completions = fresh_starts.filter_map(|it| it.completed_ms).filter(|time_ms| is_due(*time_ms));
@@ -89,8 +98,11 @@ impl Archive {
         }
         let dead = self.dead_under(is_applied);
         pruned.payloads = self.remove_payloads(&dead)?;
+        let known_deletions = self.catalog.undoable.len();
         pruned.changes = self.rewrite_packs(&dead, &starts)?;
+        let merged_meanwhile = self.catalog.undoable.split_off(known_deletions);
         self.catalog.undoable.retain(|it| !is_applied(it));
+        self.catalog.undoable.extend(merged_meanwhile);
         for (_, progress) in self.catalog.spaces.iter_mut().filter(|(space, _)| starts.contains_key(space)) {
             progress.fresh_starts.retain(|it| !it.completed_ms.is_some_and(is_due));
         }
@@ -106,13 +118,19 @@ impl Archive {
         // A run that was killed may have removed others.
         self.files.sync_folders();
         self.catalog.lacking.retain(|key| !dead.has_payload(key));
+        self.catalog.lost_payloads.retain(|key| !dead.has_payload(key));
         Ok(payloads.len() as u64)
     }
 
     /// Returns how many changes it has taken out. A pack that cannot be read, or has no room, does not hold up the others.
     fn rewrite_packs(&mut self, dead: &Dead, starts: &Starts) -> Result<u64> {
         let (mut changes, mut failure) = (0, None);
+        // A merge would replace the segments that are yet to be written again.
+        let may_merge = !self.catalog.packs.iter().any(Pack::is_segment);
         for pack in self.catalog.packs.clone() {
+            if may_merge && failure.is_none() {
+                self.merge_if_many_have_come()?;
+            }
             match self.rewrite(&pack, dead, starts) {
                 Ok(None) => continue,
                 Ok(Some(rewritten)) => {
@@ -144,28 +162,46 @@ impl Archive {
             return Ok(None);
         }
         let mut writer = self.new_pack(pack.run)?;
-        let mut changes_kept = 0;
-        let mut damaged = Vec::new();
-        for listed in reader.index.iter().filter(|it| !is_replaced(it)) {
-            let block = self.read_or_take_spare(pack, &reader, listed);
-            match block.and_then(|block| dead.take_out_of(block)) {
-                Ok(block) if block.changes == 0 => {}
-                Ok(block) => {
-                    changes_kept += u64::from(block.changes);
-                    writer.add(&block)?;
+        let unreplaced = reader.index.iter().filter(|it| !is_replaced(it));
+        let copied = self.copy_blocks(pack, &reader, unreplaced, dead, &mut writer)?;
+        let successor = (writer.record_bytes > 0).then(|| writer.finish(&*self.disk)).transpose()?;
+        let changes: u64 = reader.index.iter().map(|it| u64::from(it.changes)).sum();
+        let changes_taken_out = changes.saturating_sub(copied.changes);
+        Ok(Some(Rewritten { successor, changes_taken_out, damaged: copied.damaged }))
+    }
+
+    /// Adds these `blocks` of a pack to another, with their times and without what is `dead`.
+    pub(super) fn copy_blocks<'a>(
+        &self,
+        pack: &Pack,
+        reader: &PackReader,
+        blocks: impl IntoIterator<Item = &'a Listed>,
+        dead: &Dead,
+        writer: &mut PackWriter,
+    ) -> Result<Copied> {
+        let mut copied = Copied::default();
+        for listed in blocks {
+            let live_parts = self.read_or_take_spare(pack, reader, listed).and_then(|parts| {
+                let live = parts.into_iter().map(|(time_ms, part)| Ok((time_ms, dead.take_out_of(part)?)));
+                live.collect::<Result<Vec<_>>>()
+            });
+            match live_parts {
+                Ok(parts) => {
+                    for (time_ms, part) in parts.iter().filter(|(_, part)| part.changes > 0) {
+                        copied.changes += u64::from(part.changes);
+                        writer.add(part, *time_ms)?;
+                    }
                 }
                 Err(Error::Damaged(_)) if listed.tier != Tier::Members && dead.has_space(listed.space) => {}
                 Err(Error::Damaged(_)) => {
-                    damaged.push(listed.space);
-                    changes_kept += u64::from(listed.changes);
-                    writer.add_damaged(&reader, listed)?;
+                    copied.damaged.push(listed.space);
+                    copied.changes += u64::from(listed.changes);
+                    writer.add_damaged(reader, listed)?;
                 }
                 Err(error) => return Err(error),
             }
         }
-        let successor = (writer.record_bytes > 0).then(|| writer.finish(&*self.disk)).transpose()?;
-        let changes: u64 = reader.index.iter().map(|it| u64::from(it.changes)).sum();
-        Ok(Some(Rewritten { successor, changes_taken_out: changes.saturating_sub(changes_kept), damaged }))
+        Ok(copied)
     }
 
     fn replace(&mut self, pack: &Pack, Rewritten { successor, damaged, .. }: Rewritten) -> Result<()> {

@@ -1,9 +1,9 @@
 //! Reading a backup's blocks, and saying which could not be read.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use instep_model::SpaceId;
-use instep_node::backup_protocol::Block;
+use instep_node::backup_protocol::{Block, Tier};
 
 use super::{
     Archive,
@@ -45,6 +45,62 @@ impl Archive {
     pub(crate) fn read<'a>(
         &self,
         packs: impl IntoIterator<Item = &'a Pack>,
+        is_wanted: impl FnMut(&Pack, &Listed) -> bool,
+        take: impl FnMut(Block) -> Result<()>,
+    ) -> Result<Vec<Flaw>> {
+        self.read_until(packs, u64::MAX, is_wanted, take)
+    }
+
+    /// Gives `take` the wanted blocks as they were at a time, parents first. Returns what damage it has passed over, in words.
+    pub(crate) fn read_as_of(
+        &self,
+        until_ms: u64,
+        mut is_wanted: impl FnMut(SpaceId, Tier) -> bool,
+        mut take: impl FnMut(Block) -> Result<()>,
+    ) -> Result<Vec<String>> {
+        let mut damage = Vec::new();
+        for pack in self.packs_begun_by(until_ms) {
+            let flaws = self.read_until([pack], until_ms, |_, it| is_wanted(it.space, it.tier), &mut take)?;
+            damage.extend(flaws.iter().map(ToString::to_string));
+            if flaws.is_empty() {
+                continue;
+            }
+            for (time_ms, spare) in self.spare_blocks(pack).unwrap_or_default() {
+                if time_ms <= until_ms && is_wanted(spare.space, spare.tier) {
+                    take(spare)?;
+                }
+            }
+        }
+        if !damage.is_empty() && self.has_changed() {
+            damage.push("a run has replaced some of its files meanwhile, so restore from it again".into());
+        }
+        if until_ms < self.catalog.undoable_from_ms {
+            damage.push("some of what it had at that time has since been pruned or lost".into());
+        }
+        Ok(damage)
+    }
+
+    /// When each space last got a change, up to a time. A block that spans that time counts with its beginning.
+    pub(crate) fn last_additions(&self, until_ms: u64) -> Result<BTreeMap<SpaceId, u64>> {
+        let mut times = BTreeMap::<SpaceId, u64>::new();
+        let note = |_: &Pack, listed: &Listed| {
+            let time_ms = if listed.last_ms <= until_ms { listed.last_ms } else { listed.first_ms };
+            let latest_ms = times.entry(listed.space).or_default();
+            *latest_ms = time_ms.max(*latest_ms);
+            false
+        };
+        self.read_until(self.packs_begun_by(until_ms), until_ms, note, |_| Ok(()))?;
+        Ok(times)
+    }
+
+    fn packs_begun_by(&self, time_ms: u64) -> impl Iterator<Item = &Pack> {
+        self.catalog.packs.iter().filter(move |pack| pack.run.time_ms <= time_ms)
+    }
+
+    fn read_until<'a>(
+        &self,
+        packs: impl IntoIterator<Item = &'a Pack>,
+        until_ms: u64,
         mut is_wanted: impl FnMut(&Pack, &Listed) -> bool,
         mut take: impl FnMut(Block) -> Result<()>,
     ) -> Result<Vec<Flaw>> {
@@ -57,8 +113,8 @@ impl Archive {
                     continue;
                 }
             };
-            for listed in reader.index.iter().filter(|listed| is_wanted(pack, listed)) {
-                match reader.read(listed) {
+            for listed in reader.index.iter().filter(|listed| listed.first_ms <= until_ms && is_wanted(pack, listed)) {
+                match reader.read_until(listed, until_ms) {
                     Ok(block) => take(block)?,
                     Err(error) => flaws.push(Flaw { pack: *pack, space: Some(listed.space), error }),
                 }

@@ -7,7 +7,7 @@ use instep_node::backup_protocol::{Block, Tier};
 use super::{
     Archive,
     catalog::Pack,
-    pack::{Listed, PackReader},
+    pack::{DATED, Dated, Listed, PackReader},
     sealed,
 };
 use crate::{Error, Result};
@@ -18,36 +18,42 @@ fn path(number: u64) -> String {
     format!("{FOLDER}/{number:08}")
 }
 
-pub(super) fn store(disk: &dyn Disk, number: u64, blocks: &[Block]) -> Result<()> {
+pub(super) fn store(disk: &dyn Disk, number: u64, blocks: &[Dated]) -> Result<()> {
     if blocks.is_empty() {
         // A run that was killed may have used the same number.
         disk.remove(&path(number))?;
     } else {
         let file = disk.create(&path(number))?;
-        file.write_at(0, &sealed::seal(&blocks))?;
+        file.write_at(0, &sealed::seal(&(DATED, blocks)))?;
         file.sync()?;
     }
     Ok(disk.sync_dir(FOLDER)?)
 }
 
 impl Archive {
-    /// A block, or if that is damaged, all that the spare copy has of its space and tier.
-    pub(super) fn read_or_take_spare(&self, pack: &Pack, reader: &PackReader, listed: &Listed) -> Result<Block> {
-        let damage = match reader.read(listed) {
+    /// A block's parts, or if that is damaged, all that the spare copy has of its space and tier.
+    pub(super) fn read_or_take_spare(&self, pack: &Pack, reader: &PackReader, listed: &Listed) -> Result<Vec<Dated>> {
+        let damage = match reader.read_parts(listed) {
             Err(damage @ Error::Damaged(_)) if listed.tier != Tier::Objects => damage,
             outcome => return outcome,
         };
-        let (space, tier) = (listed.space, listed.tier);
-        let (mut records, mut changes) = (Vec::new(), 0);
-        for spare in self.spare_blocks(pack)?.iter().filter(|spare| spare.space == space && spare.tier == tier) {
-            records.extend_from_slice(&spare.records);
-            changes += spare.changes;
-        }
-        if changes == 0 { Err(damage) } else { Ok(Block { space, tier, changes, records: records.into() }) }
+        let mut spares = self.spare_blocks(pack)?;
+        spares.retain(|(_, spare)| spare.space == listed.space && spare.tier == listed.tier);
+        if spares.is_empty() { Err(damage) } else { Ok(spares) }
     }
 
-    /// A pack that has only objects has none, and neither has one that 0.9.0 has written.
-    pub(crate) fn spare_blocks(&self, pack: &Pack) -> Result<Vec<Block>> {
-        Ok(sealed::load(&*self.disk, &path(pack.number))?.unwrap_or_default())
+    /// A segment has none, and neither has a pack with only objects, or one that 0.9.0 has written.
+    pub(super) fn spare_blocks(&self, pack: &Pack) -> Result<Vec<Dated>> {
+        let path = path(pack.number);
+        let Some(bytes) = self.disk.read(&path)? else { return Ok(Vec::new()) };
+        let blocks = match sealed::unseal(&bytes) {
+            Some([DATED, list @ ..]) => instep_wire::decode(list).ok(),
+            Some(undated) => {
+                let blocks = instep_wire::decode::<Vec<Block>>(undated).ok();
+                blocks.map(|blocks| blocks.into_iter().map(|block| (pack.run.time_ms, block)).collect())
+            }
+            None => None,
+        };
+        blocks.ok_or(Error::Damaged(path))
     }
 }

@@ -1,7 +1,7 @@
 //! Fetching the large payloads of a backup's changes, from each owner in turn. The catalog lists those that have not come, for the next run.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     io::{self, ErrorKind, Write},
     thread,
     time::Duration,
@@ -18,12 +18,16 @@ use instep_wire::{Now, PayloadKey};
 
 use super::BackedUp;
 use crate::{
-    Archive, Error, Network, Result,
-    network::{SILENCE, ask},
+    Error, Network, Result,
+    archive::additions::Additions,
+    dead::Dead,
+    network::{Lane, Link},
 };
 
-/// With so many waiting, no further changes are asked for.
+/// With so many waiting, no further changes are asked for, but for the latest ones of a backup that follows.
 const MOST_WAITING: usize = 4096;
+/// With so many, neither are those.
+const MOST_WAITING_BESIDE_THE_LATEST: usize = 16 * MOST_WAITING;
 /// About the most that a killed run has fetched in vain.
 const UNSYNCED_BYTES: u64 = 64 << 20;
 /// The pause before the owners are asked again for those that are in doubt.
@@ -31,12 +35,17 @@ const REST: Duration = Duration::from_secs(1);
 
 struct Wanted {
     key: PayloadKey,
+    lane: Lane,
+    /// A time at which its change had not been saved.
+    saved_after: Option<Now>,
+    /// Whether no owner had it when it was last asked for.
+    is_lost: bool,
     tried: Vec<NodeIndex>,
     /// Whether an owner that may have it has given no answer, or could not tell.
     is_in_doubt: bool,
 }
 
-/// What one node is asked for, in order.
+/// What is asked for on one link, in order.
 #[derive(Default)]
 struct Line {
     queue: VecDeque<Wanted>,
@@ -52,7 +61,11 @@ struct Line {
 
 #[derive(Default)]
 pub(super) struct Payloads {
-    lines: BTreeMap<NodeIndex, Line>,
+    /// How many are fsynced side by side.
+    at_once: usize,
+    /// All that are being fetched.
+    keys: BTreeSet<PayloadKey>,
+    lines: BTreeMap<Link, Line>,
     /// Those that have come whole, and have yet to be fsynced.
     arrived: Vec<(Wanted, Writer)>,
     /// Those that are in doubt after a round of all owners, and when they are next asked for.
@@ -61,45 +74,70 @@ pub(super) struct Payloads {
     /// Since when some have been in doubt and none has come.
     stuck_since: Option<Now>,
     given_up: Vec<Wanted>,
-    checks_stored: bool,
+    pub checks_stored: bool,
     /// Why no more are fetched. The run still takes its changes, which are smaller.
-    no_room: Option<Error>,
+    pub no_room: Option<Error>,
 }
 
 impl Payloads {
-    /// Begins with those that earlier runs have not got.
-    pub fn new(network: &dyn Network, archive: &mut Archive, checks_stored: bool) -> Self {
-        // A file of one that is lacking is either damaged, or from a run that was killed.
-        let mut payloads = Self { checks_stored: true, ..Self::default() };
-        for key in std::mem::take(&mut archive.catalog.lacking) {
-            payloads.want(archive, network.map().owners(&key.space)[0], key);
-        }
-        Self { checks_stored, ..payloads }
+    pub fn new(at_once: usize) -> Self {
+        Self { at_once, ..Self::default() }
     }
 
     pub fn is_idle(&self) -> bool {
         self.arrived.is_empty() && self.resting.is_empty() && self.lines.values().all(|line| line.queue.is_empty())
     }
 
-    pub fn is_far_behind(&self) -> bool {
-        self.lines.values().map(|line| line.queue.len()).sum::<usize>() >= MOST_WAITING
+    pub fn is_far_behind(&self, for_the_latest: bool) -> bool {
+        let most = if for_the_latest { MOST_WAITING_BESIDE_THE_LATEST } else { MOST_WAITING };
+        self.lines.values().map(|line| line.queue.len()).sum::<usize>() >= most
     }
 
-    pub fn want(&mut self, archive: &mut Archive, node: NodeIndex, key: PayloadKey) {
-        let is_stored = archive.files.has(&key) && (!self.checks_stored || archive.files.inspect(&key).is_ok());
-        if !is_stored && archive.catalog.lacking.insert(key.clone()) && self.no_room.is_none() {
-            self.lines.entry(node).or_default().queue.push_back(Wanted { key, tried: vec![node], is_in_doubt: false });
+    /// For each that has yet to be stored, a time at which the backup was complete without it. `None` if that is not known.
+    pub fn complete_to(&self) -> impl Iterator<Item = Option<Now>> {
+        let queued = self.lines.values().flat_map(|line| &line.queue);
+        let all = queued.chain(&self.resting).chain(self.arrived.iter().map(|(wanted, _)| wanted));
+        let unasked = self.no_room.as_ref().map(|_| None);
+        all.filter(|wanted| !wanted.is_lost).map(|wanted| wanted.saved_after).chain(unasked)
+    }
+
+    /// Asks for the payload of a change that has just come.
+    pub fn want(&mut self, additions: &mut Additions, link: Link, key: PayloadKey, saved_after: Option<Now>) {
+        let files = &additions.files;
+        let is_stored = files.has(&key) && (!self.checks_stored || files.inspect(&key).is_ok());
+        if !is_stored {
+            additions.note_lacking(key.clone());
+            self.queue(link, key, saved_after, false);
+        }
+    }
+
+    /// Asks for one that the catalog calls lacking.
+    pub fn want_again(&mut self, additions: &mut Additions, link: Link, key: PayloadKey, is_lost: bool) {
+        if additions.files.has(&key) && additions.files.inspect(&key).is_ok() {
+            additions.note_fetched(key);
+        } else {
+            self.queue(link, key, None, is_lost);
+        }
+    }
+
+    fn queue(&mut self, link: Link, key: PayloadKey, saved_after: Option<Now>, is_lost: bool) {
+        if self.no_room.is_none() && self.keys.insert(key.clone()) {
+            let wanted =
+                Wanted { key, lane: link.lane, saved_after, is_lost, tried: vec![link.node], is_in_doubt: false };
+            self.lines.entry(link).or_default().queue.push_back(wanted);
         }
     }
 
     pub fn ask_for_more(&mut self, network: &mut dyn Network) {
-        for (node, line) in &mut self.lines {
+        for (link, line) in &mut self.lines {
             while line.unanswered < OPEN_CHUNKS
                 && let Some(Wanted { key, .. }) = line.queue.get(line.asked)
             {
                 let request = BackupRequest::Chunk { key: key.clone(), chunk: line.asked_chunks as u32 };
-                ask(network, *node, &AdminRequest::Backup(request));
-                line.heard = network.now();
+                link.ask(network, &AdminRequest::Backup(request));
+                if line.unanswered == 0 {
+                    line.heard = network.now();
+                }
                 line.unanswered += 1;
                 line.asked_chunks += 1;
                 if line.asked_chunks >= chunk_count(key.len) {
@@ -111,8 +149,8 @@ impl Payloads {
     }
 
     /// Takes a node's word that it cannot tell whether it has the payload whose chunk is next.
-    pub fn note_doubt(&mut self, node: NodeIndex) {
-        if let Some(wanted) = self.lines.get_mut(&node).and_then(|line| line.queue.front_mut()) {
+    pub fn note_doubt(&mut self, link: Link) {
+        if let Some(wanted) = self.lines.get_mut(&link).and_then(|line| line.queue.front_mut()) {
             wanted.is_in_doubt = true;
         }
     }
@@ -120,20 +158,20 @@ impl Payloads {
     pub fn hear(
         &mut self,
         network: &dyn Network,
-        archive: &mut Archive,
-        node: NodeIndex,
+        additions: &Additions,
+        link: Link,
         chunk: Option<Bytes>,
     ) -> Result<()> {
-        let Some(line) = self.lines.get_mut(&node).filter(|line| line.unanswered > 0) else { return Ok(()) };
+        let Some(line) = self.lines.get_mut(&link).filter(|line| line.unanswered > 0) else { return Ok(()) };
         line.heard = network.now();
         line.unanswered -= 1;
         if line.answered_chunks == 0 && chunk.is_some() {
-            if line.queue.front().is_some_and(|wanted| wanted.key.len > archive.spare_bytes()) {
+            if line.queue.front().is_some_and(|wanted| wanted.key.len > additions.spare_bytes()) {
                 return Err(
                     io::Error::new(ErrorKind::StorageFull, "its disk has no room for more large payloads").into()
                 );
             }
-            line.draft = Some(archive.files.writer()?);
+            line.draft = Some(additions.files.writer()?);
         }
         line.answered_chunks += 1;
         match (chunk, &mut line.draft) {
@@ -152,19 +190,14 @@ impl Payloads {
         Ok(())
     }
 
-    /// Makes those that have come durable, once they are `at_once` or the last. Each takes two fsyncs, which a disk can share among threads.
-    pub fn store(
-        &mut self,
-        network: &dyn Network,
-        archive: &mut Archive,
-        at_once: usize,
-        outcome: &mut BackedUp,
-    ) -> Result<()> {
+    pub fn has_enough_to_store(&self) -> bool {
         let bytes: u64 = self.arrived.iter().map(|(wanted, _)| wanted.key.len).sum();
         let is_more_coming = self.lines.values().any(|line| !line.queue.is_empty());
-        if self.arrived.len() < at_once && bytes < UNSYNCED_BYTES && is_more_coming {
-            return Ok(());
-        }
+        self.arrived.len() >= self.at_once || bytes >= UNSYNCED_BYTES || bytes > 0 && !is_more_coming
+    }
+
+    /// Makes those that have come durable. Each takes two fsyncs, which a disk can share among threads.
+    pub fn store(&mut self, network: &dyn Network, additions: &mut Additions, outcome: &mut BackedUp) -> Result<()> {
         let (wanted, drafts): (Vec<_>, Vec<_>) = std::mem::take(&mut self.arrived).into_iter().unzip();
         let kept = thread::scope(|scope| {
             let threads =
@@ -173,10 +206,11 @@ impl Payloads {
         });
         for (wanted, is_kept) in wanted.into_iter().zip(kept) {
             if is_kept? {
-                archive.catalog.lacking.remove(&wanted.key);
+                self.keys.remove(&wanted.key);
                 self.stuck_since = None;
                 outcome.payloads += 1;
                 outcome.payload_bytes += wanted.key.len;
+                additions.note_fetched(wanted.key);
             } else {
                 self.try_next_owner(network, wanted);
             }
@@ -189,7 +223,7 @@ impl Payloads {
         if !error.is_disk_full() {
             return Err(error);
         }
-        *self = Self { checks_stored: self.checks_stored, no_room: Some(error), ..Self::default() };
+        *self = Self { checks_stored: self.checks_stored, no_room: Some(error), ..Self::new(self.at_once) };
         Ok(())
     }
 
@@ -197,7 +231,7 @@ impl Payloads {
         match network.map().owners(&wanted.key.space).into_iter().find(|owner| !wanted.tried.contains(owner)) {
             Some(owner) => {
                 wanted.tried.push(owner);
-                self.lines.entry(owner).or_default().queue.push_back(wanted);
+                self.lines.entry(Link { node: owner, lane: wanted.lane }).or_default().queue.push_back(wanted);
             }
             None if wanted.is_in_doubt => self.resting.push(wanted),
             None => self.given_up.push(wanted),
@@ -205,44 +239,56 @@ impl Payloads {
     }
 
     /// Begins another round of the owners for those that are in doubt, unless no payload has come for as long as `patience`.
-    pub fn ask_again(&mut self, network: &dyn Network, patience: Duration) {
+    pub fn ask_again(&mut self, network: &dyn Network, patience: Option<Duration>) {
         let now = network.now();
         if self.resting.is_empty() || now < self.rests_until {
             return;
         }
         self.rests_until = now + REST;
-        if now >= *self.stuck_since.get_or_insert(now) + patience {
+        if patience.is_some_and(|patience| now >= *self.stuck_since.get_or_insert(now) + patience) {
             self.given_up.append(&mut self.resting);
         }
-        for Wanted { key, .. } in std::mem::take(&mut self.resting) {
-            self.try_next_owner(network, Wanted { key, tried: Vec::new(), is_in_doubt: false });
+        for wanted in std::mem::take(&mut self.resting) {
+            let lane = if wanted.lane == Lane::Payloads { Lane::Backlog } else { wanted.lane };
+            self.try_next_owner(network, Wanted { lane, tried: Vec::new(), is_in_doubt: false, ..wanted });
         }
     }
 
-    pub fn silent_nodes(&self, now: Now) -> impl Iterator<Item = NodeIndex> {
-        let silent = self.lines.iter().filter(move |(_, line)| line.unanswered > 0 && now >= line.heard + SILENCE);
-        silent.map(|(node, _)| *node)
+    /// The links that owe answers, and since when.
+    pub fn owing_links(&self) -> impl Iterator<Item = (Link, Now)> {
+        self.lines.iter().filter(|(_, line)| line.unanswered > 0).map(|(link, line)| (*link, line.heard))
     }
 
-    pub fn leave(&mut self, network: &dyn Network, node: NodeIndex) {
-        for wanted in self.lines.remove(&node).into_iter().flat_map(|line| line.queue) {
+    /// Whether no other owner has been asked for the payload that is next on a link.
+    pub fn is_first_try(&self, link: Link) -> bool {
+        self.lines.get(&link).and_then(|line| line.queue.front()).is_some_and(|wanted| wanted.tried.len() == 1)
+    }
+
+    pub fn leave(&mut self, network: &dyn Network, link: Link) {
+        for wanted in self.lines.remove(&link).into_iter().flat_map(|line| line.queue) {
             self.try_next_owner(network, Wanted { is_in_doubt: true, ..wanted });
         }
     }
 
-    /// Accounts for those that have not come. A dead payload is never missing.
-    pub fn finish(self, archive: &mut Archive, outcome: &mut BackedUp) -> Result<()> {
-        let dead = archive.undoable();
-        for Wanted { key, is_in_doubt, .. } in self.given_up.into_iter().filter(|it| !dead.has_payload(&it.key)) {
+    /// Accounts for those that all owners lack, in a backup that follows. That gives up no others.
+    pub fn note_the_lost(&mut self, additions: &mut Additions) {
+        for Wanted { key, .. } in self.given_up.drain(..) {
+            self.keys.remove(&key);
+            additions.note_lost(key);
+        }
+    }
+
+    /// Accounts for those that have not come by the end of a run. A dead payload is never missing.
+    pub fn account_for_the_rest(&mut self, dead: &Dead, additions: &mut Additions, outcome: &mut BackedUp) {
+        for Wanted { key, is_in_doubt, .. } in self.given_up.drain(..).filter(|it| !dead.has_payload(&it.key)) {
             if is_in_doubt {
                 let why = format!("no owner that answers has a large payload of object {}", key.tree);
                 outcome.failed.entry(key.space).or_insert(why);
             } else {
                 outcome.lost_payloads += 1;
-                archive.lost_payloads.keys.insert(key);
+                additions.note_lost(key);
             }
         }
-        self.no_room.map_or(Ok(()), Err)
     }
 }
 

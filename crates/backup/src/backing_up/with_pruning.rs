@@ -7,7 +7,7 @@ use instep_model::SpaceId;
 use instep_wire::Now;
 
 use super::{BackedUp, BackupOptions, back_up, take_deletions};
-use crate::{Archive, Network, Pruned, Result};
+use crate::{Archive, Network, Pruned, Result, network::close_all};
 
 /// Makes a run into the backup on `disk`, and takes out what has been dead or replaced for longer than `undo`.
 /// A space whose run has failed is not pruned, since the cluster may have lost or undone something there.
@@ -32,6 +32,17 @@ pub fn back_up_and_prune(
     pruned.changes += freed.changes;
     pruned.payloads += freed.payloads;
     Ok((done, pruned))
+}
+
+/// Takes out what is due, with the deletions that these `spaces` have saved since the disk became full.
+pub(super) fn make_room(
+    network: &mut dyn Network,
+    disk: Arc<dyn Disk>,
+    spaces: &[SpaceId],
+    options: &BackupOptions,
+    undo: Duration,
+) -> Result<Pruned> {
+    Attempts { began: network.now(), network, disk, spaces, options, undo }.make_room()
 }
 
 struct Attempts<'a> {
@@ -76,9 +87,7 @@ impl Attempts<'_> {
 
     /// A failed attempt leaves answers on their way, and a catalog in memory that is not the disk's.
     fn start_afresh(&mut self) -> Result<(Archive, BackupOptions)> {
-        for node in Vec::from_iter(self.network.map().nodes.iter().map(|node| node.index)) {
-            self.network.close(node);
-        }
+        close_all(self.network);
         let archive = Archive::open_or_create(self.disk.clone(), self.network.map().admin)?;
         Ok((archive, BackupOptions { time_ms: self.now_ms(), ..self.options.clone() }))
     }

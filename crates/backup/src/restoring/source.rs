@@ -31,7 +31,7 @@ impl Source {
     /// Opens a source of the cluster with this `admin` key. Give it a disk that keeps its writes in memory.
     pub fn open(name: String, disk: Arc<dyn Disk>, admin: DeviceId) -> Result<Self> {
         let (its_admin, kind) = if Archive::is_in(&*disk)? {
-            let archive = Box::new(Archive::open(disk)?);
+            let archive = Box::new(Archive::open_to_read(disk)?);
             (Some(archive.catalog.admin), Kind::Backup { archive, until_ms: u64::MAX })
         } else if NodeFolder::has_store(&*disk) {
             let folder = Box::new(NodeFolder::open(disk)?);
@@ -55,15 +55,7 @@ impl Source {
         let mut times = BTreeMap::new();
         match &self.kind {
             Kind::Backup { archive, until_ms } => {
-                let packs = archive.catalog.packs.iter().filter(|pack| pack.run.time_ms <= *until_ms);
-                archive.read(
-                    packs,
-                    |pack, block| {
-                        times.insert(block.space, pack.run.time_ms);
-                        false
-                    },
-                    |_| Ok(()),
-                )?;
+                times = archive.last_additions(*until_ms)?;
             }
             Kind::Node(folder) => {
                 if let Some((node, map)) = &folder.place {
@@ -88,7 +80,7 @@ impl Source {
     /// The payloads that a backup's runs had yet to fetch.
     pub(super) fn unfetched_payloads(&self) -> BTreeSet<PayloadKey> {
         match &self.kind {
-            Kind::Backup { archive, .. } => &archive.catalog.lacking - &archive.lost_payloads.keys,
+            Kind::Backup { archive, .. } => archive.unfetched_payloads(),
             Kind::Node(_) => BTreeSet::new(),
         }
     }
@@ -96,7 +88,7 @@ impl Source {
     /// [`Archive::partial_spaces`].
     pub(super) fn partial_spaces(&self) -> Result<BTreeSet<SpaceId>> {
         match &self.kind {
-            Kind::Backup { archive, until_ms } => archive.partial_spaces(*until_ms),
+            Kind::Backup { archive, until_ms } => Ok(archive.partial_spaces(*until_ms)),
             Kind::Node(_) => Ok(BTreeSet::new()),
         }
     }
@@ -124,25 +116,11 @@ impl Source {
     /// Gives `take` the wanted blocks, parents first. Returns what damage it has passed over, in words.
     pub(super) fn read(
         &self,
-        mut is_wanted: impl FnMut(SpaceId, Tier) -> bool,
-        mut take: impl FnMut(Block) -> Result<()>,
+        is_wanted: impl FnMut(SpaceId, Tier) -> bool,
+        take: impl FnMut(Block) -> Result<()>,
     ) -> Result<Vec<String>> {
         let damage = match &self.kind {
-            Kind::Backup { archive, until_ms } => {
-                let mut damage = Vec::new();
-                for pack in archive.catalog.packs.iter().filter(|pack| pack.run.time_ms <= *until_ms) {
-                    let flaws = archive.read([pack], |_, it| is_wanted(it.space, it.tier), &mut take)?;
-                    damage.extend(flaws.iter().map(ToString::to_string));
-                    if !flaws.is_empty() {
-                        let spares = archive.spare_blocks(pack).unwrap_or_default();
-                        spares.into_iter().filter(|it| is_wanted(it.space, it.tier)).try_for_each(&mut take)?;
-                    }
-                }
-                if *until_ms < archive.catalog.undoable_from_ms {
-                    damage.push("some of what it had at that time has since been pruned or lost".into());
-                }
-                damage
-            }
+            Kind::Backup { archive, until_ms } => archive.read_as_of(*until_ms, is_wanted, take)?,
             Kind::Node(folder) => folder.read(is_wanted, take)?,
         };
         Ok(damage.iter().map(|damage| format!("{}: {damage}", self.name)).collect())

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use instep_backup::{Heard, Network};
-use instep_model::{ClusterMap, NodeIndex};
+use instep_backup::{Heard, Link, Network};
+use instep_model::ClusterMap;
 use instep_net::Client;
 use instep_wire::{Now, ToNode};
 use tokio::runtime::Handle;
@@ -13,7 +13,7 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::sync::watch;
 
 /// How often a connection tells of its progress within a message.
-const PROGRESS_EVERY: Duration = Duration::from_secs(1);
+const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
 pub async fn with_connections<T: Send + 'static>(
     client: &Client,
@@ -45,22 +45,22 @@ struct Connections {
     map: ClusterMap,
     runtime: Handle,
     began: Instant,
-    open: BTreeMap<NodeIndex, Connection>,
+    open: BTreeMap<Link, Connection>,
     dials: u64,
     /// Nodes send only what they were asked for, which bounds this.
-    report: mpsc::Sender<(u64, Heard)>,
-    heard: mpsc::Receiver<(u64, Heard)>,
+    report: mpsc::Sender<(u64, Heard<Link>)>,
+    heard: mpsc::Receiver<(u64, Heard<Link>)>,
 }
 
 impl Connections {
-    fn dial(&mut self, index: NodeIndex) -> Connection {
+    fn dial(&mut self, link: Link) -> Connection {
         self.dials += 1;
         let (outbox, mut queued) = unbounded_channel();
         let (progress, moved_at) = watch::channel(Instant::now());
         let (client, node, report, dial) =
-            (self.client.clone(), self.map.node(index).cloned(), self.report.clone(), self.dials);
+            (self.client.clone(), self.map.node(link.node).cloned(), self.report.clone(), self.dials);
         self.runtime.spawn(async move {
-            let Some(node) = node else { return report.send((dial, (index, Err("it has left the map".into())))) };
+            let Some(node) = node else { return report.send((dial, (link, Err("it has left the map".into())))) };
             let mut session = client.session(&node);
             let mut ticks = tokio::time::interval(PROGRESS_EVERY);
             loop {
@@ -74,8 +74,8 @@ impl Connections {
                     }
                     heard = session.hear() => match heard {
                         Ok(None) => {}
-                        Ok(Some(message)) => report.send((dial, (index, Ok(message))))?,
-                        Err(error) => return report.send((dial, (index, Err(error.to_string())))),
+                        Ok(Some(message)) => report.send((dial, (link, Ok(message))))?,
+                        Err(error) => return report.send((dial, (link, Err(error.to_string())))),
                     },
                 }
             }
@@ -93,24 +93,24 @@ impl Network for Connections {
         self.began.elapsed()
     }
 
-    fn moved_at(&self, node: NodeIndex) -> Now {
-        self.open.get(&node).map_or(Now::ZERO, |connection| *connection.moved_at.borrow() - self.began)
+    fn link_moved_at(&self, link: Link) -> Now {
+        self.open.get(&link).map_or(Now::ZERO, |connection| *connection.moved_at.borrow() - self.began)
     }
 
-    fn send(&mut self, node: NodeIndex, message: ToNode) {
-        if !self.open.contains_key(&node) {
-            let connection = self.dial(node);
-            self.open.insert(node, connection);
+    fn send_on(&mut self, link: Link, message: ToNode) {
+        if !self.open.contains_key(&link) {
+            let connection = self.dial(link);
+            self.open.insert(link, connection);
         }
         // A connection that has ended has reported why.
-        _ = self.open[&node].outbox.send(message);
+        _ = self.open[&link].outbox.send(message);
     }
 
-    fn close(&mut self, node: NodeIndex) {
-        self.open.remove(&node);
+    fn close_link(&mut self, link: Link) {
+        self.open.remove(&link);
     }
 
-    fn receive(&mut self, patience: Duration) -> instep_backup::Result<Option<Heard>> {
+    fn receive_on_any(&mut self, patience: Duration) -> instep_backup::Result<Option<Heard<Link>>> {
         while let Ok((dial, heard)) = self.heard.recv_timeout(patience) {
             if let Some(newer) = self.client.map_after(self.map.version) {
                 self.map = newer;

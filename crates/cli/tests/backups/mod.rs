@@ -340,3 +340,41 @@ fn a_restore_fails_for_a_space_whose_first_run_has_not_ended() {
     shell.run("cluster backup c b");
     shell.run("cluster restore c b --yes");
 }
+
+#[test]
+fn a_backup_that_follows_can_be_verified_as_it_runs_and_restores_changes_payloads_and_the_journal() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    let following = shell.command("cluster backup c b --follow").stderr(std::process::Stdio::null()).spawn().unwrap();
+    let following = Running { child: following, nodes: Vec::new() };
+    let lag_s = || shell.json("cluster status c")["backup"]["lag_seconds"].as_f64();
+    wait_for("the backup to be complete", lag_s);
+    shell.fails(1, "cluster backup c b", "another backup is using it");
+
+    shell.run(&format!("space create south {ACCESS}"));
+    let stolen = enrol(&shell, "stolen", "south");
+    let photo = Vec::from_iter((0..700_000u32).map(|at| b'a' + (at % 23) as u8));
+    let object = put(&shell, "stolen", &photo);
+    sync(&shell, "stolen");
+    shell.run(&format!("space revoke south {stolen} {ACCESS}"));
+    let saved = std::time::Instant::now();
+    wait_for("the backup to have all that", || {
+        let waited_s = saved.elapsed().as_secs_f64();
+        (lag_s()? < waited_s && shell.path("b/journal-copies").exists()).then_some(())
+    });
+    let verified = shell.json("verify b");
+    assert_eq!((&verified["sound"], &verified["objects"]), (&json!(true), &json!(1)));
+    assert!(shell.run("cluster status c").contains("backup: at most "));
+    drop((following, nodes));
+    in_shell(&shell, "rm -r d0 d1 d2");
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    once_recovered(&shell, "c");
+    shell.run("cluster restore c b --yes");
+    shell.run("cluster open c");
+    enrol(&shell, "ben", "south");
+    assert_eq!(shell.run(&format!("get {object} --device ben")).as_bytes(), photo);
+    assert!(!members(&shell, "south").contains(&stolen));
+}

@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use instep_wire::{ConnId, Cut, Now, PayloadKey, PayloadPart, Position};
 
 use super::parcels::ParcelBuilder;
 use crate::{
-    backup_protocol::{BackupReply, BackupRequest, Coverage, Horizon, OPEN_CHUNKS, OPEN_PIECES, Parcel},
+    backup_protocol::{BackupReply, BackupRequest, Coverage, Horizon, OPEN_CHUNKS, OPEN_PIECES, Parcel, Progress},
     ledger::Ledger,
     log::{Log, record_of},
     protocol::Round,
@@ -29,6 +30,8 @@ use crate::{
 /// The most of the log that one job reads, if little of it is wanted.
 const JOB_BYTES: u64 = 16 << 20;
 const PIECE_BYTES: usize = 1 << 20;
+/// For how long spaces that have passed their barriers wait for the others.
+const WAIT_FOR_STRAGGLERS: Duration = Duration::from_millis(300);
 
 /// The part of the log that is to be read for each space.
 type Ranges = HashMap<SpaceId, Range<Offset>>;
@@ -36,6 +39,14 @@ type Ranges = HashMap<SpaceId, Range<Offset>>;
 #[derive(Default)]
 pub(crate) struct Backups {
     commands: BTreeMap<ConnId, Command>,
+    follower: Option<Follower>,
+}
+
+/// What a backup that follows has last said.
+struct Follower {
+    progress: Progress,
+    /// The last lag that it has known, and when it said that.
+    last_lag: Option<(u64, Now)>,
 }
 
 #[derive(Default)]
@@ -61,6 +72,7 @@ struct Awaiting {
     barriers: BTreeMap<SpaceId, (Round, Offset)>,
     coverage: Vec<(SpaceId, Coverage)>,
     map_stage: (u64, u8),
+    waits_for_all_until: Now,
 }
 
 struct Pass {
@@ -85,7 +97,7 @@ struct Read {
 
 impl Backups {
     /// Returns false if the command has asked for too much at once.
-    pub fn hear(&mut self, ready: &mut Ready, files: &Files, conn: ConnId, request: BackupRequest) -> bool {
+    pub fn hear(&mut self, ready: &mut Ready, files: &Files, conn: ConnId, request: BackupRequest, now: Now) -> bool {
         let command = self.commands.entry(conn).or_default();
         match (request, &mut command.stage) {
             (BackupRequest::Begin(spaces), stage) => *stage = Stage::Asked(spaces),
@@ -101,8 +113,32 @@ impl Backups {
                 command.chunks.push_back((space, ticket));
                 ready.start(job);
             }
+            (BackupRequest::Progress(progress), _) => {
+                let earlier_lag = self.follower.as_ref().and_then(|follower| follower.last_lag);
+                let last_lag = progress.lag_ms.map(|lag_ms| (lag_ms, now)).or(earlier_lag);
+                self.follower = Some(Follower { progress, last_lag });
+            }
         }
         true
+    }
+
+    /// How far the backup has got, by the word of one that follows and by the last complete run. The lag grows while neither is
+    /// heard of. `None` if the node knows of no backup.
+    pub fn progress(&self, ledger: &Ledger, clock_ms: u64, now: Now) -> Option<Progress> {
+        let completed_ms = ledger.backups.map(|runs| runs.completed_ms).filter(|time_ms| *time_ms > 0);
+        let since_run_ms = completed_ms.map(|time_ms| clock_ms.saturating_sub(time_ms));
+        let Some(Follower { progress, last_lag }) = &self.follower else {
+            return ledger.backups.map(|_| Progress { lag_ms: since_run_ms, ..Progress::default() });
+        };
+        let told_ms = last_lag.map(|(lag_ms, at)| lag_ms.saturating_add(now.saturating_sub(at).as_millis() as u64));
+        Some(Progress { lag_ms: told_ms.into_iter().chain(since_run_ms).min(), ..progress.clone() })
+    }
+
+    /// Forgets what a backup that follows has said was wrong, since a run has succeeded.
+    pub fn note_complete_run(&mut self) {
+        if let Some(follower) = &mut self.follower {
+            follower.progress = Progress::default();
+        }
     }
 
     pub fn closed(&mut self, conn: ConnId) {
@@ -150,7 +186,7 @@ impl Backups {
                 ready.busy = true;
             }
             if let Stage::AwaitingBarriers(awaiting) = stage
-                && awaiting.advance(log, ledger, replication, barriers)
+                && awaiting.advance(log, ledger, replication, barriers, now)
             {
                 let pass = Pass::new(ledger, replication, awaiting.map_stage, awaiting.ranges(ledger));
                 let horizon = Horizon { position: ledger.position(log.synced()), spaces: log.spaces() };
@@ -197,7 +233,11 @@ impl Awaiting {
         spaces: &[(SpaceId, Cut)],
         now: Now,
     ) -> Self {
-        let mut awaiting = Self { map_stage: ledger.layout.stage(), ..Self::default() };
+        let mut awaiting = Self {
+            map_stage: ledger.layout.stage(),
+            waits_for_all_until: now + WAIT_FOR_STRAGGLERS,
+            ..Self::default()
+        };
         for (space, cut) in spaces {
             let start = match cut.0.is_empty() {
                 true => Some(0),
@@ -213,20 +253,43 @@ impl Awaiting {
         awaiting
     }
 
-    /// Returns whether every barrier has passed or failed.
-    fn advance(&mut self, log: &Log, ledger: &Ledger, replication: &Replication, barriers: &Barriers) -> bool {
-        while let Some(first) = self.barriers.first_entry() {
-            let (space, (round, start)) = (*first.key(), *first.get());
-            let coverage = match (barriers.outcome(space, round), Clearance::of(replication, ledger, space)) {
-                _ if ledger.is_closed(space) => Coverage::Closed,
-                (Outcome::Waiting, _) => return false,
-                (Outcome::Passed, Some(cleared)) => Coverage::Range(start..saved_end(log, cleared)),
-                (Outcome::Passed, None) | (Outcome::Failed, _) => Coverage::Unavailable,
-            };
-            first.remove();
-            self.coverage.push((space, coverage));
+    /// Returns whether the pass can begin. It leaves out the spaces whose barriers hold up the others.
+    fn advance(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        replication: &Replication,
+        barriers: &Barriers,
+        now: Now,
+    ) -> bool {
+        let coverage_of = |space: SpaceId, (round, start): (Round, Offset)| {
+            if ledger.is_closed(space) {
+                return Some(Coverage::Closed);
+            }
+            match (barriers.outcome(space, round), Clearance::of(replication, ledger, space)) {
+                (Outcome::Waiting, _) => None,
+                (Outcome::Passed, Some(cleared)) => Some(Coverage::Range(start..saved_end(log, cleared))),
+                (Outcome::Passed, None) | (Outcome::Failed, _) => Some(Coverage::Unavailable),
+            }
+        };
+        while let Some(first) = self.barriers.first_entry()
+            && let Some(coverage) = coverage_of(*first.key(), *first.get())
+        {
+            self.coverage.push((first.remove_entry().0, coverage));
         }
-        true
+        if self.barriers.is_empty() || now < self.waits_for_all_until {
+            return self.barriers.is_empty();
+        }
+        self.waits_for_all_until = now + WAIT_FOR_STRAGGLERS;
+        let of_the_rest = |(space, barrier): (&SpaceId, &(Round, Offset))| {
+            (*space, coverage_of(*space, *barrier).unwrap_or(Coverage::Unavailable))
+        };
+        let rest = Vec::from_iter(self.barriers.iter().map(of_the_rest));
+        let has_any_passed = self.coverage.iter().chain(&rest).any(|(_, it)| matches!(it, Coverage::Range(_)));
+        if has_any_passed {
+            self.coverage.extend(rest);
+        }
+        has_any_passed
     }
 
     fn ranges(&self, ledger: &Ledger) -> Ranges {

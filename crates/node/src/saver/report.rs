@@ -193,6 +193,11 @@ impl Report<'_> {
                 ..ready.counters
             },
             unremoved_payloads: self.saver.payloads.unremoved_count(),
+            backup: self.saver.backups.progress(
+                ledger,
+                self.saver.intake.wall_clock.time_ms(self.saver.now),
+                self.saver.now,
+            ),
         }
     }
 
@@ -368,6 +373,7 @@ impl Saver {
             Ok(AdminRequest::BackupRun { time_ms, is_complete }) => {
                 let runs = self.ledger.backups.get_or_insert_default();
                 if is_complete {
+                    self.backups.note_complete_run();
                     runs.completed_ms = time_ms;
                     runs.begun_ms = runs.begun_ms.max(time_ms);
                 } else {

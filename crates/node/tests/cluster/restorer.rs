@@ -2,16 +2,16 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use instep_backup::{Heard, Network, Plan, Restored, Source};
+use instep_backup::{Heard, Link, Network, Plan, Restored, Source};
 use instep_disk::SimDisk;
-use instep_model::{ClusterMap, NodeIndex};
+use instep_model::ClusterMap;
 use instep_wire::{ConnId, Now, ToNode, encode};
 
 use crate::network::{Cluster, admin};
 
 struct Restorer<'a> {
     cluster: &'a mut Cluster,
-    conns: BTreeMap<NodeIndex, ConnId>,
+    conns: BTreeMap<Link, ConnId>,
 }
 
 impl Network for Restorer<'_> {
@@ -24,29 +24,29 @@ impl Network for Restorer<'_> {
     }
 
     /// Its messages arrive whole.
-    fn moved_at(&self, _: NodeIndex) -> Now {
+    fn link_moved_at(&self, _: Link) -> Now {
         Now::ZERO
     }
 
-    fn send(&mut self, node: NodeIndex, message: ToNode) {
-        let conn = *self.conns.entry(node).or_insert_with(|| self.cluster.connect(node.into(), admin().id()));
+    fn send_on(&mut self, link: Link, message: ToNode) {
+        let conn = *self.conns.entry(link).or_insert_with(|| self.cluster.connect(link.node.into(), admin().id()));
         self.cluster.client.inboxes.entry(conn).or_default();
         self.cluster.send(conn, encode(&message));
     }
 
-    fn close(&mut self, node: NodeIndex) {
-        if let Some(conn) = self.conns.remove(&node) {
+    fn close_link(&mut self, link: Link) {
+        if let Some(conn) = self.conns.remove(&link) {
             self.cluster.close(conn);
         }
     }
 
-    fn receive(&mut self, patience: Duration) -> instep_backup::Result<Option<Heard>> {
+    fn receive_on_any(&mut self, patience: Duration) -> instep_backup::Result<Option<Heard<Link>>> {
         self.cluster.within(patience, |it| self.conns.values().any(|conn| !it.client.inboxes[conn].is_empty()));
-        for (node, conn) in &self.conns {
+        for (link, conn) in &self.conns {
             if let Some(message) = self.cluster.client.inboxes.get_mut(conn).unwrap().pop_front() {
-                return Ok(Some((*node, Ok(message))));
+                return Ok(Some((*link, Ok(message))));
             } else if !self.cluster.is_open(*conn) {
-                return Ok(Some((*node, Err("it has closed the connection".into()))));
+                return Ok(Some((*link, Err("it has closed the connection".into()))));
             }
         }
         Ok(None)

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use instep_backup::BackupOptions;
+use instep_backup::{BackupOptions, FollowOptions};
 use instep_disk::SimDisk;
 use instep_model::{ChangeId, TreeId};
+use instep_wire::Now;
 use rand::Rng;
 
 use super::Run;
-use crate::{Crash, Host, Stage, World, back_up, restore, secs};
+use crate::{Crash, Followed, Host, LOSS_WINDOW, Stage, World, back_up, brisk_following, follow, restore, secs};
 
 /// A run that goes on around a command.
 struct Busy<'a> {
@@ -38,13 +39,65 @@ impl Stage for Busy<'_> {
     }
 }
 
+/// A run that goes on around a backup which follows it, until that is killed.
+struct Accompanied<'a> {
+    run: &'a mut Run,
+    /// `None` for work alone.
+    fault_percent: Option<u32>,
+    until: Now,
+}
+
+impl Stage for Accompanied<'_> {
+    fn world(&mut self) -> &mut World {
+        &mut self.run.world
+    }
+
+    fn while_waiting(&mut self) -> bool {
+        let run = &mut *self.run;
+        if run.world.random.random_ratio(1, 100) {
+            match self.fault_percent {
+                Some(percent) => {
+                    run.take_turn(percent);
+                    run.end_faults_that_are_due();
+                }
+                None => run.work(),
+            }
+        }
+        run.world.now < self.until
+    }
+}
+
 impl Run {
-    /// One run, which need not end well.
+    fn follow_for(&mut self, dest: &SimDisk, time: Now, fault_percent: Option<u32>) -> Followed {
+        let options = FollowOptions { backlog_bytes: self.pick(&[2000, 16 << 20]), ..brisk_following(secs(4)) };
+        let now = self.world.now;
+        follow(&mut Accompanied { run: self, fault_percent, until: now + time }, dest, now.as_millis() as u64, &options)
+    }
+
+    /// Has a backup follow the work until a random instant, and returns what has to come back if the cluster is lost then.
+    fn follow_to_the_last(&mut self, dest: &SimDisk) -> BTreeSet<ChangeId> {
+        self.count(format_args!("LossOfAFollowedCluster"));
+        let time = LOSS_WINDOW + self.up_to(&[2000, 6000]);
+        let followed = self.follow_for(dest, time, None);
+        let lost = self.world.lost_beyond_the_window(dest, &followed, &self.world.spaces.clone());
+        assert_eq!(lost, [], "the loss of the cluster would cost more than {LOSS_WINDOW:?}");
+        let held = self.world.changes_in_backup(dest);
+        let due = followed.saved_by(&self.world, self.world.now - LOSS_WINDOW);
+        due.into_iter().filter(|change| held.contains(change)).collect()
+    }
+
+    /// One run, or a while of following, which need not end well.
     pub(super) fn try_backup(&mut self, dest: &SimDisk) {
-        self.count(format_args!("Backup"));
         if self.chance(30) {
             dest.crash_after(self.world.random.random_range(0..30));
         }
+        if self.chance(35) {
+            self.count(format_args!("FollowingBackup"));
+            let time = self.up_to(&[1000, 8000]);
+            self.follow_for(dest, time, Some(15));
+            return;
+        }
+        self.count(format_args!("Backup"));
         let options = BackupOptions {
             is_full: self.chance(10),
             commit_bytes: self.pick(&[1, 1 << 20]),
@@ -68,8 +121,12 @@ impl Run {
             done.failed.is_empty() && done.lost_payloads == 0,
             "the backup of a sound cluster is incomplete: {done:?}"
         );
-        self.work_a_little();
-        let expected = self.world.changes_in_backup(dest);
+        let expected = if self.chance(60) {
+            self.follow_to_the_last(dest)
+        } else {
+            self.work_a_little();
+            self.world.changes_in_backup(dest)
+        };
         let owners = self.world.owners(self.world.spaces[0]);
         let survivors = &owners[..self.pick(&[0, 2, 3])];
         for node in survivors {

@@ -373,6 +373,10 @@ impl Run {
         let pause = self.stretch * self.up_to(&[0, 1, 1, 10, 10, 50, 50, 200, 200, 1000, 2000]);
         self.world.run_for(pause);
         self.heads_first += self.world.count_heads_first();
+        self.end_faults_that_are_due();
+    }
+
+    fn end_faults_that_are_due(&mut self) {
         let now = self.world.now;
         for (_, undo) in self.undos.extract_if(.., |(at, _)| *at <= now) {
             undo(&mut self.world);

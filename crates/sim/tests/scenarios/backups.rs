@@ -1,6 +1,7 @@
 //! Backups of a running cluster, and restores into a rebuilt one. Each run is also checked by [`back_up`] itself.
 
 mod damage;
+mod following;
 mod losses;
 mod under_way;
 

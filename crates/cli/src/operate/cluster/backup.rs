@@ -14,6 +14,7 @@ use instep_node::AdminRequest;
 use instep_survey::ClusterClock;
 use serde_json::json;
 
+use super::following::{self, Reading, note_pruned};
 use super::{Folder, admin_client};
 use crate::operate::connections::with_connections;
 use crate::operate::journal::handing::back_up_journal;
@@ -35,11 +36,14 @@ pub struct Backup {
     /// Take every change again and check every payload, as after damage to the backup
     #[arg(long)]
     full: bool,
+    /// Keep running, and add each change within two seconds of its being saved
+    #[arg(long, conflicts_with_all = ["full", "json"])]
+    follow: bool,
     #[command(flatten)]
     format: Format,
 }
 
-pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Result<()> {
+pub async fn run(Backup { folder, dest, undo_days, full, follow, format }: Backup) -> Result<()> {
     let client = admin_client(&folder.files())?;
     let survey = Survey::take(&client, Depth::Spaces).await;
     survey.require_newest()?;
@@ -48,6 +52,11 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
     let (clock, dispute) = ClusterClock::read_latest(&client).await.context("nothing was backed up")?;
     if let Some(dispute) = dispute {
         note(format_args!("warning: this run takes nothing out, since {dispute}"));
+    }
+    if follow {
+        let reading = Reading { clock, is_agreed: dispute.is_none() };
+        let following = following::run(&client, dest.clone(), DAY * undo_days.into(), reading);
+        return following.await.with_context(|| format!("cannot back up to {}", dest.display()));
     }
     let undo_days = if dispute.is_some() { u16::MAX } else { undo_days };
     let run_ms = clock.now_ms();
@@ -75,8 +84,7 @@ pub async fn run(Backup { folder, dest, undo_days, full, format }: Backup) -> Re
         note(format_args!("warning: it lacks {} that no owner has", count(done.lost_payloads, "large payload")));
     }
     if pruned.changes + pruned.payloads > 0 {
-        let (changes, payloads) = (count(pruned.changes, "change"), count(pruned.payloads, "large payload"));
-        note(format_args!("took out {changes} and {payloads} that were deleted or are there twice"));
+        note_pruned(&pruned);
     }
     let mut failures = String::new();
     for (id, why) in done.failed.iter().chain(&pruned.failed) {

@@ -2,10 +2,12 @@
 
 mod abort;
 mod backup;
+mod backup_status;
 mod copies;
 mod devices;
 mod drafting;
 pub mod expire;
+mod following;
 mod leavers;
 mod listing;
 mod lost_payloads;

@@ -12,6 +12,7 @@ use instep_net::{ClusterFolder, Stopwatch};
 use instep_node::Lack;
 use serde::Serialize;
 
+use super::backup_status::BackupStatus;
 use super::listing::{Listing, ShownLosses};
 use super::{Folder, admin_client, leavers, lost_payloads::Accepted, open::why_unsettled};
 use crate::operate::journal::audit::{Audit, Findings};
@@ -62,6 +63,8 @@ struct Report {
     kept_spaces: BTreeMap<NodeIndex, Vec<SpaceId>>,
     /// The deletions that are in doubt, and what open spaces have lost of the journal, in words.
     journal: Vec<String>,
+    /// `None` if no node has heard of a backup.
+    backup: Option<BackupStatus>,
 }
 
 pub async fn run(show: Show) -> Result<()> {
@@ -137,6 +140,7 @@ impl Report {
             closed_spaces_recovering,
             kept_spaces: survey.kept_spaces(),
             journal: Vec::new(),
+            backup: BackupStatus::of(survey, &spaces),
         })
     }
 
@@ -192,6 +196,9 @@ impl Report {
         }
         for line in &self.journal {
             writeln!(out, "  {line}")?;
+        }
+        if let Some(backup) = &self.backup {
+            writeln!(out, "{backup}")?;
         }
         if health.closed {
             writeln!(

@@ -66,8 +66,9 @@ fn a_first_run_that_is_killed_at_any_write_leaves_no_part_that_passes_for_the_wh
     for _ in 0..4 {
         write_batch(&mut world, writer, 80, 15_000);
     }
+    world.sync(writer);
     let options = BackupOptions { commit_bytes: 1, ..BackupOptions::at(0) };
-    let partial = |until_ms| Archive::open(dest.shared()).unwrap().partial_spaces(until_ms).unwrap();
+    let partial = |until_ms| Archive::open(dest.shared()).unwrap().partial_spaces(until_ms);
     let mut parts = 0;
     for writes in 0.. {
         dest.rewind(&SimDisk::new(0));
