@@ -8,7 +8,7 @@ So a log that ends within those lengths has nothing from after the deletion, wha
 
 | who lacks the deletion | is older if | otherwise |
 |---|---|---|
-| a node's folder | its log ends within the entry's | the times of its changes decide, as before. They now also count against another source's cutoff |
+| a node's folder | its log ends within the entry's | since 0.11.0 it has gone on if it has reached a boot that the entry lacks. Otherwise the times of its changes decide, as before. They now also count against another source's cutoff |
 | a closed space | each owner's log did when that node found its loss, or was empty. What a restore has added must have been judged against that entry | it counts as having gone on. The cutoff leaves the journal, and the deletion of the space is refused until the operator repeats it |
 | a backup | its last run is | |
 

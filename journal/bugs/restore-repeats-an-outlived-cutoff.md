@@ -23,7 +23,12 @@ Another tester then rescued a space within those minutes, and lost it again. So 
 
 **Cost.** A restore reads the objects of its spaces once more. At first it read those of all spaces, and a tester had it fail for damage in one that was not chosen. A backup whose first run was killed can be refused beside an older one. Give only the older one.
 
-**What is left.** A node's folder tells only when its cluster was last opened, so one from after an unnoticed rollback shows that it has outlived a cutoff only by the times of its changes. Devices' clocks set those, so they count only [if its log does not clear it](../dating-by-logs.md).
+**A slow clock, fixed in 0.11.0.** A node's folder from after an unnoticed rollback showed that it had outlived a deletion only by the times of its changes. With an edit from a tablet whose clock was behind, or one that was written offline before the expiry, the restore repeated the cutoff and deleted it.
+[The logs](../dating-by-logs.md) could clear a folder, and now also convict it. A disk that is rolled back starts with a new boot. So an owner's folder has gone on if it lacks the deletion, and has reached a boot of its own or of a co-owner that the journal's entry does not know.
+That needs no new record, and works for the folders of 0.10.0. We had first planned to store the time of each start, which would have trusted the node's clock instead.
+The test is `timelines::a_slow_clock_does_not_let…` in `crates/cli`. The cost is that a very old folder, from before its node was last wiped, counts as having gone on. That keeps data, and the restore says so.
+
+**What is left.** Without the journal's entry, only the clocks tell such a folder from an older one beside a backup that has the cutoff. `cluster repair` takes the entry out only after it has noticed the loss. The same holds for an entry of 0.9.0, which has no boots.
 
 **A backup that has both.** Its runs since the rollback have failed, but have added the newer objects, and the restore dropped those in silence. No owner sends a deleted period's changes, so such changes after a cutoff, with a later full run that lacks it, show the loss without any clock.
 The restore leaves that cutoff out, with the edits that descend from it, and fails with a warning. That was rejected above for a second source, but here the cluster had lost those edits too, and refusing would leave no way to the newer objects. The case is `backup_with_a_lost_cutoff…`.

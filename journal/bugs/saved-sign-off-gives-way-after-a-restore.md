@@ -41,7 +41,7 @@ To refute that, name something that a reader holds only in the first story. We k
 
 **Cost of proofs.** A message of verdicts grows by 67 bytes, and takes a signature on the saving thread. A device stores about 150 bytes for a single save, and up to 8 MiB in a space.
 
-**Test.** `rights::after_a_restore_a_saved_signoff_has_a_head_start…` in the simulator. `rights::saved_work_comes_back…` and `a_saved_signoff_comes_back…` there. `the_head_start_ends…` too, and `saved_work_that_only_a_reader_holds…`, which is expected to fail. The cases `saved_work_of_a_writer_that_was_given_other_types…` and `a_saved_sign_off_whose_holders_return_late…`.
+**Test.** `rights::after_a_restore_a_saved_signoff_has_a_head_start…` in the simulator. `rights::saved_work_comes_back…` and `a_saved_signoff_comes_back…` there. `the_head_start_ends…` too, and `device_folders`. The cases `saved_work_of_a_writer_that_was_given_other_types…` and `a_saved_sign_off_whose_holders_return_late…`.
 
 ## Fixes left to try
 
@@ -51,7 +51,8 @@ None of these has been built. Each has a cost, and none is ruled out.
 |---|---|
 | a node signs each frame of the feed, and devices store that | a signature every 60 ms for each space, a check and storage on each tablet, and a way through relays and stored runs, which make their frames anew. That is a redesign of the feed, and does nothing for readers on 0.9.0 |
 | a reader asks an owner now and then to sign the heads that it has gained | it needs no change of the feed, but a new request, whose load grows with the readers. It misses what came just before the loss, which is what a restore lacks most often |
-| the operator vouches for a reader's refused work | a new command, and an admin's judgement in the place of evidence |
+
+The operator can now vouch for a reader's refused work, by [restoring from its folder](../devices-folder-as-a-source.md).
 
 ## An owner that restarts forgets the head start
 

@@ -10,7 +10,18 @@
 
 We considered not asking if the new nodes take all the old addresses. But a drill in a network with its own DNS does just that.
 
-**What is left.** A script that says `--yes` for a drill still ends the real cluster. From the operator's machine, a cluster that is out of reach looks the same as a lost one.
+**What is left is a limit.** A script that says `--yes` for a drill still ends the real cluster. Take two stories. In one, the cluster's site is cut off, the operator gives it up, and rebuilds from a copy of the folder with `--yes`.
+In the other, a drill does the same in a network of its own. Later the networks meet. Every file, key, argument and message is the same in both, and the old nodes have served devices all along in both.
+In the first they must leave, or two clusters go on confirming writes apart. So they leave in the second. To refute that, name an input that differs. We know only of the operator's word, which is what `--separate` is.
+
+| tried on paper | why not |
+|---|---|
+| old nodes stay if they still serve devices | those are exactly the ones that must leave |
+| old nodes leave only once the new cluster is opened | a drill opens its cluster too |
+| refuse in a folder that is a copy | a real rebuild mostly runs in a copy |
+| another word than `--yes` | it breaks the scripts of real rebuilds on the day that they are needed, and a drill's script can have that word too |
+
+No saved change is lost by it. The old nodes keep their folders, and `slips::a_drill_that_says_the_cluster_is_lost…` plays the slip and the way back. Nobody but its author has tried to refute this proof yet.
 
 **Cost.** Scripts for a real rebuild need `--yes`.
 

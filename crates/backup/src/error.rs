@@ -11,14 +11,17 @@ pub enum Error {
     /// A node's folder cannot be read.
     #[error(transparent)]
     Folder(#[from] instep_node::Error),
+    /// A device's folder cannot be read.
+    #[error(transparent)]
+    Device(#[from] instep_replica::Error),
     /// Another command has the backup.
     #[error("another backup is using it")]
     Locked,
     /// The destination has files of something else.
     #[error("it is not empty, and has no backup's catalog")]
     NotEmpty,
-    /// A source is neither kind of folder.
-    #[error("it is neither a backup nor a node's data folder")]
+    /// A source is no known kind of folder.
+    #[error("it is neither a backup nor the folder of a node or a device")]
     NoSource,
     /// The folder has another admin key's spaces.
     #[error("it is of another cluster")]

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `archive` | the files of a backup, and taking deleted data out of them |
 //! | `backing_up` | getting what is new from the nodes, once or all the time |
-//! | `restoring` | offering what backups and nodes' folders have |
+//! | `restoring` | offering what backups and the folders of nodes and devices have |
 //! | `journal` | the revocations and deletions that a backup may be too old to have, and their signed copies in a backup |
 
 mod archive;
@@ -27,4 +27,4 @@ pub use journal::{
     Entry, Gap, Handed, Intent, Journal, JournalCopy, JournalFetcher, Pending, Reach, Scope, Signer, hand_over,
 };
 pub use network::{Heard, Lane, Link, Network};
-pub use restoring::{Plan, Restored, Source, Version};
+pub use restoring::{Clash, DevicePlan, DeviceSource, InCluster, Outlived, Plan, Restored, Source, Timelines, Version};

@@ -22,13 +22,14 @@
 //! | `syncs` | whatever waits for a read barrier |
 //! | `value`, `read`, `status` | what the application is shown. They change no other part |
 //! | `space` | the order in which those parts take their turn |
-//! | `rebuild`, `verify`, `replica` | checking a stopped device, and the calls of the application and of the driver |
+//! | `rebuild`, `verify`, `folder`, `replica` | checking or reading a stopped device, and the calls of the application and of the driver |
 
 mod clock;
 mod config;
 mod core;
 mod error;
 mod event;
+mod folder;
 mod links;
 mod meta;
 mod outage;
@@ -56,6 +57,7 @@ pub use crate::core::LargeWrite;
 pub use config::Config;
 pub use error::{Error, Refusal, Result};
 pub use event::{Commit, Event, Output, SyncToken};
+pub use folder::DeviceFolder;
 pub use instep_payload::DamagedPayload;
 pub use instep_store::{FSYNC_JOB, Report};
 pub use instep_wire::{ConnId, Now};

@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use instep_backup::{Archive, BackedUp, BackupOptions, Network, Plan, Pruned, Restored, Result, Source};
+use instep_backup::{
+    Archive, BackedUp, BackupOptions, DevicePlan, DeviceSource, Network, Plan, Pruned, Restored, Result, Source,
+};
 use instep_disk::SimDisk;
-use instep_model::{ChangeId, ClusterMap, SpaceId};
+use instep_model::{ChangeId, ClusterMap, DeviceId, SpaceId};
 use instep_node::AdminRequest;
 use instep_wire::{ToNode, encode};
 
@@ -98,6 +100,21 @@ pub fn restore_until(stage: &mut dyn Stage, sources: &[&SimDisk], until_ms: u64)
     carry_out(stage, &plan)
 }
 
+/// Restores what stopped devices hold as once saved, also beyond the present rights of the `trusted` authors.
+pub fn restore_from_devices(stage: &mut dyn Stage, folders: &[&SimDisk], trusted: &[DeviceId]) -> Result<Restored> {
+    let world = stage.world();
+    world.trace(OPERATOR, format_args!("RESTORE from devices"));
+    let open = |disk: &&SimDisk| DeviceSource::open("a device".into(), disk.snapshot().shared(), world.admin.id());
+    let plan = DevicePlan {
+        sources: folders.iter().map(open).collect::<Result<_>>()?,
+        spaces: world.spaces.iter().copied().collect(),
+        trusted: trusted.iter().copied().collect(),
+    };
+    let mut restored = Restored::default();
+    plan.restore(&mut Command::start(stage), &mut restored, &mut |_| ())?;
+    Ok(restored)
+}
+
 /// Restores what a plan says.
 pub fn carry_out(stage: &mut dyn Stage, plan: &Plan) -> Result<Restored> {
     stage.world().trace(OPERATOR, format_args!("RESTORE"));
@@ -116,6 +133,11 @@ pub fn plan_restore(world: &World, sources: &[&SimDisk], until_ms: u64) -> Resul
 }
 
 impl World {
+    /// The key by which the operator names a machine.
+    pub fn id_of(&self, host: impl Into<Host>) -> DeviceId {
+        self.machines[host.into().0].key.id()
+    }
+
     /// What a backup has. At any time that is sound, saved, closed under parents, and all or none of each batch.
     pub fn changes_in_backup(&mut self, dest: &SimDisk) -> BTreeSet<ChangeId> {
         let (disk, mut held) = (dest.snapshot().shared(), BTreeSet::new());

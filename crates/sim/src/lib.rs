@@ -43,7 +43,7 @@ mod world;
 pub use app::Tablet;
 pub use backups::{
     back_up, back_up_and_prune, back_up_spaces, back_up_unchecked, begin_run, carry_out, end_run, plan_restore,
-    restore, restore_until,
+    restore, restore_from_devices, restore_until,
 };
 pub use command::{During, Meanwhile, Stage};
 pub use disk_copies::DiskCopy;

@@ -92,6 +92,11 @@ pub struct Folder {
     _lock: Arc<Lock>,
 }
 
+/// The layout of the store in a folder, if it has one whose format can be read.
+pub fn stored_layout(disk: &dyn Disk) -> Option<Layout> {
+    read_format(disk).ok().flatten().map(|(layout, ..)| layout)
+}
+
 impl Folder {
     /// Also says whether the store is still to be made.
     pub fn lock(disk: Arc<dyn Disk>, wanted: Layout, config: &Config) -> Result<(Self, bool)> {

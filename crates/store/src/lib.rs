@@ -55,7 +55,7 @@ pub use copy::{
 pub use deletions::{Listed, PurgedTree};
 pub use entries::Found;
 pub use error::{Damage, Error, Result};
-pub use folder::{Config, FORMAT_PATH, Layout, STORE_DIR};
+pub use folder::{Config, FORMAT_PATH, Layout, STORE_DIR, stored_layout};
 pub use harm::{Half, Harm};
 pub use history::StoredChange;
 pub use index::{

@@ -53,6 +53,13 @@ impl Entry {
         self.logs.iter().any(|it| it.node == end.node && it.boot == end.boot && it.offset >= end.offset)
     }
 
+    /// Whether an owner has told its boots, and this `place` in its log is of none of them. A disk that is rolled back starts with
+    /// a new boot.
+    pub fn lacks_boot_of(&self, place: &Position) -> bool {
+        let mut told = self.logs.iter().filter(|it| it.node == place.node).peekable();
+        told.peek().is_some() && told.all(|it| it.boot != place.boot)
+    }
+
     /// The entries for these bans and lifts. They hold in every space, whether or not the cluster has that space yet.
     pub fn of_bans(bans: &BTreeMap<DeviceId, Ban>, time_ms: u64) -> Vec<Self> {
         let mut by_ban = BTreeMap::<Ban, Vec<DeviceId>>::new();

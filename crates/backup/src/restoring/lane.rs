@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashSet};
 use instep_model::{ChangeId, NodeIndex, Payload, SpaceId, TreeId};
-use instep_wire::{BatchName, Now, Offered, PayloadKey, Record, ToNode, limits};
+use instep_wire::{BatchName, Now, Offered, PayloadKey, Record, Standing, ToNode, limits};
 
 /// About the size of one offer.
 pub(super) const OFFER_BYTES: usize = 512 << 10;
@@ -49,6 +49,8 @@ impl Batch {
 #[derive(Default)]
 pub(super) struct Lane {
     pub node: NodeIndex,
+    /// What its offers are made under.
+    pub standing: Option<Standing>,
     pub queue: VecDeque<Batch>,
     offered: HashMap<ChangeId, Batch>,
     /// The trees of the offered batches that have large payloads. A node logs those late, and would find later changes without parents.
@@ -68,7 +70,7 @@ impl Lane {
 
     /// Offers the batches that may go, for as long as `admit` lets them.
     pub fn offer(&mut self, space: SpaceId, mut admit: impl FnMut(&Batch) -> bool) -> Vec<ToNode> {
-        let mut offers = Offers { space, messages: Vec::new(), records: Vec::new(), bytes: 0 };
+        let mut offers = Offers { space, standing: self.standing, messages: Vec::new(), records: Vec::new(), bytes: 0 };
         let (mut passed, mut passed_trees) = (Vec::new(), HashSet::default());
         while passed.len() < MOST_PASSED
             && let Some(batch) = self.queue.pop_front()
@@ -132,6 +134,7 @@ impl Lane {
 
 struct Offers {
     space: SpaceId,
+    standing: Option<Standing>,
     messages: Vec<ToNode>,
     records: Vec<u8>,
     bytes: usize,
@@ -155,7 +158,7 @@ impl Offers {
     fn end_offer(&mut self) {
         if std::mem::take(&mut self.bytes) > 0 {
             let records = std::mem::take(&mut self.records).into();
-            self.messages.push(ToNode::Offer { space: self.space, standing: None, records });
+            self.messages.push(ToNode::Offer { space: self.space, standing: self.standing, records });
         }
     }
 
@@ -172,7 +175,13 @@ impl Offers {
         let bytes = parts.iter().map(|(_, records)| records.len() as u32).sum();
         let (space, batch) = (self.space, BatchName { last: batch.last(), changes: batch.records.len() as u32, bytes });
         for (after, records) in parts {
-            self.messages.push(ToNode::OfferPart { space, standing: None, batch, after, records: records.into() });
+            self.messages.push(ToNode::OfferPart {
+                space,
+                standing: self.standing,
+                batch,
+                after,
+                records: records.into(),
+            });
         }
     }
 }

@@ -1,21 +1,25 @@
-//! Adding the changes of backups and of nodes' folders to a running cluster.
+//! Adding the changes of backups, and of nodes' and devices' folders, to a running cluster.
 
+mod devices;
 mod lane;
 mod relapses;
 mod source;
+mod timelines;
 mod unfinished;
 mod upload;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use devices::{DevicePlan, DeviceSource};
 use instep_model::{ChangeId, Deletion, DeviceId, Members, SpaceId, TreeId};
 use instep_node::backup_protocol::{Block, Tier};
 use instep_wire::{PayloadKey, Record};
 use relapses::Relapse;
 pub use source::Source;
+pub use timelines::{Clash, InCluster, Outlived, Timelines};
 use unfinished::Unfinished;
-use upload::Upload;
+use upload::{Manner, Upload};
 pub use versions::Version;
 
 use crate::{Error, Network, Result, archive::decode, dead::Dead};
@@ -51,6 +55,8 @@ pub struct Restored {
     pub left_out: u64,
     /// The create-only objects for which a rival put was left out, since no source shows it to be saved.
     pub outrun: BTreeSet<(SpaceId, TreeId)>,
+    /// For each space and author, how many changes in devices' folders were not taken, since present rights forbid them.
+    pub withheld: BTreeMap<(SpaceId, DeviceId), u64>,
     /// The damage in the sources, in words.
     pub damage: BTreeSet<String>,
 }
@@ -112,7 +118,8 @@ impl Plan {
                     lost_edits.extend(edits.into_iter().map(|edit| (at, edit)));
                 }
                 let (is_backup, log_end) = (!source.is_folder_of_a_node(), source.log_end());
-                versions.entry(space).or_default().push(Version { is_backup, alive_ms, log_end, ..version });
+                let reached = source.reached_in(space);
+                versions.entry(space).or_default().push(Version { is_backup, alive_ms, log_end, reached, ..version });
             }
         }
         let (edits, purges): (Vec<_>, Vec<_>) = blocks.into_iter().partition(|(_, block)| block.tier == Tier::Members);
@@ -174,7 +181,7 @@ impl Plan {
     /// Closes the spaces, and has all their changes saved. `watch` sees how many have been.
     pub fn restore(&self, network: &mut dyn Network, watch: &mut dyn FnMut(u64)) -> Result<Restored> {
         let files = self.sources.iter().map(Source::files).collect();
-        let mut upload = Upload::new(network, files, self.spaces.keys().copied(), watch);
+        let mut upload = Upload::new(network, Manner::Restore, files, self.spaces.keys().copied(), watch);
         let mut restored = Restored { damage: self.damage.clone(), ..Restored::default() };
         restored.incomplete = send_all(&mut upload, |take| {
             for (space, edits) in &self.spaces {
@@ -215,10 +222,11 @@ impl Plan {
         }
         let left = send_all(&mut upload, |take| put_off.iter().try_for_each(|(space, batch)| take(*space, batch)))?;
         restored.incomplete.extend(&left - &upload.outrun);
-        restored.outrun = upload.outrun;
+        restored.outrun = std::mem::take(&mut upload.outrun);
         restored.left_out = unfinished.left_out.len() as u64;
         restored.changes = upload.saved_changes;
-        restored.lacking_payloads = upload.lacking;
+        restored.lacking_payloads = std::mem::take(&mut upload.lacking);
+        upload.close();
         Ok(restored)
     }
 }
@@ -235,7 +243,7 @@ fn send_all(
     let mut left = upload.finish()?;
     for most_changes in [usize::MAX, 1] {
         while !left.is_empty() {
-            let trees = BTreeSet::from_iter(left.values().copied());
+            let trees = BTreeSet::from_iter(left.values().map(|it| (it.space, it.tree)));
             read(&mut |space, batch| {
                 let is_left =
                     |part: &&[Record]| part.iter().any(|record| trees.contains(&(space, record.change.tree())));
@@ -247,5 +255,5 @@ fn send_all(
             }
         }
     }
-    Ok(left.into_values().collect())
+    Ok(left.into_values().map(|it| (it.space, it.tree)).collect())
 }

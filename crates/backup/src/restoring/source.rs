@@ -99,6 +99,13 @@ impl Source {
         folder.log_end
     }
 
+    /// [`NodeFolder::reached`], if the node owns this space.
+    pub(super) fn reached_in(&self, space: SpaceId) -> Vec<Position> {
+        let Kind::Node(folder) = &self.kind else { return Vec::new() };
+        let is_owner = folder.place.as_ref().is_some_and(|(node, map)| map.owners(&space).contains(node));
+        if is_owner { folder.reached.clone() } else { Vec::new() }
+    }
+
     /// The node whose folder it is.
     pub(super) fn node(&self) -> Option<NodeIndex> {
         let Kind::Node(folder) = &self.kind else { return None };

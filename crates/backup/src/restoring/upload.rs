@@ -3,16 +3,18 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::ErrorKind,
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use instep_disk::is_bad_sector;
-use instep_model::{ChangeId, NodeIndex, OWNERS, SpaceId, TreeId};
+use instep_model::{ChangeId, Members, NodeIndex, OWNERS, SpaceId, TreeId};
 use instep_node::AdminRequest;
 use instep_payload::Files;
 use instep_wire::{
-    Now, PayloadKey, PayloadMessage, PayloadPart, Record, Refusal, ToDevice, ToNode, Verdict, limits::OFFERED_PAYLOADS,
+    Now, PayloadKey, PayloadMessage, PayloadPart, Record, Refusal, SaveProof, Standing, ToDevice, ToNode, Verdict,
+    limits::OFFERED_PAYLOADS,
 };
 
 use super::lane::{Batch, Lane, OFFER_BYTES};
@@ -29,8 +31,32 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// So many messages are taken in before more is offered.
 const HEARD_AT_ONCE: usize = 64;
 
-/// The changes that the cluster has not taken, each with its tree.
-pub(super) type Left = BTreeMap<ChangeId, (SpaceId, TreeId)>;
+/// The changes that the cluster has not taken.
+pub(super) type Left = BTreeMap<ChangeId, Untaken>;
+
+pub(super) struct Untaken {
+    pub space: SpaceId,
+    pub tree: TreeId,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cause {
+    /// Its author may not make it.
+    Forbidden,
+    /// Its author may, but a parent is missing.
+    Orphan,
+    Other,
+}
+
+/// How the nodes are to judge the changes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Manner {
+    /// Their authors need only have been allowed at some time. It closes the spaces.
+    Restore,
+    /// As when a device brings them back.
+    Offer,
+}
 
 /// What awaits its verdicts at one node.
 #[derive(Default)]
@@ -38,10 +64,13 @@ struct Load {
     bytes: usize,
     payloads: usize,
     heard: Now,
+    /// The proofs that its connection has seen, by their signatures.
+    shown: BTreeSet<[u8; 64]>,
 }
 
 pub(super) struct Upload<'a> {
     network: &'a mut dyn Network,
+    manner: Manner,
     files: Vec<&'a Files>,
     watch: &'a mut dyn FnMut(u64),
     lanes: BTreeMap<SpaceId, Lane>,
@@ -59,11 +88,14 @@ pub(super) struct Upload<'a> {
     pub unconfirmed: BTreeSet<ChangeId>,
     /// The objects of those that have been passed over.
     pub outrun: BTreeSet<(SpaceId, TreeId)>,
+    /// Each is shown ahead of the offer of its change.
+    pub proofs: BTreeMap<ChangeId, Arc<SaveProof>>,
 }
 
 impl<'a> Upload<'a> {
     pub fn new(
         network: &'a mut dyn Network,
+        manner: Manner,
         files: Vec<&'a Files>,
         spaces: impl Iterator<Item = SpaceId>,
         watch: &'a mut dyn FnMut(u64),
@@ -71,11 +103,18 @@ impl<'a> Upload<'a> {
         let (mut lanes, mut unannounced) = (BTreeMap::<_, Lane>::new(), BTreeMap::<_, Vec<_>>::new());
         for space in spaces {
             let home = network.map().owners(&space)[0];
-            lanes.entry(space).or_default().node = home;
+            let lane = lanes.entry(space).or_default();
+            lane.node = home;
+            if manner == Manner::Offer {
+                // Only an offer with a standing can say that it brings back. A node names the right one if this is not.
+                let admin = network.map().admin;
+                lane.standing = Some(Standing::of(&Members::new(space, admin), &admin).bringing_back(true));
+            }
             unannounced.entry(home).or_default().push(space);
         }
         Self {
             network,
+            manner,
             files,
             watch,
             lanes,
@@ -89,6 +128,7 @@ impl<'a> Upload<'a> {
             lacking: BTreeSet::new(),
             unconfirmed: BTreeSet::new(),
             outrun: BTreeSet::new(),
+            proofs: BTreeMap::new(),
         }
     }
 
@@ -117,6 +157,13 @@ impl<'a> Upload<'a> {
             self.step(TICK)?;
         }
         Ok(std::mem::take(&mut self.left))
+    }
+
+    /// Ends its connections, since a node remembers for each how to judge its offers.
+    pub fn close(self) {
+        for node in self.loads.into_keys() {
+            self.network.close(node);
+        }
     }
 
     fn step(&mut self, mut patience: Duration) -> Result<()> {
@@ -148,7 +195,7 @@ impl<'a> Upload<'a> {
         if load.bytes == 0 {
             load.heard = self.network.now();
         }
-        let (mut lacking, mut unconfirmed) = (Vec::new(), Vec::new());
+        let (mut lacking, mut unconfirmed, mut proofs) = (Vec::new(), Vec::new(), Vec::new());
         let offers = lane.offer(space, |batch| {
             let has_room =
                 load.bytes < WINDOW_BYTES && load.payloads + batch.payloads_at_once() <= OFFERED_PAYLOADS / 2;
@@ -158,12 +205,17 @@ impl<'a> Upload<'a> {
                 lacking.extend(batch.payloads.iter().filter(|key| self.lacking.contains(key)).cloned());
                 unconfirmed
                     .extend(batch.records.iter().map(|it| it.change.id()).filter(|id| self.unconfirmed.contains(id)));
+                let needed = batch.records.iter().filter_map(|it| self.proofs.get(&it.change.id()));
+                proofs.extend(needed.filter(|proof| load.shown.insert(proof.signature.0)));
             }
             has_room
         });
         let close = self.unannounced.remove(&lane.node).unwrap_or_default();
-        if !close.is_empty() || !lacking.is_empty() || !unconfirmed.is_empty() {
+        if self.manner == Manner::Restore && !(close.is_empty() && lacking.is_empty() && unconfirmed.is_empty()) {
             ask(self.network, lane.node, &AdminRequest::Restore { close, lacking, unconfirmed });
+        }
+        for proof in proofs {
+            self.network.send(lane.node, ToNode::Proof { space, proof: Box::new(SaveProof::clone(proof)) });
         }
         for offer in offers {
             self.network.send(lane.node, offer);
@@ -215,6 +267,7 @@ impl<'a> Upload<'a> {
             load.bytes -= batch.bytes;
             load.payloads -= batch.payloads_at_once();
             if verdict == Verdict::Refused(Refusal::Named)
+                && self.manner == Manner::Restore
                 && let [Record { change, .. }] = &batch.records[..]
             {
                 self.outrun.insert((space, change.tree()));
@@ -222,17 +275,28 @@ impl<'a> Upload<'a> {
                 self.held_bytes -= batch.bytes;
                 continue;
             }
-            let is_taken = match verdict {
-                Verdict::Saved => true,
+            let lacks_payload = batch.payloads.iter().any(|key| self.lacking.contains(key));
+            let untaken_for = match verdict {
+                Verdict::Saved => None,
                 // The live changes of a longer batch go again, one by one.
-                Verdict::Gone => batch.records.len() == 1,
-                Verdict::Refused(_) => false,
+                Verdict::Gone => (batch.records.len() > 1).then_some(Cause::Other),
+                Verdict::Refused(Refusal::NotPermitted) => Some(Cause::Forbidden),
+                Verdict::Refused(_) => Some(Cause::Other),
                 // Otherwise the parent may be among the returned ones.
-                Verdict::ParentMissing if lane.returned.is_empty() => false,
+                Verdict::ParentMissing if lane.returned.is_empty() => Some(Cause::Orphan),
+                Verdict::Unavailable if self.manner == Manner::Offer && lacks_payload => Some(Cause::Other),
+                Verdict::Outdated(standing) => {
+                    lane.standing = Some(standing.bringing_back(true));
+                    lane.returned.push(batch);
+                    continue;
+                }
                 _ => {
                     let complaint = match verdict {
                         Verdict::NoRoom => Some("its disk is full, or two owners have no room for a large payload"),
                         Verdict::Unavailable => Some("it is not ready, has no second owner, or has a full disk"),
+                        Verdict::Contested if self.manner == Manner::Offer => {
+                            Some("an expiry is under way, or a name is being claimed")
+                        }
                         _ => None,
                     };
                     lane.complaint =
@@ -244,11 +308,11 @@ impl<'a> Upload<'a> {
             self.held_bytes -= batch.bytes;
             lane.failing_since = None;
             for Record { change, .. } in &batch.records {
-                if is_taken {
+                if let Some(cause) = untaken_for {
+                    self.left.insert(change.id(), Untaken { space, tree: change.tree(), cause });
+                } else {
                     self.saved_changes += 1;
                     self.left.remove(&change.id());
-                } else {
-                    self.left.insert(change.id(), (space, change.tree()));
                 }
             }
         }

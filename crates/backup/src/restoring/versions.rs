@@ -29,6 +29,8 @@ pub struct Version {
     pub written_ms: BTreeMap<TypeName, u64>,
     /// For a node's folder, where its log ends.
     pub log_end: Option<Position>,
+    /// For an owner's folder, the places in its own log and in its peers' that it had reached while it could save.
+    pub reached: Vec<Position>,
     /// When it was deleted.
     pub deleted_ms: Option<u64>,
     /// For each of a source's blocks, a hash of all changes up to its end. A source that has another's last has all of that.
@@ -49,6 +51,7 @@ impl Version {
             alive_ms: 0,
             written_ms: BTreeMap::new(),
             log_end: None,
+            reached: Vec::new(),
             deleted_ms: None,
             stages: Vec::new(),
         }
@@ -76,13 +79,20 @@ impl Version {
         }
     }
 
-    /// Forgets the times of the changes that are known to be from before an entry's deletion, since their authors' clocks may be fast.
-    pub fn heed(&mut self, entry: &Entry) {
+    /// Lets the owners' logs say whether its changes may be later than an entry's deletion, since their authors' clocks may be wrong.
+    pub(super) fn heed(&mut self, entry: &Entry) {
+        let (is_lacking, reach) = match &entry.intent {
+            Intent::CutOff { ty, end_ms } => (!self.members.has_expired(&ty.in_period(*end_ms)), Some((ty, *end_ms))),
+            Intent::DeleteSpace => (!self.members.is_deleted(), None),
+            _ => return,
+        };
+        let is_in_reach = |period: &TypeName| reach.is_none_or(|(ty, end_ms)| is_reached(period, ty, end_ms));
         if self.log_end.is_some_and(|end| entry.follows(&end)) {
-            self.written_ms.retain(|period, _| match &entry.intent {
-                Intent::CutOff { ty, end_ms } => !is_reached(period, ty, *end_ms),
-                intent => *intent != Intent::DeleteSpace,
-            });
+            self.written_ms.retain(|period, _| !is_in_reach(period));
+        } else if is_lacking && self.reached.iter().any(|place| entry.lacks_boot_of(place)) {
+            for (_, written_ms) in self.written_ms.iter_mut().filter(|(period, _)| is_in_reach(period)) {
+                *written_ms = u64::MAX;
+            }
         }
     }
 

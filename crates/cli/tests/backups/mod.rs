@@ -210,6 +210,37 @@ fn one_space_is_restored_from_a_nodes_folder_into_a_cluster_that_has_not_noticed
 }
 
 #[test]
+fn a_readers_folder_gives_a_revoked_authors_work_only_if_the_operator_names_that_author() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    let [ada, _, reader] = ["ada", "ben", "reader"].map(|device| enrol(&shell, device, "north"));
+    shell.run(&format!("space grant north {reader} --role reader {ACCESS}"));
+    put(&shell, "ada", b"in the backup");
+    sync(&shell, "ada");
+    shell.run("cluster backup c b");
+    for device in ["ada", "ben"] {
+        put(&shell, device, &device.as_bytes().repeat(100_000));
+        sync(&shell, device);
+    }
+    sync(&shell, "reader");
+    shell.run(&format!("space revoke north {ada} {ACCESS}"));
+    drop(nodes);
+    let objects = || shell.json(&format!("space list {ACCESS}"))[0]["objects"].clone();
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.fails(2, "cluster restore c reader --yes", "none of the devices' spaces");
+    shell.fails(1, "cluster restore c b reader --yes", &format!("the present rights of {ada} forbid 1 change"));
+    assert_eq!(objects(), 2);
+    shell.run("cluster open c");
+    shell.run(&format!("cluster restore c reader --trust-author {ada} --yes"));
+    shell.run("cluster open c");
+    assert_eq!(objects(), 3);
+    assert!(!members(&shell, "north").contains(&ada));
+}
+
+#[test]
 fn a_wrong_folder_is_named_and_left_alone() {
     let (shell, other) = (Shell::new(), Shell::new());
     let _up = [&shell, &other].map(|shell| shell.start("cluster up c", "ready"));

@@ -8,9 +8,9 @@ use instep_net::{generate_key, read_cluster};
 use instep_server::testing::{reserve_port, wait_for};
 use serde_json::json;
 
-use crate::backups::{addresses, rebuild};
+use crate::backups::{addresses, enrol, put, rebuild, sync};
 use crate::restoring::in_shell;
-use crate::{ACCESS, Running, Shell, once_recovered, three_nodes};
+use crate::{ACCESS, Running, Shell, once_recovered, signal, three_nodes};
 
 #[test]
 fn no_command_that_writes_takes_a_name_for_the_start_of_an_id() {
@@ -38,6 +38,33 @@ fn a_script_has_to_say_whether_a_rebuild_is_a_drill() {
     let (_start, _ports) = three_nodes(&shell);
     shell.fails(2, &format!("cluster rebuild c {}", addresses(&shell).join(" ")), "--separate");
     assert_eq!(read_cluster(&shell.path("c/cluster.toml")).unwrap().version, 1);
+}
+
+#[test]
+fn a_drill_that_says_the_cluster_is_lost_ends_it_and_all_its_work_comes_back_from_its_folders() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let real = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    enrol(&shell, "ada", "north");
+    shell.run("cluster backup c b");
+    put(&shell, "ada", b"after the backup");
+    sync(&shell, "ada");
+    in_shell(&shell, "cp -a c real; rm -r ada");
+    let tell_real = |name| assert!(real.iter().all(|node| signal(name, node.child.id())));
+
+    // From the drill's network, the real nodes are out of reach.
+    tell_real("STOP");
+    let ports = [(); 3].map(|()| reserve_port());
+    let _drill = rebuild(&shell, &ports.each_ref().map(|port| port.1.to_string()), &start);
+    tell_real("CONT");
+    let has_left = || (!shell.command("cluster backup real b").output().unwrap().status.success()).then_some(());
+    wait_for("the real nodes to leave", has_left);
+
+    drop(real);
+    shell.run("cluster restore c b d0 d1 d2 --yes");
+    shell.run("cluster open c");
+    assert_eq!(shell.json(&format!("space list {ACCESS}"))[0]["objects"], 1);
 }
 
 #[test]

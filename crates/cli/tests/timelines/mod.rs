@@ -110,6 +110,33 @@ fn opening_repeats_a_deletion_in_older_folders_and_not_in_those_that_have_gone_o
     }
 }
 
+/// The nodes' folders have lost a deletion unnoticed, and have since saved an edit by a clock that is far behind.
+fn go_on_without(deletion: &str, shell: &Shell, start: impl Fn(usize) -> Running) {
+    let mut nodes = site(shell, &start, 0);
+    while_stopped(shell, &mut nodes, &start, COPY);
+    shell.run(deletion);
+    shell.run("cluster backup c b");
+    restart(shell, &mut nodes, &start, ROLL_BACK);
+    write_note(shell, 1);
+}
+
+#[test]
+fn a_slow_clock_does_not_let_a_lost_deletion_reach_a_folder_that_has_gone_on_without_it() {
+    for deletion in deletions() {
+        let shell = Shell::new();
+        let (start, _ports) = three_nodes(&shell);
+        go_on_without(&deletion, &shell, &start);
+        let _nodes = rebuild(&shell, &addresses(&shell), &start);
+        if deletion == EXPIRE {
+            shell.fails(1, "cluster restore c b d0 d1 --yes", "would delete objects");
+            shell.run("cluster restore c d0 d1 --yes");
+            assert_eq!(objects(&shell), 1);
+        } else {
+            shell.fails(1, "cluster restore c d0 d1 --yes", "the journal has the deletion of the space");
+        }
+    }
+}
+
 #[test]
 fn a_folder_with_a_lost_cutoff_is_not_restored_beside_one_that_has_a_later_edit() {
     let shell = Shell::new();

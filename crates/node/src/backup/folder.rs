@@ -34,6 +34,8 @@ pub struct NodeFolder {
     pub place: Option<(instep_model::NodeIndex, instep_model::ClusterMap)>,
     /// Where its log ends, unless it has lost its ledger.
     pub log_end: Option<instep_wire::Position>,
+    /// The places in its own log and in its peers' that it had reached, before any loss that has closed spaces.
+    pub reached: Vec<instep_wire::Position>,
 }
 
 impl NodeFolder {
@@ -55,6 +57,7 @@ impl NodeFolder {
             || store.has_lost_a_deletion()
             || !is_index_of_this_log(&store);
         let log_end = ledger.as_ref().map(|ledger| ledger.position(store.log_end()));
+        let reached = ledger.as_ref().map(|ledger| ledger.reached_while_open(store.log_end())).unwrap_or_default();
         // A log that is set apart is read as it lies: with 0.5.0's repairs, and with no regard for its index or its length.
         // The index has only saved changes, and is up to a second ahead of the ledger.
         let indexed = if is_index_of_this_log(&store) { indexed(&store).unwrap_or(0) } else { 0 };
@@ -63,7 +66,14 @@ impl NodeFolder {
         drop(store);
         let store = open()?;
         let files = Files::open(disk).map_err(instep_store::Error::from)?;
-        Ok(Self { store, is_cut_short, files, log_end, place: ledger.map(|ledger| (ledger.me(), ledger.layout.map)) })
+        Ok(Self {
+            store,
+            is_cut_short,
+            files,
+            log_end,
+            reached,
+            place: ledger.map(|ledger| (ledger.me(), ledger.layout.map)),
+        })
     }
 
     /// The puts that began named objects, and that the node did not know to be saved. Their names may have gone to others.

@@ -23,6 +23,15 @@ pub struct LogHistory {
 }
 
 impl Ledger {
+    /// See [`NodeFolder::reached`](crate::NodeFolder::reached).
+    pub fn reached_while_open(&self, log_end: Offset) -> Vec<Position> {
+        let mut places = Vec::from_iter(self.log_history(log_end).end_before_loss);
+        if self.losses.own.is_none() && self.losses.closure().is_empty() {
+            places.extend(self.cursors.values().filter_map(|cursor| cursor.first()));
+        }
+        places
+    }
+
     pub fn log_history(&self, log_end: Offset) -> LogHistory {
         let position =
             |(boot, extent): (BootId, Offset)| Position { node: self.index, boot, offset: extent.min(log_end) };

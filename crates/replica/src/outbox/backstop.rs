@@ -82,6 +82,16 @@ pub(super) struct Backstop {
     payload_bytes: u64,
 }
 
+/// The writes that a stopped device keeps of a space. Damaged ones are left out.
+pub(super) fn records(store: &instep_store::device::Store, space: instep_model::SpaceId) -> Result<Vec<Record>> {
+    let mut records = Vec::new();
+    for entry in Table::Backstop.scan(store, space) {
+        let stored = meta::decode::<Stored>(&entry?.1).ok();
+        records.extend(stored.and_then(|stored| super::decode_record(&stored.record, space).ok()));
+    }
+    Ok(records)
+}
+
 impl Backstop {
     pub fn payloads(&self) -> impl Iterator<Item = &PayloadKey> {
         self.kept.values().filter_map(|kept| kept.large.as_ref())

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use instep_backup::{BackupOptions, FollowOptions};
+use instep_backup::{BackupOptions, DeviceSource, FollowOptions};
 use instep_disk::SimDisk;
 use instep_model::{ChangeId, TreeId};
 use instep_wire::Now;
 use rand::Rng;
 
 use super::Run;
-use crate::{Crash, Followed, Host, LOSS_WINDOW, Stage, World, back_up, brisk_following, follow, restore, secs};
+use crate::{
+    Crash, Followed, Host, LOSS_WINDOW, Stage, World, back_up, brisk_following, follow, restore, restore_from_devices,
+    secs,
+};
 
 /// A run that goes on around a command.
 struct Busy<'a> {
@@ -135,6 +138,25 @@ impl Run {
         self.rebuild_from(&[dest], expected, &BTreeSet::new(), survivors);
     }
 
+    /// Restores from all tablets' folders, with all authors trusted. No change may come that was never saved.
+    fn restore_from_the_tablets(&mut self) {
+        self.count(format_args!("RestoreFromTablets"));
+        let world = &mut self.world;
+        world.run_for(secs(3));
+        let nodes = world.nodes_in_map();
+        let is_logged = |world: &World, change: ChangeId| nodes.iter().any(|node| world.has_record(change, *node));
+        let mut unsaved = BTreeSet::from_iter(world.record.changes.keys().copied());
+        unsaved.retain(|change| !world.is_saved(*change) && !is_logged(world, *change));
+        let tablets = BTreeSet::from_iter(self.tablets.iter().map(|tablet| tablet.host));
+        let folders = Vec::from_iter(tablets.iter().map(|tablet| world.disk(*tablet).snapshot()));
+        let folders = Vec::from_iter(folders.iter().filter(|folder| DeviceSource::is_in(&*folder.shared())));
+        let trusted = Vec::from_iter(tablets.iter().map(|tablet| world.id_of(*tablet)));
+        let restored = restore_from_devices(world, &folders, &trusted).expect("tablets' folders are restored");
+        assert!(restored.damage.is_empty() && restored.withheld.is_empty(), "sound folders fail: {restored:?}");
+        let taken = unsaved.into_iter().find(|change| is_logged(world, *change));
+        assert_eq!(taken, None, "a restore has taken a tablet's unsaved write");
+    }
+
     /// Rebuilds the cluster, restores `sources` until that has ended, and opens it. The `expected` changes have to come back before any device does.
     /// Only the `half_freed` trees may be called incomplete. The `survivors` are old nodes that are paused or down. They then return, and have to leave.
     pub(super) fn rebuild_from(
@@ -160,6 +182,9 @@ impl Run {
         self.check_nothing_new_is_saved(&before);
         // The sources may lack a whole space.
         self.world.repeat_member_edits();
+        if self.chance(30) {
+            self.restore_from_the_tablets();
+        }
         self.world.open_cluster();
         for node in survivors {
             self.world.machines[node.0].retired = false;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use instep_disk::SimDisk;
-use instep_model::{ChangeId, SpaceId, TreeId};
+use instep_model::{ChangeId, Members, SpaceId, TreeId};
 
 use super::Run;
 use crate::{Crash, Host, World, machine::Kind, secs};
@@ -34,7 +34,8 @@ impl World {
         self.try_node(node).and_then(|it| it.store().departure(space)).is_some_and(|it| it.frees)
     }
 
-    /// The trees of which one of these nodes, in freeing a space that has moved away, has left a change whose parent none of them has.
+    /// The trees of which one of these nodes, in freeing a space that has moved away, has left a change whose parent none
+    /// of them has, or not all of the members as they were then.
     fn half_freed_trees(&self, nodes: &[Host], freeing: &Freeing) -> BTreeSet<TreeId> {
         let mut trees = BTreeSet::new();
         for (id, written) in &self.record.changes {
@@ -44,12 +45,19 @@ impl World {
                 *parent != written.tree.as_change() && !nodes.iter().any(|node| self.has_record(*parent, *node))
             };
             if nodes.iter().any(|node| frees(*node) && self.has_record(*id, *node))
-                && written.parents.iter().any(is_gone)
+                && (written.parents.iter().any(is_gone) || self.earlier_member_edits(*id).any(|edit| is_gone(&edit)))
             {
                 trees.insert(written.tree);
             }
         }
         trees
+    }
+
+    /// The edits of its space's members that were saved before a change.
+    fn earlier_member_edits(&self, change: ChangeId) -> impl Iterator<Item = ChangeId> {
+        let members = Members::new(self.record.changes[&change].author.space, self.admin.id()).tree();
+        let earlier = self.record.saved.iter().copied().take_while(move |saved| *saved != change);
+        earlier.filter(move |saved| self.record.changes[saved].tree == members)
     }
 
     fn take_backups(&self) -> Backups {
@@ -191,5 +199,43 @@ impl Run {
         self.world.run_for(secs(3));
         let saved = self.world.record.saved.iter().find(|change| before.binary_search(change).is_err());
         assert_eq!(saved, None, "a restored cluster has saved a new change before it was opened");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Options, ms, restore};
+
+    /// Seed 12303565 met this, and took the restore's true report for a fault.
+    #[test]
+    fn a_folder_that_has_freed_the_members_and_not_a_later_object_is_named_as_incomplete() {
+        let mut world = World::new(Options { segment_bytes: Some(8192), ..Options::small(1) });
+        let spaces = [(); FURTHER_SPACES].map(|()| world.create_space());
+        let tablets = spaces.map(|space| world.join(space, &["log"]));
+        let mut logs = Vec::new();
+        for tablet in tablets.repeat(3) {
+            logs.push(world.try_create(tablet, "log", Some(15_000)).unwrap());
+        }
+        world.settle();
+        world.propose_map(true, None);
+        let is_stranded = |world: &World, node, change| {
+            world.has_record(change, node) && !world.earlier_member_edits(change).any(|it| world.has_record(it, node))
+        };
+        let mut found = None;
+        while found.is_none() {
+            assert!(world.now < secs(120), "no folder is caught between the two");
+            world.run_for(ms(1));
+            let mut pairs = world.nodes[..3].iter().flat_map(|node| logs.iter().map(|log| (*node, log.clone())));
+            found = pairs.find(|(node, log)| is_stranded(&world, *node, log.change));
+        }
+        let (node, log) = found.unwrap();
+        let excused = world.half_freed_trees(&[node], &world.take_backups().freeing);
+        let folder = world.disk(node).snapshot();
+        world.rebuild(3);
+        let incomplete =
+            BTreeSet::from_iter(restore(&mut world, &[&folder]).unwrap().incomplete.into_iter().map(|it| it.1));
+        assert!(incomplete.contains(&log.object), "the restore is silent");
+        assert!(incomplete.is_subset(&excused), "sound sources are incomplete");
     }
 }

@@ -10,6 +10,7 @@ mod comparing;
 mod copying;
 mod dead_ends;
 mod deletions;
+mod device_folders;
 mod digests;
 mod erasure;
 mod expiry_in_the_feed;

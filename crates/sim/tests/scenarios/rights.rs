@@ -317,27 +317,6 @@ fn a_restore_names_a_signoff_that_a_folder_had_only_logged_and_takes_it_if_the_o
 }
 
 #[test]
-#[should_panic(expected = "saved work is refused")]
-fn saved_work_that_only_a_reader_holds_comes_back_although_its_authors_grant_has_shrunk() {
-    let (mut world, [ada, reader]) = crew();
-    let grant = world.grant_types(reader, &["price"], &[]);
-    world.wait_saved(grant);
-    let backups = world.back_up_cluster();
-    let order = world.create(ada, "order");
-    world.settle();
-    for tablet in [ada, reader] {
-        world.crash(tablet, Crash::Kill);
-    }
-    world.restore_cluster(&backups);
-    let grant = world.grant_types(ada, &["price"], &[]);
-    world.wait_saved(grant);
-    world.start(reader);
-    world.run_for(secs(60));
-    assert_eq!(world.status(reader).refused, 0, "saved work is refused");
-    assert!(world.has_two_copies(order.change));
-}
-
-#[test]
 fn the_head_start_ends_within_a_minute_of_the_last_work_that_comes_back() {
     for is_work_lost in [false, true] {
         let (mut world, [ada, ben]) = crew();

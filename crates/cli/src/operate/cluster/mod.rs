@@ -86,7 +86,7 @@ pub enum Command {
     /// Add what the running cluster has saved since the last run to a backup; safe to interrupt and repeat
     #[command(after_help = "Example:\n  instep cluster backup prod /mnt/backup/prod")]
     Backup(backup::Backup),
-    /// Add the changes of backups, or of stopped nodes' folders, to the running cluster; safe to interrupt and repeat
+    /// Add the changes of backups, or of stopped nodes' and devices' folders, to the running cluster; safe to interrupt and repeat
     #[command(after_help = "Example:\n  instep cluster restore prod /mnt/backup/prod\n  instep cluster open prod")]
     Restore(restore::Restore),
     /// Give a lost cluster new, empty nodes with new keys, to restore into

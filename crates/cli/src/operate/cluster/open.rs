@@ -14,9 +14,8 @@ use super::listing::{Listing, ShownLosses};
 use super::proposing::{LOOK_EVERY, propose};
 use super::rebuild::era_clock;
 use super::retirement::{Retirement, numbers_in, settle_doubts};
-use super::timelines::Timelines;
 use super::watching::watch;
-use super::{admin_client, rollbacks, unfinished};
+use super::{admin_client, rollbacks, timelines, unfinished};
 use crate::operate::journal::{self, audit::Audit, handing};
 use crate::operate::retain::date;
 use crate::operate::survey::{Depth, Survey, ask_each};
@@ -93,9 +92,9 @@ async fn spare_what_is_newer(
 ) -> Result<()> {
     let closure = survey.closure();
     let present = journal::memberships(client, journal.spaces().filter(|space| closure.closes(space))).await?;
-    let timelines = Timelines::read(folder, client, survey, journal, &BTreeMap::new(), &present).await?;
-    timelines.ensure_no_deleted_space_is_alive(folder, journal).context("nothing was opened")?;
-    Ok(Journal::remove(&folder.0, &timelines.take_outlived_cutoffs(journal))?)
+    let timelines = timelines::read(folder, client, survey, journal, &BTreeMap::new(), &present).await?;
+    timelines::ensure_no_deleted_space_is_alive(&timelines, folder, journal).context("nothing was opened")?;
+    Ok(Journal::remove(&folder.0, &timelines::take_outlived_cutoffs(&timelines, journal))?)
 }
 
 /// A machine that was given only the key and the cluster file would repeat nothing, in silence.

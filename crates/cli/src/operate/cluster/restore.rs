@@ -1,4 +1,4 @@
-//! `instep cluster restore`: adds the changes of backups, and of stopped nodes' folders, to a running cluster.
+//! `instep cluster restore`: adds the changes of backups, and of stopped nodes' and devices' folders, to a running cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use instep_backup::{Intent, Journal, Plan, Reach, Restored, Source};
+use instep_backup::{DevicePlan, DeviceSource, Intent, Journal, Plan, Reach, Restored, Source};
 use instep_disk::ShadowDisk;
 use instep_model::{Deletion, DeviceId, Members, SpaceId};
 use instep_net::{Client, ClusterFolder};
@@ -16,10 +16,9 @@ use instep_wire::Record;
 
 use super::listing::Listing;
 use super::open::{settled, started};
-use super::timelines::Timelines;
 use super::undoing::{self, Erasure};
 use super::unfinished::Undertaking;
-use super::{Folder, admin_client};
+use super::{Folder, admin_client, timelines, unfinished};
 use crate::exit::bad_input;
 use crate::operate::connections::with_connections;
 use crate::operate::journal::{self, Comparison, Membership, SPACES_AT_ONCE, memberships};
@@ -34,7 +33,7 @@ const OBJECTS_NAMED: usize = 20;
 pub struct Restore {
     #[command(flatten)]
     folder: Folder,
-    /// Backups, and data folders of stopped nodes. They are only read
+    /// Backups, and the folders of stopped nodes and devices. They are only read
     #[arg(value_name = "SOURCE", required = true, value_parser = crate::local_folder::parser())]
     sources: Vec<PathBuf>,
     /// Restore only this space, given by its name or id; repeatable
@@ -46,6 +45,9 @@ pub struct Restore {
     /// With --until, bring back an erased object, or all of the erasure in the journal's file with this number; repeatable
     #[arg(long = "undo-erasure", value_name = "OBJECT|NUMBER", requires = "until")]
     erasures: Vec<Erasure>,
+    /// From devices' folders, take this device's changes even if its present rights forbid them; repeatable
+    #[arg(long = "trust-author", value_name = "DEVICE")]
+    trusted: Vec<DeviceId>,
     /// Also restore the puts that a node had only logged, and whose create-only names are taken. Their objects get a conflict
     #[arg(long)]
     take_rival_puts: bool,
@@ -72,8 +74,11 @@ pub async fn run(restore: Restore) -> Result<()> {
              objects there, and import them here"
         )
     );
-    let sources = restore.sources.iter().map(|path| open_source(path, client.id(), restore.until));
-    let sources = sources.collect::<Result<Vec<_>>>()?;
+    let (sources, devices) = open_sources(&restore.sources, client.id(), restore.until)?;
+    ensure!(
+        restore.trusted.is_empty() || !devices.is_empty(),
+        bad_input("nothing was restored: --trust-author is for devices' folders, and no source is one")
+    );
     let survey = started(&client).await?;
     client.go_by(survey.in_force().context("no node answers")?);
     journal::merge_copies(&folder, &client.map(), &restore.sources)?;
@@ -89,8 +94,16 @@ pub async fn run(restore: Restore) -> Result<()> {
         plan.unfetched.clear();
     }
     plan.takes_rival_puts = restore.take_rival_puts;
+    let mut device_only = BTreeSet::from_iter(devices.iter().flat_map(|device| device.spaces.iter().copied()));
+    device_only.retain(|space| !plan.spaces.contains_key(space) && (chosen.is_empty() || chosen.contains_key(space)));
+    plan.spaces.extend(device_only.iter().map(|space| (*space, Vec::new())));
     let others = choose_spaces(&mut plan, &chosen)?;
-    let present = memberships(&client, plan.spaces.keys().copied()).await?;
+    let mut present = memberships(&client, plan.spaces.keys().copied()).await?;
+    for (space, _) in present.extract_if(.., |space, it| device_only.contains(space) && it.members.name().is_none()) {
+        note(format_args!("warning: space {space} is left out, since a device's folder cannot give its members"));
+        plan.spaces.remove(&space);
+    }
+    ensure!(!plan.spaces.is_empty(), bad_input("nothing was restored: the cluster has none of the devices' spaces"));
     for (space, _) in plan.spaces.extract_if(.., |space, _| !present.contains_key(space)) {
         note(format_args!("space {space} is deleted, and stays so"));
     }
@@ -99,10 +112,12 @@ pub async fn run(restore: Restore) -> Result<()> {
         let named = restore.erasures.iter().copied().collect();
         undoings = undoing::suppose(&client, &mut journal, &present, until_ms, &named).await?;
     }
-    let timelines = Timelines::read(&folder, &client, &survey, &journal, &plan.versions, &present).await?;
-    timelines.ensure_no_deleted_space_is_alive(&folder, &journal).context("nothing was restored")?;
-    timelines.ensure_nothing_newer_is_deleted(&client).await?;
-    let outlived = timelines.take_outlived_cutoffs(&mut journal);
+    let timelines = timelines::read(&folder, &client, &survey, &journal, &plan.versions, &present).await?;
+    timelines::ensure_no_deleted_space_is_alive(&timelines, &folder, &journal).context("nothing was restored")?;
+    timelines::ensure_nothing_newer_is_deleted(&timelines, &client).await?;
+    let outlived = timelines::take_outlived_cutoffs(&timelines, &mut journal);
+    let names: BTreeMap<_, _> =
+        present.iter().map(|(space, it)| (*space, name_after(*space, it, &plan, &client))).collect();
     show_plan(&folder, &client, &plan, &journal, present).await?;
     let spaces = BTreeSet::from_iter(plan.spaces.keys().copied());
     ensure!(
@@ -119,15 +134,21 @@ pub async fn run(restore: Restore) -> Result<()> {
         ensure!(is_answered_yes()?, bad_input("nothing was restored: answer y, or give --yes"));
     }
 
+    // A device has only a part of a space, so its folder ends no restore that `cluster open` waits for.
+    device_only.retain(|space| plan.spaces.remove(space).is_some());
+    let has_whole_spaces = !plan.spaces.is_empty();
     let undertaking = Undertaking {
         sources: plan.versions.clone(),
-        chosen: plan.spaces.iter().map(|(id, edits)| (*id, label(*id, &members_from(*id, edits, &client)))).collect(),
+        chosen: plan.spaces.keys().map(|space| (*space, names[space].clone())).collect(),
         left_out: left_out(&others, &client, &journal),
         alive_ms: timelines.alive_ms(),
         judged: timelines.judged(&journal),
     };
-    timelines.close_and_look_again(&client, &survey).await?;
-    undertaking.begin(&folder, &client, &survey).await?;
+    unfinished::close_on_owners(&client, &survey, &device_only).await?;
+    timelines::close_and_look_again(&timelines, &client, &survey).await?;
+    if has_whole_spaces {
+        undertaking.begin(&folder, &client, &survey).await?;
+    }
     Journal::record(&folder.0, &undoings).context("nothing was restored: cannot write the journal")?;
     Journal::remove(&folder.0, &outlived).context("nothing was restored: cannot write the journal")?;
     let partial = partial_spaces(&plan, restore.spaces.is_empty(), &journal, &undertaking.chosen);
@@ -136,23 +157,56 @@ pub async fn run(restore: Restore) -> Result<()> {
         Ok(plan.restore(network, &mut |changes| bar.set_message(count(changes, "change")))?)
     });
     let mut restored = restored.await.context("the restore has stopped, and can be run again")?;
-    restored.damage.extend(timelines.shut_out());
+    restored.damage.extend(timelines::shut_out(&timelines));
     journal::replay(&folder, &client, &spaces).await?;
+    // Only now do the nodes know each author's present rights.
+    let plan = DevicePlan { sources: devices, spaces: spaces.clone(), trusted: restore.trusted.into_iter().collect() };
+    let restored = restore_from_devices(&client, plan, restored).await?;
     let survey = settled(&client).await;
-    undertaking.end(&folder, &client, &Survey::take(&client, Depth::Spaces).await).await?;
+    if has_whole_spaces {
+        undertaking.end(&folder, &client, &Survey::take(&client, Depth::Spaces).await).await?;
+    }
     // What was shown above counts as their listing, once two owners serve each.
     if let Ok(survey) = survey {
-        timelines.tell_ages(&client, &survey).await;
+        timelines::tell_ages(&timelines, &client, &survey).await;
         Listing::of(&survey).keep_only(&spaces, &folder);
     }
-    report(&restored, spaces.len(), &partial)
+    report(&restored, &names, spaces.len(), &partial)
 }
 
-fn open_source(path: &PathBuf, admin: DeviceId, until_ms: Option<u64>) -> Result<Source> {
-    let name = path.display().to_string();
-    ensure!(path.is_dir(), bad_input(format!("{name} is not a folder")));
-    let source = Source::open(name.clone(), Arc::new(ShadowDisk::over(path)?), admin);
-    let mut source = source.map_err(|error| bad_input(format!("cannot restore from {name}: {error}")))?;
+async fn restore_from_devices(client: &Client, plan: DevicePlan, mut restored: Restored) -> Result<Restored> {
+    if plan.sources.is_empty() {
+        return Ok(restored);
+    }
+    let restoring = with_connections(client, move |network| {
+        let bar = spinner("restoring from devices");
+        plan.restore(network, &mut restored, &mut |changes| bar.set_message(count(changes, "change")))?;
+        Ok(restored)
+    });
+    restoring.await.context("the restore has stopped, and can be run again")
+}
+
+fn open_sources(paths: &[PathBuf], admin: DeviceId, until_ms: Option<u64>) -> Result<(Vec<Source>, Vec<DeviceSource>)> {
+    let (mut sources, mut devices) = (Vec::new(), Vec::new());
+    for path in paths {
+        let name = path.display().to_string();
+        ensure!(path.is_dir(), bad_input(format!("{name} is not a folder")));
+        let disk = Arc::new(ShadowDisk::over(path)?);
+        let unusable = |error| bad_input(format!("cannot restore from {name}: {error}"));
+        if DeviceSource::is_in(&*disk) {
+            ensure!(
+                until_ms.is_none(),
+                bad_input(format!("{name} is a device's folder, and --until takes only backups"))
+            );
+            devices.push(DeviceSource::open(name.clone(), disk, admin).map_err(unusable)?);
+        } else {
+            sources.push(as_of(Source::open(name.clone(), disk, admin).map_err(unusable)?, &name, until_ms)?);
+        }
+    }
+    Ok((sources, devices))
+}
+
+fn as_of(mut source: Source, name: &str, until_ms: Option<u64>) -> Result<Source> {
     match until_ms.map(|until_ms| source.end_at(until_ms)) {
         Some(None) => return Err(bad_input(format!("{name} is a node's folder, and --until takes only backups"))),
         Some(Some(false)) => {
@@ -207,6 +261,14 @@ fn members_from(space: SpaceId, edits: &[Record], client: &Client) -> Members {
         members.apply(&edit.change);
     }
     members
+}
+
+/// The label that a space has once it is restored.
+fn name_after(space: SpaceId, Membership { members, .. }: &Membership, plan: &Plan, client: &Client) -> String {
+    match members.name() {
+        Some(_) => label(space, members),
+        None => label(space, &members_from(space, &plan.spaces[&space], client)),
+    }
 }
 
 pub(super) fn label(space: SpaceId, members: &Members) -> String {
@@ -283,7 +345,8 @@ async fn describe(
 }
 
 fn report(
-    Restored { changes, incomplete, lacking_payloads, left_out, outrun, damage }: &Restored,
+    Restored { changes, incomplete, lacking_payloads, left_out, outrun, withheld, damage }: &Restored,
+    names: &BTreeMap<SpaceId, String>,
     spaces: usize,
     partial: &[String],
 ) -> Result<()> {
@@ -304,6 +367,13 @@ fn report(
     for label in partial.iter().take(OBJECTS_NAMED) {
         note(format_args!("no run of the backup has reached the end of space {label}"));
     }
+    for ((space, author), changes) in withheld {
+        let changes = count(*changes, "change");
+        note(format_args!(
+            "in {} the present rights of {author} forbid {changes}, with no proof that counts",
+            names[space]
+        ));
+    }
     print(format_args!("restored {} of {}", count(*changes, "change"), count(spaces as u64, "space")))?;
     ensure!(
         partial.is_empty(),
@@ -323,6 +393,11 @@ fn report(
          large payloads lacking: {}. Restore any further source, and then run `instep cluster open`",
         incomplete.len(),
         lacking_payloads.len()
+    );
+    ensure!(
+        withheld.is_empty(),
+        "all was restored but what those authors may not write now, and what follows from it. A device's folder can be forged. \
+         If you trust it, run this again with --trust-author for each, and then run `instep cluster open`"
     );
     ensure!(
         outrun.is_empty(),

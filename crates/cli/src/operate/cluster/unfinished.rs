@@ -150,8 +150,19 @@ async fn mark_on_nodes(client: &Client, survey: &Survey, marks: impl IntoIterato
     Ok(())
 }
 
+/// Closes each of these `spaces` on at least two of its owners.
+pub async fn close_on_owners(client: &Client, survey: &Survey, spaces: &BTreeSet<SpaceId>) -> Result<()> {
+    let map = survey.in_force().context("no node answers")?;
+    for space in spaces {
+        let owners = map.owners(space).into_iter().filter_map(|owner| map.node(owner));
+        let closed = close_on(client, survey, owners, vec![*space]).await;
+        ensure!(closed >= 2, "nothing was restored: fewer than two owners of space {space} answer");
+    }
+    Ok(())
+}
+
 /// Has up to three of the `nodes` close spaces, and says how many have.
-pub async fn close_on(
+async fn close_on(
     client: &Client,
     survey: &Survey,
     nodes: impl Iterator<Item = &NodeInfo>,
