@@ -32,3 +32,7 @@ The device's store keeps its own sum, and hashes again only the types that a com
 ## Cost
 
 11 bytes in a beat, which stays within the 24 that keep a link hushed. Joint beats have no more bytes than before.
+
+`instep-fleet` played 5,000 changes a second in 12 types for 20 s, with 4 real and 100 light devices, in a build without full optimisation and on a busy machine.
+The functions that keep and check the sums had 6 of its 92,801 samples. That leaves out what is inlined, and their hashes: one short one for each changed type at each cut, and a few in each beat.
+With returns, a killed node and crashes added, no device counted a mismatch. Nor did any in `beat_digests` of `checks/bugs`, with 3,400 changes a second, 22 grants and expiries, on new nodes and on those of 0.10.0.

@@ -15,7 +15,7 @@ use crate::{
     relay::Guest,
     requests::{Request, Want},
     seam::Source,
-    session::{Session, Subscription},
+    session::{Distance, Session, Subscription},
 };
 
 /// Owners admit types side by side, so a space can have several times its limit. A type whose cursor is left out is compared.
@@ -103,7 +103,7 @@ impl Feed {
                 let barrier = origin.barrier(space);
                 let mut session = Session::new(subscription, barrier, &self.config);
                 session.doubt = doubt.flatten();
-                session.is_far = is_far;
+                session.distance = if is_far { Distance::FarUnmatched } else { Distance::Near };
                 if welcome == Welcome::Hold {
                     session.hold();
                 }
@@ -183,8 +183,10 @@ impl Feed {
                 return Ok(());
             }
             ToNode::Matched { channel } => {
-                if let Some(session) = connection.sessions.get_mut(&channel) {
-                    session.is_far = false;
+                if let Some(session) = connection.sessions.get_mut(&channel)
+                    && session.distance == Distance::FarUnmatched
+                {
+                    session.distance = Distance::Far;
                 }
                 return Ok(());
             }

@@ -59,7 +59,7 @@ pub(crate) struct Guest<'a> {
     pub device: DeviceId,
     /// See [`instep_wire::Opening::failed_relays`].
     pub failed_relays: &'a [NodeIndex],
-    /// Whether it stays until its digests match, since it [is far](instep_wire::Opening::is_far).
+    /// Whether it has to stay, since it [is far](instep_wire::Opening::is_far) and lacks heads.
     pub is_far: bool,
 }
 

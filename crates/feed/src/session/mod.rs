@@ -20,4 +20,4 @@ mod state;
 pub(crate) use comparing::Instant;
 pub(crate) use doubt::Doubts;
 pub use sighting::Sighting;
-pub(crate) use state::{Session, Subscription};
+pub(crate) use state::{Distance, Session, Subscription};

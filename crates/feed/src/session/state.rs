@@ -44,6 +44,16 @@ pub(super) enum Sampling {
     Answered,
 }
 
+/// What a move to another node would cost a device.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Distance {
+    Near,
+    /// It [is far](Opening::is_far), so a move takes much of the time in which heads are due. It moves only while it lacks none.
+    Far,
+    /// The same, and it has yet to say that its digests have matched.
+    FarUnmatched,
+}
+
 #[derive(Debug)]
 pub(crate) struct Session {
     pub(super) conn: ConnId,
@@ -56,8 +66,7 @@ pub(crate) struct Session {
     /// What the device came with, until the stream starts.
     pub(super) opening: Option<(Vec<(TypeName, Cursor)>, Opening)>,
     failed_relays: Vec<NodeIndex>,
-    /// See [`Guest::is_far`].
-    pub is_far: bool,
+    pub distance: Distance,
     pub(super) agreed: Option<Agreed>,
     /// Set until a barrier has shown the device to be a member, unless it was known for one.
     pub doubt: Option<Doubt>,
@@ -135,7 +144,12 @@ pub(crate) struct Subscription {
 impl Session {
     /// Its device, as a pool sees it.
     pub fn guest(&self) -> Guest<'_> {
-        Guest { device: self.device, failed_relays: &self.failed_relays, is_far: self.is_far }
+        let is_far = match self.distance {
+            Distance::Near => false,
+            Distance::FarUnmatched => true,
+            Distance::Far => !self.is_at_rest(),
+        };
+        Guest { device: self.device, failed_relays: &self.failed_relays, is_far }
     }
 
     pub fn new(subscription: Subscription, barrier: u64, config: &Config) -> Self {
@@ -157,7 +171,7 @@ impl Session {
             is_awaited: opening.is_awaited,
             opening: Some((cursors, *opening)),
             failed_relays,
-            is_far: false,
+            distance: Distance::Near,
             agreed: None,
             doubt: None,
             echo_until: None,

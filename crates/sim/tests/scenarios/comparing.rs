@@ -116,3 +116,33 @@ fn a_stub_that_is_wrong_under_a_right_checksum_is_mended_once_it_is_changed_or_r
         });
     }
 }
+
+/// How long a tablet without cursors takes for its heads, at 20 kbit/s with round trips of 5 s. It may be owed the content of another type.
+fn time_to_compare_on_a_thin_link(is_owed_content: bool) -> std::time::Duration {
+    let (mut world, space, _) = crate::cluster(crate::never_sampling(Options::large(31)));
+    let (writer, tablet) = (world.join(space, &["order", "log"]), world.join(space, &[]));
+    crate::fill(&mut world, writer, "order", 60, Some(4000));
+    let logs = crate::fill(&mut world, writer, "log", 400, None);
+    world.set_link(tablet, crate::link(0.02, 4800));
+    world.try_sync(tablet, secs(300)).expect("it gets in step");
+    world.isolate(tablet);
+    world.drop_connections(tablet, None);
+    for log in &logs[..20] {
+        world.edit(writer, *log);
+    }
+    world.sync(writer);
+    world.select(tablet, if is_owed_content { &["order"] } else { &[] });
+    world.call(tablet, |replica, now| replica.forget_cursors(now)).unwrap();
+    world.reconnect(tablet);
+    let took =
+        world.wait_until("the digests agree", secs(200), |it| it.status(tablet).digest == it.status(writer).digest);
+    world.settle();
+    took
+}
+
+#[test]
+fn a_comparison_on_a_thin_link_does_not_queue_behind_the_content_of_a_type_that_has_matched() {
+    let [alone, beside_content] = [false, true].map(time_to_compare_on_a_thin_link);
+    // One answer of 16 KiB may be on its way when the comparison begins.
+    assert!(beside_content < alone + secs(7), "{beside_content:?}, against {alone:?} alone");
+}

@@ -13,7 +13,7 @@ use crate::{
     port::THIN_FRAME_BYTES,
     relay::{Duty, Guest, Load, Meter, Mirror, Note, Pool, Waiter, has_time, nodes_needed, widen},
     seam::Source,
-    session::Session,
+    session::{Distance, Session},
 };
 
 /// How often the nodes of a pool report, and hand on the devices that they have too many.
@@ -254,7 +254,7 @@ impl Feed {
     pub(crate) fn keep_far_device(&mut self, conn: ConnId, channel: Channel) -> bool {
         let session = |conn, channel| self.connections.get(&conn)?.sessions.get(&channel);
         let kept = &mut self.relays.far_devices;
-        kept.retain(|&(conn, channel)| session(conn, channel).is_some_and(|it| it.is_far));
+        kept.retain(|&(conn, channel)| session(conn, channel).is_some_and(|it| it.distance == Distance::FarUnmatched));
         let has_room = kept.len() < self.config.crowd_starts as usize;
         if has_room {
             kept.push((conn, channel));

@@ -5,6 +5,7 @@
 
 mod guesses;
 mod parts;
+mod share;
 mod trail;
 
 use std::{
@@ -17,7 +18,7 @@ use instep_model::{ChangeId, Prefix, Since, TreeId, TypeName};
 use instep_wire::{Backoff, Fetch, Now, TreeRef, limits::PULL_TREES};
 
 pub(super) use self::guesses::Guesses;
-use self::{guesses::NAMED_HEADS, parts::Parts, trail::Trail};
+use self::{guesses::NAMED_HEADS, parts::Parts, share::Share, trail::Trail};
 use super::{
     Line,
     following::Followed,
@@ -260,6 +261,7 @@ pub(super) fn fill(core: &mut Core, types: &mut BTreeMap<TypeName, Followed>, as
     if takes_objects {
         pull_wanted(core, types, asking)?;
     }
+    let share = Share::beside_heads(core, types);
     let fillable = types.iter_mut().filter(|(ty, followed)| followed.may_fill() && (takes_objects || ty.is_members()));
     let mut fillers =
         Vec::from_iter(fillable.map(|(ty, followed)| (trees.pending(core, ty), ty, &mut followed.filler)));
@@ -276,7 +278,8 @@ pub(super) fn fill(core: &mut Core, types: &mut BTreeMap<TypeName, Followed>, as
         }
         loop {
             let is_urgent = least == Some(at) && filler.asked.is_empty() && filler.pages == 0;
-            if !asking.may_ask(core, ty, pending, is_urgent)
+            if !(ty.is_members() || share.allows_more(asking.requests))
+                || !asking.may_ask(core, ty, pending, is_urgent)
                 || !filler.ask_next(core, asking, ty, is_urgent, &mut scanned)?
             {
                 break;

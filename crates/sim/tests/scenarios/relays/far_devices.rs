@@ -93,3 +93,21 @@ fn an_owner_keeps_only_so_many_far_devices() {
     let (early, _) = far_crowd(1);
     assert!(early >= 3, "{early} early");
 }
+
+/// The burst that the devices have yet to get is what makes the space hot.
+#[test]
+fn far_devices_that_have_been_in_step_are_not_handed_on_in_the_middle_of_a_burst() {
+    let (mut hot, far) = returning(FeedConfig { serve_bytes_per_s: 4000, ..FeedConfig::default() }, 8, 8, true);
+    hot.world.wait_until("all are in step", secs(200), |world| far.iter().all(|it| world.status(*it).in_step));
+    hot.world.run_for(secs(60));
+    let homes = Vec::from_iter(far.iter().map(|reader| hot.node_of(*reader)));
+    fill(&mut hot.world, hot.writer, "order", 100, Some(1000));
+    let digest = hot.world.status(hot.writer).digest;
+    for second in 0..120 {
+        hot.world.run_for(secs(1));
+        for (reader, home) in far.iter().zip(&homes).filter(|(it, _)| hot.world.status(**it).digest != digest) {
+            assert!(second < 60 && hot.node_of(*reader) == *home, "it has left, or lacks heads, after {second} s");
+        }
+    }
+    hot.world.settle();
+}
