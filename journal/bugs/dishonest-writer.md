@@ -1,6 +1,6 @@
 # A dishonest writer passes on a revoked writer's change, or stops an expiry
 
-**Found by** a model reading the guarantees, and by one testing bad input with a client of its own. **Open.**
+**Found by** a model reading the guarantees, and by one testing bad input with a client of its own.
 
 ## Passing on
 
@@ -15,12 +15,12 @@ The nodes' disks and the offer can be the same in every byte. So any rule that r
 
 That is a choice, and no proof. The guarantees leave out unannounced rollbacks just as they do dishonest writers, and we would rather keep saved work than an author's name. The office could write the same content itself. Only after an announced restore can no node tell the two apart by what devices hold today.
 
-| fix left to try | why it is not in |
-|---|---|
-| the one that was taken out | it is sound within the guarantees, in a cluster that has never closed a space. It loses saved work after an unannounced rollback, and does nothing after the first restore |
-| a node's signature on each change that a device receives | not built. It would tell the two apart always, [at this price](saved-sign-off-gives-way-after-a-restore.md#fixes-left-to-try). Devices of 0.9.0 keep none, so their offers would still have to be believed |
+**Fix.** That rule is back, by the restore epoch: in epoch 0 no writer passes anything on. What it refuses in the first history is not lost. It stays on the office's refused list, and the office offers it again by itself in the next epoch, which begins when the operator announces the rollback.
+An admin is still believed on edits of the members and purges, since a revocation that stays lost is the worse harm. After a restore the rule cannot help, so each owner counts such changes by sender, and `cluster status` shows them. [The reasons](../revoked-authors-work.md).
 
-**Test.** `saving::no_writer_passes_on…` in the node is expected to fail.
+**Cost.** After an unannounced rollback, a former writer's lost work and all that follows it waits for the operator. The counts are in memory, and the log has a warning for each sender.
+
+**Test.** `saving::no_writer_passes_on…` in the node, which was an expected failure. `former_writers::work_that_could_not_be_passed_on…` in the simulator. The case `the_status_does_not_say_who…`.
 
 ## Stopping an expiry
 

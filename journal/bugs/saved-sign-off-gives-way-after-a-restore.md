@@ -24,7 +24,7 @@ The restored cluster has the same inputs in two stories. In one, the change was 
 
 **Fix of the rest.** An owner signs the ids that it calls saved, and the signatures come with the verdicts. The device stores them, and shows one only when a change that it brings back is refused. The node then takes that change as if a full writer had passed it on.
 
-A proof does not outrank a revocation, and does not count for an admin's edits, since the old nodes of a rebuilt cluster can go on signing.
+A proof does not outrank a revocation [that its node lacked](revoked-authors-saved-work-stays-lost.md), and does not count for an admin's edits, since the old nodes of a rebuilt cluster can go on signing.
 
 The two minutes stay. Without them both puts are saved, and a saved sign-off gains a rival. They are also all that devices of 0.9.0 have.
 But a tablet's digest covers its waiting put, so it differed from the nodes' for two minutes, against the promise of one. The wait now ends 50 s after the last change that was brought back, which is a write too. A crowd that takes longer to return still gets two minutes.
@@ -56,6 +56,11 @@ The operator can now vouch for a reader's refused work, by [restoring from its f
 
 ## An owner that restarts forgets the head start
 
-A model testing the fixes of restores restarted the nodes just after `cluster open`. A rival's put was saved at once, and the saved sign-off that a reader then brought was refused. **Open:** the case in `forgotten_head_starts` is expected to fail.
+A model testing the fixes of restores restarted the nodes just after `cluster open`. A rival's put was saved at once, and the saved sign-off that a reader then brought was refused.
 
-Two fixes are left to try, and neither has been built, for lack of time to test it. The ledger could keep the opening until its wait has lapsed. Or a node could begin a wait at any start within two minutes of its epoch's time, which takes no new record but trusts two clocks.
+**Fix.** The ledger has the spaces from when they are closed until their wait has ended, and a start begins the wait anew. They are stored at the closing, since the opening is made durable before the node's next turn, and a crash in between would have lost them.
+A wait at any start within two minutes of the epoch's time needs no record, but trusts two clocks.
+
+**Cost.** One more write of the ledger for each opening. A node that was stopped within the wait has new names wait for 50 s whenever it starts.
+
+**Test.** `rights::the_head_start_outlasts_restarts…` in the simulator, and the case in `forgotten_head_starts`.

@@ -255,6 +255,12 @@ impl ClusterMap {
         self.superseded.iter().any(|node| earlier.node_with_id(&node.id).is_some()) && self.updates(earlier)
     }
 
+    /// The numbers from its first node's to its last one's. A rebuilt cluster has none of them.
+    pub fn node_numbers(&self) -> std::ops::RangeInclusive<NodeIndex> {
+        let numbers = || self.nodes.iter().map(|node| node.index);
+        numbers().min().unwrap_or(NodeIndex::MAX)..=numbers().max().unwrap_or(0)
+    }
+
     /// Which era it is of: 0 until the cluster has been restored.
     pub fn era(&self) -> u64 {
         self.version / ERA_VERSIONS

@@ -6,10 +6,12 @@
 //! label. A *critical* one may take rights away or delete data, so a node that has one
 //! [serves the space no more](crate::Members::needs_upgrade). The rest is an [`Extension`] in postcard's encoding.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Body, DeviceId, Digest, Kind, Payload, RetentionRule, Root, TypeName, TypeRights,
+    Body, ChangeId, DeviceId, Digest, Kind, NodeIndex, Payload, RetentionRule, Root, TypeName, TypeRights,
     members::{EditTag, Seen},
 };
 
@@ -61,6 +63,13 @@ pub enum Extension {
         /// The ends and digests of those that have objects, and so what the cutoff is meant to delete.
         digests: Vec<(u64, Digest)>,
     },
+    /// Says that an edit repeats a revocation that a restore has lost. It counts only from the cluster's admin, and is optional.
+    Repeat {
+        /// The edit.
+        edit: ChangeId,
+        /// The numbers of the nodes in each cluster that had saved the revocation.
+        saved_by: Vec<RangeInclusive<NodeIndex>>,
+    },
 }
 
 /// An extension that this version cannot parse.
@@ -76,7 +85,8 @@ impl Extension {
 
     /// The extension as the payload of a change.
     pub fn payload(&self) -> Payload {
-        let first = if matches!(self, Self::Label(_) | Self::Seal { .. }) { OPTIONAL } else { CRITICAL };
+        let first =
+            if matches!(self, Self::Label(_) | Self::Seal { .. } | Self::Repeat { .. }) { OPTIONAL } else { CRITICAL };
         let bytes = postcard::to_extend(self, vec![first]).expect("an extension has no part that fails to encode");
         Payload::Inline(bytes.into())
     }

@@ -5,6 +5,7 @@
 
 mod bans;
 mod copies;
+mod repeats;
 
 use std::{
     cmp::{Reverse, max_by_key},
@@ -16,8 +17,8 @@ pub use bans::Ban;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Body, Change, ChangeId, Deletion, DeviceId, Extension, Grant, Kind, Payload, Retention, Right, Role, Root, SpaceId,
-    TreeId, TypeName, TypeRights, codec::Reader, limits::INLINE_PAYLOAD_BYTES,
+    Body, Change, ChangeId, Deletion, DeviceId, Extension, Grant, Kind, NodeIndex, Payload, Retention, Right, Role,
+    Root, SpaceId, TreeId, TypeName, TypeRights, codec::Reader, limits::INLINE_PAYLOAD_BYTES,
 };
 
 /// The room for an edit's groups, so that it stays inline.
@@ -173,6 +174,9 @@ pub struct Members {
     /// A device, a lost edit of its role, and a copy of that. Only whoever has applied the edits knows these.
     #[serde(skip)]
     copies: BTreeSet<(DeviceId, EditTag, EditTag)>,
+    /// The repeat of a revocation, and the first and the last node of a cluster that had saved that. They are known likewise.
+    #[serde(skip)]
+    repeats: BTreeSet<(EditTag, NodeIndex, NodeIndex)>,
 }
 
 impl Members {
@@ -194,6 +198,7 @@ impl Members {
             is_deleted: false,
             needs_upgrade: false,
             copies: BTreeSet::new(),
+            repeats: BTreeSet::new(),
         }
     }
 
@@ -243,6 +248,7 @@ impl Members {
             Extension::Seal { ty, now_ms, end_ms, .. } if ty.is_plain() => {
                 self.retention.entry(ty).or_default().seal(now_ms, end_ms);
             }
+            Extension::Repeat { edit, saved_by } if change.author == self.admin => self.note_repeat(edit, saved_by),
             _ => {}
         }
         match Deletion::of(self.space, &TypeName::members(), change.tree(), change) {

@@ -260,6 +260,9 @@ pub struct SpaceStatus {
     /// Whether anything in it has been erased, has expired or is deleted.
     #[serde(with = "instep_wire::added")]
     pub has_deletions: bool,
+    /// How many changes of former writers each device has passed on to this node since that started.
+    #[serde(with = "instep_wire::added")]
+    pub passed_on: BTreeMap<DeviceId, u64>,
 }
 
 instep_wire::extensible!(SpaceStatus);

@@ -83,6 +83,8 @@ pub(crate) enum Table {
     LastErasure = b'L',
     /// No name, and the extent of the proofs that changes were saved; or a big-endian number, and that `SaveProof`.
     SaveProofs = b'S',
+    /// No name; the last restore epoch in which the device has offered the work that no comparison finds to be lost.
+    OfferedEra = b'B',
     /// No name and no value. The space's cluster is backed up.
     BackedUp = b'K',
     /// A big-endian number; a saved write to an on-demand type that no backup is known to have.
@@ -113,7 +115,7 @@ impl Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 33] = [
+    pub const OF_A_SPACE: [Self; 34] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -141,6 +143,7 @@ impl Table {
         Self::Erased,
         Self::LastErasure,
         Self::SaveProofs,
+        Self::OfferedEra,
         Self::BackedUp,
         Self::Backstop,
         Self::LastPuts,

@@ -227,6 +227,29 @@ impl World {
         });
     }
 
+    /// Has the operator forget the edits of memberships that the restored nodes' disks lack.
+    pub fn forget_lost_member_edits(&mut self) {
+        let edits = self.spaces.iter().flat_map(|space| self.member_edits(*space)).map(Change::id);
+        let lost = Vec::from_iter(edits.filter(|edit| !self.nodes.iter().any(|node| self.has_record(*edit, *node))));
+        self.instruct_operator(|Operator { edits, unsaved, .. }| {
+            edits.retain(|(_, record)| !lost.contains(&record.change.id()));
+            unsaved.retain(|edit| edits.contains(edit));
+        });
+    }
+
+    /// Starts to revoke a tablet as the journal does, if the cluster with this `map` had saved that. Returns the last edit.
+    pub fn repeat_revocation(&mut self, tablet: Tablet, map: &ClusterMap) -> ChangeId {
+        let cap = Members::new(tablet.space, self.admin.id()).edits(&[self.device_id(tablet)], None).remove(0);
+        let edit = self.edit_members(tablet.space, cap);
+        let repeat = instep_model::Extension::Repeat { edit, saved_by: vec![map.node_numbers()] };
+        self.change_members(OPERATOR, tablet.space, Kind::Extension, repeat.payload())
+    }
+
+    /// A tablet's public key.
+    pub fn device_id(&self, tablet: Tablet) -> instep_model::DeviceId {
+        self.machines[tablet.host.0].key.id()
+    }
+
     /// Starts to give tablets of one space a role, or to revoke them. Returns the membership change.
     pub fn grant(&mut self, tablets: &[Tablet], role: Option<Role>) -> ChangeId {
         self.grant_as(OPERATOR, tablets, role)
@@ -371,6 +394,13 @@ impl World {
         self.trace(OPERATOR, format_args!("ERA {}", map.version));
         self.maps.push(map.clone());
         self.instruct_operator(|operator| (operator.proposal, operator.accepts_loss) = (Some(map), false));
+    }
+
+    /// [`World::open_cluster`], behind the beginning of a new era, as `cluster open` does it.
+    pub fn open_in_new_era(&mut self) {
+        self.begin_era(self.map().version);
+        self.wait_until("the era has begun", ms(60_000), Self::is_map_in_force);
+        self.open_cluster();
     }
 
     /// Whether the newest map is in force on all its nodes, with no change under way.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use instep_disk::Room;
-use instep_model::{ClusterMap, DiskUse, NodeIndex, NodeInfo, OWNERS, SpaceId, SpaceUse, TypeName, Usage};
+use instep_model::{ClusterMap, DeviceId, DiskUse, NodeIndex, NodeInfo, OWNERS, SpaceId, SpaceUse, TypeName, Usage};
 use instep_net::{Client, ClientError};
 use instep_node::{AdminReply, AdminRequest, Closure, Lack, SpaceStatus, Status};
 use serde::Serialize;
@@ -60,6 +60,9 @@ pub struct SpaceSummary {
     /// The types whose old objects take no writes until the next `cluster expire`.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub sealed_types: BTreeSet<TypeName>,
+    /// How many changes of former writers each device has passed on, since its owners last started.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub passed_on: BTreeMap<DeviceId, u64>,
     /// The owners that are down, lack the space, or have no working copy of it: a current one, on a disk that takes writes.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub missing_on: Vec<NodeIndex>,
@@ -263,6 +266,10 @@ impl Survey {
                 summary.can_save |= space.can_save;
                 summary.deleted |= space.deleted;
                 summary.devices += space.devices;
+                for (sender, count) in &space.passed_on {
+                    let sum = summary.passed_on.entry(*sender).or_default();
+                    *sum = sum.saturating_add(*count);
+                }
                 summary.closed |= space.closed && !status.removed;
                 if summary.owners.contains(&status.index) {
                     summary.lost_payloads = summary.lost_payloads.max(space.lost_payloads);

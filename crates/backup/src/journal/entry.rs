@@ -1,8 +1,11 @@
 //! What the journal says. An entry keeps the intent, since the signed edits may lose their parents.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use instep_model::{Ban, ChangeId, DeviceId, Grant, RetentionRule, Role, Root, SpaceId, TreeId, TypeName, TypeRights};
+use instep_model::{
+    Ban, ChangeId, ClusterMap, DeviceId, Grant, NodeIndex, RetentionRule, Role, Root, SpaceId, TreeId, TypeName,
+    TypeRights,
+};
 use instep_wire::Position;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +25,9 @@ pub struct Entry {
     /// For a cutoff or the deletion of a space: how far the owners' logs had got, in each of their last boots.
     #[serde(default, skip_serializing_if = "Vec::is_empty", with = "logs")]
     pub logs: Vec<Position>,
+    /// For a limit: the [numbers](ClusterMap::node_numbers) of the nodes in the cluster that has saved it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub saved_by: Option<RangeInclusive<NodeIndex>>,
 }
 
 /// No name hashes to it.
@@ -45,7 +51,12 @@ mod logs {
 impl Entry {
     /// One that tells nothing of the owners' logs.
     pub fn new(space: SpaceId, name: &str, time_ms: u64, intent: Intent, changes: Vec<ChangeId>) -> Self {
-        Self { space, name: name.into(), time_ms, intent, changes, logs: Vec::new() }
+        Self { space, name: name.into(), time_ms, intent, changes, logs: Vec::new(), saved_by: None }
+    }
+
+    /// The same, for a limit that the cluster with this `map` has saved.
+    pub fn saved_under(self, map: &ClusterMap) -> Self {
+        Self { saved_by: Some(map.node_numbers()), ..self }
     }
 
     /// Whether a log that has this `end` is known to have nothing from after the entry.

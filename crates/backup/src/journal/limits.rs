@@ -1,8 +1,11 @@
 //! Which revocations and changes of role count.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
-use instep_model::{ChangeId, DeviceId, Grant, Members, Role, SpaceId};
+use instep_model::{ChangeId, DeviceId, Grant, Members, NodeIndex, Role, SpaceId};
 
 use super::{ALL_SPACES, Filed, Gap, Intent, Journal};
 
@@ -22,6 +25,8 @@ pub(super) struct Limits<'a> {
     pub revocation: Option<&'a Filed>,
     /// Its last grant after that.
     pub grant: Option<&'a Filed>,
+    /// All its revocations since it was last reinstated.
+    revocations: Vec<&'a Filed>,
 }
 
 /// Whether it is a grant by 0.9.0. That left some unrepeated at a restore, and did not record it if their devices were enrolled anew.
@@ -38,13 +43,15 @@ impl Journal {
             let Intent::Limit { devices, role, reinstates, .. } = &filed.entry.intent else { continue };
             for device in devices {
                 let limits = all.entry(*device).or_default();
-                *limits = match role {
-                    None => Limits { revocation: Some(filed), grant: None },
-                    Some(_) if *reinstates == Some(false) => {
-                        Limits { revocation: limits.revocation, grant: Some(filed) }
-                    }
-                    Some(_) => Limits { revocation: None, grant: Some(filed) },
-                };
+                if role.is_none() {
+                    limits.revocation = Some(filed);
+                    limits.grant = None;
+                    limits.revocations.push(filed);
+                } else if *reinstates == Some(false) {
+                    limits.grant = Some(filed);
+                } else {
+                    *limits = Limits { grant: Some(filed), ..Limits::default() };
+                }
             }
         }
         all
@@ -68,6 +75,23 @@ impl Journal {
         self.limits(space).into_iter().filter_map(|(device, limits)| Some((device, lost(limits)?))).collect()
     }
 
+    /// Groups revoked `devices` by the clusters that have saved their revocations, as the numbers of their nodes.
+    pub fn by_revoking_clusters(
+        &self,
+        space: SpaceId,
+        devices: &[DeviceId],
+    ) -> Vec<(Vec<RangeInclusive<NodeIndex>>, Vec<DeviceId>)> {
+        let (all, mut groups) = (self.limits(space), BTreeMap::<_, Vec<_>>::new());
+        for device in devices {
+            let revocations = all.get(device).into_iter().flat_map(|limits| &limits.revocations);
+            let clusters = revocations.filter_map(|filed| filed.entry.saved_by.clone());
+            let clusters = BTreeSet::from_iter(clusters.map(RangeInclusive::into_inner));
+            groups.entry(clusters).or_default().push(*device);
+        }
+        let ranges = |clusters: BTreeSet<_>| clusters.into_iter().map(|(first, last)| first..=last).collect();
+        groups.into_iter().map(|(clusters, devices)| (ranges(clusters), devices)).collect()
+    }
+
     pub(super) fn lacking_limits(
         &self,
         space: SpaceId,
@@ -76,8 +100,15 @@ impl Journal {
         reach: Reach,
     ) -> Vec<Gap> {
         let mut by_grant = BTreeMap::new();
-        for (device, Limits { revocation, grant }) in self.limits(space) {
-            let Some(lost) = revocation.into_iter().chain(grant).find(|filed| filed.is_lost(edits)) else { continue };
+        for (device, Limits { revocation, grant, revocations }) in self.limits(space) {
+            // The operator may have repeated a revocation by hand, which does not say who had saved it before.
+            let is_revoked = reach == Reach::Closed && members.role(&device).is_none();
+            let unrepeated = revocations.into_iter().filter(|filed| {
+                let saved_by = filed.entry.saved_by.as_ref();
+                is_revoked && saved_by.is_some_and(|nodes| !members.was_revoked_on(&device, *nodes.start()))
+            });
+            let mut counting = revocation.into_iter().chain(grant).chain(unrepeated);
+            let Some(lost) = counting.find(|filed| filed.is_lost(edits)) else { continue };
             let counts = match reach {
                 // That limits nothing, and would only make an admin of a device that is no member.
                 _ if may_be_outdated(lost) && lost.entry.intent.grant() == Some(Grant::Role(Role::Admin)) => false,

@@ -129,3 +129,15 @@ fn an_open_space_is_held_to_every_lost_limit_but_the_grants_of_0_9_0() {
         assert_eq!(lacking_grants(&journal_of([entry(1, old)]), &[], Reach::Open), lacking);
     }
 }
+
+#[test]
+fn a_repeat_names_the_clusters_that_have_revoked_a_device_since_it_was_last_reinstated() {
+    let revoked = |time, nodes| Entry { saved_by: Some(nodes), ..entry(time, Intent::limit(vec![DEVICE], None)) };
+    let reinstated = entry(2, Intent::reinstate(vec![DEVICE], &WRITER));
+    let journal = journal_of([revoked(1, 0..=2), reinstated, revoked(3, 3..=5), revoked(4, 6..=9)]);
+    assert_eq!(journal.by_revoking_clusters(SPACE, &[DEVICE]), [(vec![3..=5, 6..=9], vec![DEVICE])]);
+    // The last was made by hand in the closed space, which has lost the one before.
+    assert_eq!(lacking_grants(&journal, &[4], Reach::Closed), [None]);
+    assert_eq!(lacking_grants(&journal, &[4], Reach::Open), []);
+    assert_eq!(lacking_grants(&journal, &[3, 4], Reach::Closed), []);
+}

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use instep_api::Code;
-use instep_backup::{Intent, Journal};
+use instep_backup::{Entry, Intent, Journal};
 use instep_model::{ChangeId, DeviceId, Grant, Members, Role, SECRET_MARK, SpaceId, TypeName, TypeRights};
-use instep_net::{Client, ClientError, Consent, Edited};
+use instep_net::{Client, ClientError, Consent, Edited, clock_ms};
 
 use super::device_list::{self, DeviceList, Devices, name_some};
 use super::former_admins;
@@ -197,7 +197,8 @@ pub async fn revoke(access: &Access, whom: Whom) -> Result<()> {
     ensure_known(client, &folder, space, devices, &members).await?;
     prepare_to_resign(client, &folder, space, &members, devices).await;
     let Edited { before, changes } = client.set_grant(space, devices, None).await.map_err(in_space(&whom.space))?;
-    folder.record(space, before.name().unwrap_or_default(), Intent::limit(devices.clone(), None), changes)?;
+    let (name, intent) = (before.name().unwrap_or_default(), Intent::limit(devices.clone(), None));
+    folder.record_all(&[Entry::new(space, name, clock_ms(), intent, changes).saved_under(&client.map())])?;
     let admins = former_admins::among(&before, devices);
     if !admins.is_empty() {
         former_admins::settle(client, &folder, space, &admins).await?;

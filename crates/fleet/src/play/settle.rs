@@ -195,6 +195,7 @@ mod tests {
                 serving,
                 lack: None,
                 lost_payloads: 0,
+                passed_on: Default::default(),
                 lost_mark: 0,
                 closed: false,
             };

@@ -36,7 +36,11 @@ const APPEAL_PAUSE: Duration = Duration::from_secs(60);
 #[allow(clippy::large_enum_variant, reason = "nearly all are the first, and a box would be made for each change")]
 enum Step<'a> {
     /// These of its changes are new, and may be logged once two owners hold the payloads of all.
-    Log(News<'a>),
+    Log {
+        new: News<'a>,
+        /// See [`Decision::passed_on`].
+        passed_on: u64,
+    },
     /// To be said once the log as it is now is saved.
     Then(Verdict),
     /// To be said at once.
@@ -110,8 +114,11 @@ impl Intake {
             let step = plan.and_then(|plan| self.decide(log, ledger, ready, terms, batch, plan));
             let step = step.unwrap_or(Step::Now(Verdict::Unavailable));
             let contest = match &step {
-                Step::Log(new) if kind != OfferKind::Restore => {
+                Step::Log { new, .. } if kind != OfferKind::Restore => {
                     let brings_back = kind == OfferKind::BroughtBack;
+                    if brings_back && !new.is_empty() {
+                        self.head_start.note_returning_work();
+                    }
                     let for_names = self.naming.contest(log, ledger, (conn, cleared), batch, new, brings_back);
                     match for_names.max(announced.contest(log, ledger, cleared, new)) {
                         Contest::Won if !brings_back => {
@@ -134,13 +141,19 @@ impl Intake {
                 _ if contest != Contest::Won => at_once.push(Ruling::on(batch, Verdict::Contested)),
                 Step::Then(verdict) => later.push(Ruling::on(batch, verdict)),
                 Step::Now(verdict) => at_once.push(Ruling::on(batch, verdict)),
-                Step::Log(new) => {
+                Step::Log { new, passed_on } => {
                     let is_lacking = |key: &_| self.restorers.lacks(conn, key);
                     let large =
                         batch.iter().filter_map(|it| it.large_payload(space).filter(|_| !log.is_doomed(space, it)));
                     let large = Vec::from_iter(large.filter(|key| !is_lacking(key)));
                     let taken = if large.is_empty() || !second_copies.is_empty() {
                         let logged = run.log(log, payloads, &new, is_lacking).map_err(|_| Rebuff::Unavailable);
+                        if logged.is_ok()
+                            && passed_on > 0
+                            && let Some(load) = self.loads.get(&conn)
+                        {
+                            self.passed_on.count(space, load.sender, passed_on);
+                        }
                         logged.map(|()| later.push(Ruling::on(batch, Verdict::Saved)))
                     } else if self.loads.contains_key(&conn) {
                         self.uploads.park(payloads, (conn, space, standing), batch, large, now)
@@ -238,7 +251,7 @@ impl Intake {
             .iter()
             .map(|(record, basis)| NewChange { record, is_tree_known: !basis.tip().heads.is_empty() })
             .collect();
-        let Decision { outcome, effects } = {
+        let Decision { outcome, effects, passed_on } = {
             let (log, members) = log.with_logged_members(space)?;
             let offer = Offer {
                 space,
@@ -248,6 +261,7 @@ impl Intake {
                 deleted,
                 members,
                 is_closed: ledger.is_closed(space),
+                was_ever_restored: ledger.layout.map.era() > 0,
                 outdated,
                 clock_ms: self.wall_clock.time_ms(now),
                 capacity: self.capacity(log, ledger, terms),
@@ -258,7 +272,7 @@ impl Intake {
             self.carry_out(log, ledger, ready, terms, effect)?;
         }
         Ok(match outcome {
-            Outcome::Log => Step::Log(new),
+            Outcome::Log => Step::Log { new, passed_on },
             Outcome::Then(verdict) => Step::Then(verdict),
             Outcome::Now(verdict) => Step::Now(verdict),
             Outcome::Strands if ledger.is_closed(space) || !self.stranded.has_read_all(conn, space) => {

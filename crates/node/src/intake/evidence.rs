@@ -1,6 +1,6 @@
 //! Answering what the rules of intake ask about the log, and about one connection's offers.
 
-use instep_model::{ChangeId, Heads, Members, Root, SpaceId, TypeName};
+use instep_model::{ChangeId, Heads, Members, NodeIndex, Root, SpaceId, TypeName};
 use instep_rules::{
     Cutoff, PeriodState,
     intake::{Evidence, Unreadable},
@@ -27,8 +27,8 @@ impl View<'_> {
 }
 
 impl Evidence for View<'_> {
-    fn has_proof(&self, change: ChangeId) -> bool {
-        self.intake.proofs.has(self.conn, change)
+    fn provers(&self, change: ChangeId) -> impl Iterator<Item = NodeIndex> {
+        self.intake.proofs.provers(self.conn, change)
     }
 
     fn has_forgotten_proofs(&self) -> bool {

@@ -21,10 +21,12 @@ mod evidence;
 mod freezes;
 mod gathering;
 mod growth;
+mod head_start;
 mod isolation;
 mod live_names;
 mod lost_cutoffs;
 mod naming;
+mod passed_on;
 mod proofs;
 mod restorers;
 mod room;
@@ -48,6 +50,7 @@ use deciding::Admitted;
 use freezes::Freezes;
 use gathering::{Gathered, Gathering};
 use growth::Growth;
+use head_start::HeadStart;
 use instep_model::{ChangeId, DeviceId, Role, SecretKey, SpaceId};
 use instep_rules::intake::{OfferKind, is_essential};
 use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
@@ -55,6 +58,7 @@ use isolation::Isolation;
 use live_names::LiveNames;
 use lost_cutoffs::Restored;
 use naming::Naming;
+use passed_on::PassedOn;
 use proofs::Proofs;
 use restorers::Restorers;
 use room::Doubts;
@@ -131,6 +135,8 @@ struct Load {
 pub(crate) struct Intake {
     pub answers: Answers,
     pub proofs: Proofs,
+    pub passed_on: PassedOn,
+    pub head_start: HeadStart,
     pub restorers: Restorers,
     pub stranded: Stranded,
     gathering: Gathering,
@@ -162,8 +168,10 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    pub fn new(wall_clock: WallClock, key: Option<SecretKey>) -> Self {
-        Self { wall_clock, answers: Answers { key, ..Answers::default() }, ..Self::default() }
+    pub fn new(wall_clock: WallClock, key: Option<SecretKey>, now: Now) -> Self {
+        let mut intake = Self { wall_clock, answers: Answers { key, ..Answers::default() }, ..Self::default() };
+        intake.head_start.begin(now);
+        intake
     }
 
     pub fn offer(

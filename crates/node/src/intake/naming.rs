@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{Heads, Members, Right, Role, SpaceId};
 use instep_payload::Files;
-use instep_rules::{Contest, intake::may_rest_on_proof};
+use instep_rules::{Contest, intake};
 use instep_wire::{ConnId, Now, Offered, Record, ShortName};
 
 use super::{
@@ -16,18 +16,13 @@ use super::{
 };
 use crate::{
     driver::Remote,
-    ledger::{Claim, ClaimId, Closure, Ledger},
+    ledger::{Claim, ClaimId, Ledger},
     log::{Log, News},
     replication::{Clearance, Replication},
 };
 
 /// How long after its batch's last offer a claim is closed, unless payloads are coming.
 pub(super) const KEPT: Duration = LONGEST_WAIT.saturating_add(Duration::from_secs(5));
-
-/// How long new first puts wait once their space has been opened, so that devices can first bring back the saved ones that it has lost.
-/// It counts from the last that they have brought back, and leaves a waiting put the time to be saved within a minute of that.
-const HEAD_START: Duration = Duration::from_secs(50);
-const LONGEST_HEAD_START: Duration = Duration::from_secs(120);
 
 /// The node's open claims.
 #[derive(Default)]
@@ -36,17 +31,6 @@ pub(super) struct Naming {
     open: BTreeMap<Name, (ClaimId, Now)>,
     /// Those of any kind that the co-owners have yet to be told are closed.
     pub closed: Vec<ClaimId>,
-    opened: Option<Opened>,
-}
-
-/// What has been opened lately, until its [`HEAD_START`] ends.
-#[derive(Default)]
-struct Opened {
-    closure: Closure,
-    at: Now,
-    until: Now,
-    /// Whether saved work has been brought back since the last beat.
-    is_returning: bool,
 }
 
 /// A writer with every right claims too, or a tablet's put could turn up later and be merged into its saved one.
@@ -73,9 +57,6 @@ impl Naming {
         new: &News<'_>,
         brings_back: bool,
     ) -> Contest {
-        if let Some(opened) = &mut self.opened {
-            opened.is_returning |= brings_back && !new.is_empty();
-        }
         let unknown = new.iter().filter(|(record, basis)| record.change.has_name() && basis.tip().heads.is_empty());
         let mut unknown = unknown.peekable();
         if unknown.peek().is_none() {
@@ -85,7 +66,7 @@ impl Naming {
         if !unknown.any(|(record, _)| takes_claim(&members.logged, record)) {
             return Contest::Won;
         }
-        if !brings_back && self.opened.as_ref().is_some_and(|opened| opened.closure.closes(&cleared.space())) {
+        if !brings_back && ledger.head_start.closes(&cleared.space()) {
             return Contest::Yields;
         }
         // A grant may have come since the claim was made, or another batch may end with the same change.
@@ -135,20 +116,12 @@ impl Intake {
     fn may_claim(&self, log: &mut Log, Remote { conn, id: sender }: Remote, space: SpaceId, record: &Record) -> bool {
         let Record { ty, change, .. } = record;
         let Ok(members) = log.members(space).map(|members| &members.logged) else { return false };
-        let is_proven = self.proofs.has(conn, change.id()) && may_rest_on_proof(members, record);
+        let is_proven = intake::is_proven(members, record, self.proofs.provers(conn, change.id()));
         takes_claim(members, record)
             && members.ever_allowed(&change.author, ty)
             && (members.role(&sender) >= Some(Role::Writer)
                 || (members.right(&change.author, ty) > Right::None || is_proven)
                     && !log.has_all(space, ty, change.tree(), &Heads::one(change.id())).unwrap_or(true))
-    }
-
-    /// Notes that a `closure` has ended.
-    pub fn note_opening(&mut self, closure: &Closure, now: Now) {
-        let opened = self.naming.opened.get_or_insert_default();
-        opened.closure.merge(closure);
-        opened.at = now;
-        opened.until = now + HEAD_START;
     }
 
     /// Closes the claims whose batches are decided, and on a `beat` those whose devices have not come back.
@@ -162,7 +135,7 @@ impl Intake {
         beat: bool,
         now: Now,
     ) {
-        let Naming { open, closed, opened } = &mut self.naming;
+        let Naming { open, closed } = &mut self.naming;
         let is_growing = |space: &SpaceId| self.waiting.get(space).into_iter().flatten().any(|it| it.grows);
         closed.extend(self.growth.lapse(is_growing, now));
         if beat {
@@ -170,12 +143,6 @@ impl Intake {
                 replication.has_two_sound_co_owners(ledger, &ledger.place(batch.space), now)
                     || batch.unheld().all(|key| files.has(key))
             };
-            opened.take_if(|opened| {
-                if std::mem::take(&mut opened.is_returning) {
-                    opened.until = (now + HEAD_START).min(opened.at + LONGEST_HEAD_START);
-                }
-                now >= opened.until
-            });
             let lapsed = open.extract_if(.., |name, (_, until)| {
                 !self.loads.contains_key(&name.0)
                     || now >= *until && !self.uploads.parked(name).is_some_and(keeps_claim)

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{ChangeId, ClusterMap};
+use instep_model::{ChangeId, ClusterMap, NodeIndex};
 use instep_wire::{ConnId, SaveProof};
 
 /// How many changes are remembered in all. That is what four devices can have proofs of.
@@ -10,7 +10,8 @@ const CHANGES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Proofs {
-    proven: BTreeMap<ConnId, BTreeSet<ChangeId>>,
+    /// Each change with the node that has signed for it.
+    proven: BTreeMap<ConnId, BTreeSet<(ChangeId, NodeIndex)>>,
     changes: usize,
     /// The connections whose proofs have had to make room.
     forgotten: BTreeSet<ConnId>,
@@ -19,12 +20,10 @@ pub(crate) struct Proofs {
 impl Proofs {
     /// Takes a proof whose signature has been checked. The key of a node that was replaced may have leaked, and does not count.
     pub fn add(&mut self, map: &ClusterMap, conn: ConnId, proof: SaveProof) {
-        if !map.nodes.iter().chain(&map.superseded).any(|node| node.id == proof.node) {
-            return;
-        }
+        let Some(node) = map.nodes.iter().chain(&map.superseded).find(|node| node.id == proof.node) else { return };
         let proven = self.proven.entry(conn).or_default();
         for change in proof.changes {
-            self.changes += usize::from(proven.insert(change));
+            self.changes += usize::from(proven.insert((change, node.index)));
         }
         while self.changes > CHANGES
             && let Some((&largest, _)) = self.proven.iter().max_by_key(|(_, proven)| proven.len())
@@ -34,9 +33,10 @@ impl Proofs {
         }
     }
 
-    /// Whether the connection has shown a proof of this change.
-    pub fn has(&self, conn: ConnId, change: ChangeId) -> bool {
-        self.proven.get(&conn).is_some_and(|proven| proven.contains(&change))
+    /// The nodes whose proofs of this change the connection has shown.
+    pub fn provers(&self, conn: ConnId, change: ChangeId) -> impl Iterator<Item = NodeIndex> {
+        let of_change = self.proven.get(&conn).map(|proven| proven.range((change, 0)..=(change, NodeIndex::MAX)));
+        of_change.into_iter().flatten().map(|(_, node)| *node)
     }
 
     /// Whether the node cannot tell what this connection has shown.

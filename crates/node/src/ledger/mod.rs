@@ -119,6 +119,8 @@ pub(crate) struct Ledger {
     pub lost_records: BTreeMap<SpaceId, (u64, BTreeSet<Offset>)>,
     /// The claims to names whose puts may be in another log, and not in the fsynced part of this one.
     pub claims: BTreeMap<ClaimId, Arc<Claim>>,
+    /// The spaces that are closed, or in which the work that devices bring back still has its head start.
+    pub head_start: Closure,
     /// What `cluster backup` has told of its runs.
     pub backups: Option<instep_wire::BackupRuns>,
 }
@@ -162,6 +164,7 @@ impl Ledger {
             lost_payloads: BTreeMap::new(),
             lost_records: BTreeMap::new(),
             claims: BTreeMap::new(),
+            head_start: Closure::default(),
             backups: None,
         }
     }

@@ -83,6 +83,7 @@ sections! {
         73 => watches_former_spaces,
         75 => backups,
         91 => lost_records,
+        101 => head_start,
     }
     unstored {
         old_keepers,

@@ -121,7 +121,7 @@ impl Saver {
         let feed = Feed::new(config.feed.clone(), ledger.layout.map.clone(), disk.clone());
         let saver = Self {
             replication: Replication::new(&config, &log, &ledger, now),
-            intake: Intake::new(config.wall_clock, config.key.clone()),
+            intake: Intake::new(config.wall_clock, config.key.clone(), now),
             barriers: Barriers::default(),
             serving: Serving::default(),
             relay_links: RelayLinks::default(),

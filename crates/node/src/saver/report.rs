@@ -246,6 +246,7 @@ impl Report<'_> {
                 bytes_by_type,
                 sealed_types,
                 has_deletions: log.store.has_deletions(space),
+                passed_on: self.saver.intake.passed_on.by_sender(space),
             });
         }
         let types = self.saver.log.store.types(space).filter(|(ty, _)| !ty.is_members());
@@ -265,6 +266,7 @@ impl Report<'_> {
             bytes_by_type,
             sealed_types,
             has_deletions: log.store.has_deletions(space),
+            passed_on: self.saver.intake.passed_on.by_sender(space),
         })
     }
 

@@ -20,6 +20,9 @@ impl Saver {
         }
         replication.review_losses(log, ledger, ready, self.now);
         self.enforce_closure();
+        if beat {
+            self.intake.head_start.review(&mut self.ledger, &mut self.ready, self.now);
+        }
     }
 
     /// Makes it durable that spaces have been closed since the last call, and ends their sessions and offers.
@@ -29,9 +32,10 @@ impl Saver {
             return;
         }
         if closure.is_empty() {
-            self.intake.note_opening(&self.enforced, self.now);
+            self.intake.head_start.begin(self.now);
         }
         self.enforced.clone_from(closure);
+        self.ledger.head_start.merge(&self.enforced);
         self.ready.persist_ledger();
         self.replication.tell_losses(&self.log, &self.ledger, &mut self.ready);
         self.intake.withdraw(|space| self.ledger.is_closed(space));

@@ -107,7 +107,6 @@ fn an_owner_that_missed_a_grant_a_revocation_or_a_change_still_answers_rightly()
 }
 
 #[test]
-#[should_panic(expected = "a revoked writer's new change is saved")]
 fn no_writer_passes_on_a_change_that_its_author_has_signed_after_its_revocation() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
@@ -116,7 +115,7 @@ fn no_writer_passes_on_a_change_that_its_author_has_signed_after_its_revocation(
     let late = cluster.client.create(&key(9), space, 10);
     let conn = cluster.offer_as(&writer(), 0, space, std::slice::from_ref(&late));
     cluster.run(seconds(1));
-    assert_ne!(cluster.verdict(conn, &late), Some(Verdict::Saved), "a revoked writer's new change is saved");
+    assert_eq!(cluster.verdict(conn, &late), Some(Verdict::Refused(Refusal::NotPermitted)));
 }
 
 #[test]

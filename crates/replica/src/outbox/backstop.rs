@@ -177,6 +177,15 @@ impl Local {
         Ok((stored, record))
     }
 
+    /// The kept writes that can be read, with their numbers, from the number `from` on.
+    pub(super) fn kept_records(&self, core: &Core, from: u64) -> impl Iterator<Item = Result<(u64, Record)>> {
+        let decode = |(name, value): (Vec<u8>, Vec<u8>)| {
+            Some((u64::from_be_bytes(name.try_into().ok()?), self.decode_kept(&value).ok()?.1))
+        };
+        let entries = Table::Backstop.scan_from(&core.store, self.id, &from.to_be_bytes());
+        entries.filter_map(move |entry| entry.map(decode).transpose())
+    }
+
     /// Takes in what a node has said of the backups, with its verdict that changes are saved.
     pub fn hear_of_backups(&mut self, core: &mut Core, runs: Option<(NodeIndex, BackupNews)>) -> Result<()> {
         let backstop = &mut self.backstop;

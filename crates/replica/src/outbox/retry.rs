@@ -36,6 +36,26 @@ impl Local {
         Ok(Retry { space: self.id, batches: self.refused.batches() })
     }
 
+    /// Begins to offer the others' saved changes again that the device could not bring back, and whatever went with those.
+    /// A write of its own that was refused for its own sake, or for certain, is left to the application.
+    pub fn begin_passing_on_again(&self, core: &Core) -> Result<Retry> {
+        let (listed, mut trees, mut batches) = (&self.refused.changes, BTreeSet::new(), BTreeSet::new());
+        for (id, rejection) in listed {
+            if rejection.ruling.reason == Reason::NotPermitted
+                && Lane::of(rejection.place.seq) == Lane::Lost
+                && let Some(record) = undamaged(RefusedList::read(&core.store, self.id, *id))?
+                && record.change.author != core.config.key.id()
+            {
+                trees.insert(rejection.tree);
+                batches.insert(rejection.place.last);
+            }
+        }
+        let followers = listed.values().filter(|it| it.ruling.reason == Reason::Ancestor && trees.contains(&it.tree));
+        batches.extend(followers.map(|rejection| rejection.place.last));
+        batches.retain(|last| self.refused.members(*last).all(|(_, it)| !it.ruling.is_final));
+        Ok(Retry { space: self.id, batches })
+    }
+
     /// Puts some of them back in the outbox, in the open commit.
     pub fn retry_slice(&mut self, core: &mut Core, retry: &mut Retry) -> Result<()> {
         // A slice that stayed in memory and never fitted would hold up all later commits.

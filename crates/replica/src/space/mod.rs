@@ -3,6 +3,8 @@
 //! A part calls only those below it. What it has for those above, it queues, and [`Space::pass_news`] delivers.
 //! All syncing runs in [`Space::guarded`]: if anything fails before the commit, store and memory go back to the last one.
 
+mod handback;
+mod new_epoch;
 mod offering;
 mod put_review;
 #[cfg(test)]
@@ -15,6 +17,7 @@ use instep_model::{Selection, SpaceId, TreeId, TypeName};
 use instep_store::Damage;
 use instep_wire::{ConnId, Now, PayloadKey, ToDevice};
 
+use self::new_epoch::NewEpoch;
 use self::{put_review::PutReview, untold::Untold};
 use crate::{
     Barrier, Commit, Pace, Passage, Result, Retry, Status, SyncToken,
@@ -48,6 +51,7 @@ pub(crate) struct Space {
     syncs: Syncs,
     deletions: Deletions,
     save_checks: SaveChecks,
+    new_epoch: NewEpoch,
     monitor: Monitor,
     untold: Untold,
     put_review: Option<PutReview>,
@@ -67,6 +71,7 @@ impl Space {
             syncs: Syncs::default(),
             deletions: Deletions::default(),
             save_checks: SaveChecks::default(),
+            new_epoch: NewEpoch::default(),
             monitor: Monitor::default(),
             untold: Untold::default(),
             put_review: None,
@@ -78,6 +83,7 @@ impl Space {
     /// Reads from the store all that memory mirrors. If that fails, it is tried again at the space's turns.
     pub fn load(&mut self, core: &mut Core) -> Result<()> {
         let loaded = self.stream.load(core).and_then(|()| self.local.load(core));
+        let loaded = loaded.and_then(|()| NewEpoch::load(core, self.id())).map(|loaded| self.new_epoch = loaded);
         self.local.set_must_reload(loaded.is_err());
         loaded
     }
@@ -169,6 +175,7 @@ impl Space {
         self.stream.keep_session(core, &self.local, self.syncs.are_waiting());
         self.pass_news(core);
         self.stream.fetch(core, &mut self.local)?;
+        self.offer_in_new_epoch(core)?;
         self.offer(core)?;
         self.local.clear_unfinished(core)?;
         self.local.drop_receipts(core)?;
@@ -189,6 +196,7 @@ impl Space {
             || self.stream.conn().is_some() && self.syncs.hold_the_inbox()
             || self.syncs.are_waiting() && core.links.is_up()
             || self.local.is_reclaiming()
+            || self.new_epoch.is_handing_back()
             || self.local.trees().downloads().awaits_payloads()
     }
 

@@ -146,9 +146,12 @@ impl Space {
         backups: Option<BackupNews>,
     ) {
         self.stream.hear_verdicts(verdicts);
+        self.new_epoch.take_verdicts(core, conn, verdicts);
         self.guarded(core, |space, core| {
             let saved = || verdicts.iter().filter(|(_, verdict)| *verdict == Verdict::Saved).map(|(last, _)| *last);
-            if let Some(node) = core.links.open.get(&conn).and_then(|link| Some(core.config.map.node(link.node)?.id)) {
+            let node = core.links.open.get(&conn).and_then(|link| Some(core.config.map.node(link.node)?.id));
+            // The new proofs would take the room of those that have yet to be shown.
+            if let Some(node) = node.filter(|_| !space.new_epoch.is_handing_back()) {
                 space.local.keep_proofs(core, node, saved(), signatures)?;
             }
             if saved().next().is_some() {

@@ -136,9 +136,7 @@ impl Uploader {
                 return Ok(Outcome::Gone(last));
             }
             Verdict::Refused(Refusal::NotPermitted) if !membership_agreed => self.put_to_rest(last),
-            Verdict::Refused(Refusal::NotPermitted | Refusal::Named)
-                if !answers.facts.is_denied && self.show_proofs(io, outbox, conn, last)? =>
-            {
+            Verdict::Refused(Refusal::NotPermitted | Refusal::Named) if self.show_proofs(io, outbox, conn, last)? => {
                 self.put_to_rest(last);
             }
             Verdict::Refused(refusal) => {

@@ -134,7 +134,8 @@ fn a_restored_cluster_takes_back_a_revoked_writers_saved_change_and_the_work_on_
     world.wait_saved(revocation);
     world.sync(crew);
 
-    world.restore_cluster(&backups);
+    world.restore_closed_cluster(&backups);
+    world.open_in_new_era();
     world.run_for(secs(40));
     assert_eq!((world.heads(crew, order).to_vec(), world.status(crew).refused), (vec![last], 0));
     assert!(world.status(crew).in_step);

@@ -17,6 +17,7 @@ pub(super) struct Checks<'a, E> {
     pub offer: &'a Offer<'a>,
     pub evidence: &'a E,
     pub effects: Vec<Effect>,
+    pub passed_on: u64,
 }
 
 impl<'a, E: Evidence> Checks<'a, E> {
@@ -182,8 +183,10 @@ pub fn is_essential(record: &Record) -> bool {
 /// Whether the record is an extension that devices do not act on.
 fn is_unsupported(space: SpaceId, record @ Record { ty, change, .. }: &Record) -> bool {
     let deletes_space = || Deletion::of(space, ty, change.tree(), change) == Some(Deletion::Space);
-    let edits_members =
-        || ty.is_members() && matches!(Extension::of(change), Some(Ok(Extension::Grant { .. } | Extension::Label(_))));
+    let edits_members = || {
+        let is_known = |it| matches!(it, Ok(Extension::Grant { .. } | Extension::Label(_) | Extension::Repeat { .. }));
+        ty.is_members() && Extension::of(change).is_some_and(is_known)
+    };
     change.kind == Kind::Extension
         && !change.is_purge()
         && !deletes_space()

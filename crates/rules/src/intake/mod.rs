@@ -7,11 +7,11 @@ mod checks;
 mod retention;
 mod rights;
 
-use instep_model::{ChangeId, DeviceId, Members, SpaceId, TypeName};
+use instep_model::{ChangeId, DeviceId, Members, NodeIndex, SpaceId, TypeName};
 use instep_wire::{Record, Refusal, Verdict};
 
 use self::checks::Checks;
-pub use self::{checks::is_essential, rights::may_rest_on_proof};
+pub use self::{checks::is_essential, rights::is_proven};
 use crate::{Cutoff, PeriodState};
 
 /// Why a batch is offered.
@@ -82,6 +82,8 @@ pub struct Offer<'a> {
     pub members: &'a Members,
     /// Whether the space is closed.
     pub is_closed: bool,
+    /// Whether the cluster's restore epoch is above 0.
+    pub was_ever_restored: bool,
     /// The verdict on anything new, if the sender's role has been edited since it made the offer.
     pub outdated: Option<Verdict>,
     /// The owner's time.
@@ -96,8 +98,8 @@ pub struct Unreadable;
 
 /// What the rules ask about the owner's log and the sender's connection. Most batches need few of the answers.
 pub trait Evidence {
-    /// Whether the sender has shown a node's signed word that this change was saved.
-    fn has_proof(&self, change: ChangeId) -> bool;
+    /// The nodes whose signed word the sender has shown that this change was saved.
+    fn provers(&self, change: ChangeId) -> impl Iterator<Item = NodeIndex>;
     /// Whether the owner has had to forget some of the sender's proofs.
     fn has_forgotten_proofs(&self) -> bool;
     /// Whether a present admin's edit descends from this edit of the members.
@@ -185,11 +187,13 @@ pub struct Decision {
     pub outcome: Outcome,
     /// What has to be done first, in this order.
     pub effects: Vec<Effect>,
+    /// How many of its changes rest on nothing but the sender's word that their authors once had them saved.
+    pub passed_on: u64,
 }
 
 /// Decides on one batch.
 pub fn decide(offer: &Offer<'_>, evidence: &impl Evidence) -> Decision {
-    let mut checks = Checks { offer, evidence, effects: Vec::new() };
+    let mut checks = Checks { offer, evidence, effects: Vec::new(), passed_on: 0 };
     let is_repeat = matches!(offer.fit, Fit::New([]));
     let passed = match offer.kind {
         OfferKind::Fresh | OfferKind::BroughtBack if offer.deleted != Deleted::Nothing => checks.deleted(),
@@ -199,5 +203,5 @@ pub fn decide(offer: &Offer<'_>, evidence: &impl Evidence) -> Decision {
         OfferKind::BroughtBack => checks.brought_back(),
         OfferKind::Restore => checks.restored(),
     };
-    Decision { outcome: passed.err().unwrap_or(Outcome::Log), effects: checks.effects }
+    Decision { outcome: passed.err().unwrap_or(Outcome::Log), effects: checks.effects, passed_on: checks.passed_on }
 }

@@ -16,6 +16,7 @@ mod refusals;
 mod repeats;
 mod restores;
 mod retention;
+mod revoked_work;
 mod rights;
 mod single_files;
 mod strikes;
@@ -203,9 +204,6 @@ fn play(mut run: Run, seed: u64) -> Outcome {
     if seed % 7 == 5 {
         run.limit_rights();
     }
-    if run.has_retention && seed % 5 == 2 {
-        run.repeat_in_another_period();
-    }
     if (seed / 2).is_multiple_of(3) {
         run.erase_among_faults(backup.as_ref());
     }
@@ -215,6 +213,13 @@ fn play(mut run: Run, seed: u64) -> Outcome {
         run.delete_among_faults();
     } else if seed / 5 % 3 == 1 {
         run.race_for_names();
+    }
+    // The refused repeat has the bytes of its original, so nothing may erase that afterwards.
+    if run.has_retention && seed % 5 == 2 {
+        run.repeat_in_another_period();
+    }
+    if seed % 16 == 9 {
+        run.lose_a_revoked_tablets_work();
     }
     run.outcome(converged_in)
 }

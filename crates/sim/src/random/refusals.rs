@@ -24,7 +24,8 @@ impl World {
         Some(known?.into_iter().filter(|id| !self.is_saved(*id)).collect())
     }
 
-    fn retry_refused(&mut self, tablet: Tablet) {
+    /// Has a tablet offer its refused writes again.
+    pub fn retry_refused(&mut self, tablet: Tablet) {
         let Some(refused) = self.refused_of(tablet) else { return };
         self.release_syncs_from(tablet, &refused);
         let outcome = self.call(tablet, |replica, now| replica.retry_refused(tablet.space, now));

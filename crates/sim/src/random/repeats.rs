@@ -5,7 +5,6 @@ use instep_replica::{SaveState, Target};
 use super::Run;
 use crate::{app::type_name, secs};
 
-/// No other work has this type, so its rule is the story's own.
 const TYPE: &str = "form";
 
 impl Run {
@@ -17,8 +16,9 @@ impl Run {
         }
         self.count(format_args!("SecondObject"));
         self.rest();
-        let (other, world) = (self.pick(&self.tablets.clone()), &mut self.world);
-        let tablet = world.join(other.space, &[TYPE]);
+        let world = &mut self.world;
+        let space = world.create_space();
+        let tablet = world.join(space, &[TYPE]);
         world.sync(tablet);
         let copy = world.disk(tablet).snapshot();
         let rule = world.retain(tablet.space, TYPE, Some(secs(1_000_000)), false);
@@ -33,7 +33,8 @@ impl Run {
         world.start(tablet);
         let repeat = world.start_second_object(tablet, &write);
         world.reconnect(tablet);
-        self.work_among_faults(other, 5);
+        self.strike();
+        self.pass_time();
         self.rest();
         assert!(!self.world.is_saved(repeat), "one key has made two objects");
         let state = self.world.replica(tablet).save_state(tablet.space, repeat);

@@ -17,6 +17,7 @@ mod expiry_in_the_feed;
 mod far_behind;
 mod fetching;
 mod field_cases;
+mod former_writers;
 mod getting_in_step;
 mod groups;
 mod hidden_deletions;

@@ -317,6 +317,38 @@ fn a_restore_names_a_signoff_that_a_folder_had_only_logged_and_takes_it_if_the_o
 }
 
 #[test]
+fn the_head_start_outlasts_restarts_and_ends_once() {
+    let (mut world, [ada, ben]) = crew();
+    let backups = world.back_up_cluster();
+    world.isolate(ben);
+    let saved = sign(&mut world, ada, "WO-1");
+    world.sync(ada);
+    world.run_for(secs(5));
+    let rival = sign(&mut world, ben, "WO-1");
+    world.crash(ada, Crash::Kill);
+    world.restore_cluster(&backups);
+    let restart_nodes = |world: &mut World| {
+        for node in world.nodes().to_vec() {
+            world.crash_for(node, Crash::PowerLoss, ms(100));
+            world.run_for(secs(2));
+        }
+    };
+    world.run_for(secs(5));
+    restart_nodes(&mut world);
+    world.reconnect(ben);
+    world.run_for(secs(20));
+    assert!(!world.is_saved(rival.change), "the rival has not waited");
+    world.start(ada);
+    world.settle();
+    assert!(world.has_two_copies(saved.change) && !world.is_saved(rival.change));
+
+    world.run_for(secs(120));
+    restart_nodes(&mut world);
+    let later = sign(&mut world, ben, "WO-2");
+    world.wait_until("a new name is saved at once", secs(10), |world| world.is_saved(later.change));
+}
+
+#[test]
 fn the_head_start_ends_within_a_minute_of_the_last_work_that_comes_back() {
     for is_work_lost in [false, true] {
         let (mut world, [ada, ben]) = crew();

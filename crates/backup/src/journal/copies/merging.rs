@@ -122,7 +122,7 @@ impl Merge<'_> {
         for space in copy.journal.spaces() {
             let own_limits = own.journal.limits(space);
             for (device, its) in copy.journal.limits(space) {
-                let Some(Limits { revocation, grant }) = own_limits.get(&device) else { continue };
+                let Some(Limits { revocation, grant, .. }) = own_limits.get(&device) else { continue };
                 let is_unknown = |filed: &&Filed| !copy.has_limit(filed, device);
                 if revocation.iter().any(is_unknown) {
                     settled.insert((space, device));

@@ -61,6 +61,7 @@ fn an_accepted_loss_is_kept_and_excuses_no_later_loss_and_no_other_lack() {
         can_save: true,
         sealed_types: Default::default(),
         servers: 2,
+        passed_on: Default::default(),
         closed: false,
     };
     let scratch = tempfile::tempdir().unwrap();

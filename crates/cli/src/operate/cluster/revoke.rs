@@ -215,7 +215,8 @@ impl Revocation {
                     let granted = Vec::from_iter(devices.iter().copied().filter(|device| before.has_granted(device)));
                     if !granted.is_empty() {
                         let (name, intent) = (before.name().unwrap_or_default(), Intent::limit(granted, None));
-                        entries.push(Entry::new(space.id, name, clock_ms(), intent, changes));
+                        entries
+                            .push(Entry::new(space.id, name, clock_ms(), intent, changes).saved_under(&client.map()));
                     }
                 }
                 Err(ClientError::Deleted(_)) => {}

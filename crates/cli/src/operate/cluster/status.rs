@@ -54,6 +54,8 @@ struct Report {
     spaces_with_lost_payloads: Vec<SpaceSummary>,
     /// Those in which an interrupted `cluster expire` has left a seal.
     spaces_with_seals: Vec<SpaceSummary>,
+    /// Those in which devices have passed on changes of former writers.
+    spaces_with_passed_on_work: Vec<SpaceSummary>,
     /// The closed spaces whose members can be checked now, and those whose owners have yet to recover.
     closed_spaces: Vec<SpaceSummary>,
     closed_spaces_recovering: Vec<SpaceSummary>,
@@ -136,6 +138,7 @@ impl Report {
             health,
             spaces_with_lost_payloads,
             spaces_with_seals: spaces.iter().filter(|space| !space.sealed_types.is_empty()).cloned().collect(),
+            spaces_with_passed_on_work: spaces.iter().filter(|space| !space.passed_on.is_empty()).cloned().collect(),
             closed_spaces,
             closed_spaces_recovering,
             kept_spaces: survey.kept_spaces(),
@@ -190,6 +193,10 @@ impl Report {
                 "takes no writes to old objects of {:?} until the next `instep cluster expire`",
                 Vec::from_iter(&space.sealed_types)
             )
+        })?;
+        list(out, &self.spaces_with_passed_on_work, |space| {
+            let counts = Vec::from_iter(space.passed_on.iter().map(|(sender, count)| format!("{count} from {sender}")));
+            format!("has taken changes of former writers on the word of other devices: {}", counts.join(", "))
         })?;
         if health.may_miss_spaces {
             writeln!(out, "  A space whose owners are all down is not counted.")?;

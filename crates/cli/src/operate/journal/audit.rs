@@ -227,7 +227,8 @@ impl<'a> Audit<'a> {
             }
         }
         let name = members.name().unwrap_or_default();
-        let copy = |(intent, changes)| Entry::new(space, name, clock_ms(), intent, changes);
+        let copy =
+            |(intent, changes)| Entry::new(space, name, clock_ms(), intent, changes).saved_under(&self.client.map());
         Ok(intents.into_iter().map(copy).collect())
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_backup::{Entry, Gap, Intent, Journal, Reach};
-use instep_model::{ChangeId, Extension, Members, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, DeviceId, Extension, Members, SpaceId, TreeId, TypeName};
 use instep_net::{Client, ClientError, ClusterFolder, clock_ms};
 use instep_wire::Refusal;
 
@@ -136,7 +136,7 @@ impl Comparison<'_> {
             }
             // A deletion or a ban shows in the cluster by its effect, and all else only by the ids of its edits.
             if matches!(intent, Intent::Limit { .. } | Intent::Retain { .. }) {
-                let entry = Entry::new(space, name, time_ms, intent, changes);
+                let entry = Entry::new(space, name, time_ms, intent, changes).saved_under(&client.map());
                 JournalFolder::At(folder.0.clone()).record_all(&[entry])?;
             }
         }
@@ -150,9 +150,30 @@ impl Comparison<'_> {
         Ok(())
     }
 
+    /// Each repeat says which clusters had saved the revocation, so that the device can hand back what those had saved before.
+    async fn revoke_again(self, devices: &[DeviceId]) -> Result<Vec<ChangeId>, ClientError> {
+        let Self { client, journal, space, .. } = self;
+        let mut changes = Vec::new();
+        for (saved_by, devices) in journal.by_revoking_clusters(space, devices) {
+            let edits = client.cap(space, &devices, None).await?;
+            if !saved_by.is_empty() {
+                let repeat = |&edit| Extension::Repeat { edit, saved_by: saved_by.clone() };
+                match client.extend_by_all(space, &Vec::from_iter(edits.iter().map(repeat))).await {
+                    Err(ClientError::Refused(_, Refusal::Invalid)) => note(format_args!(
+                        "warning: a node of space {space} runs 0.10.0, so the space takes no saved work back from revoked devices"
+                    )),
+                    saved => drop(saved?),
+                }
+            }
+            changes.extend(edits);
+        }
+        Ok(changes)
+    }
+
     async fn sign(self, members: &Members, intent: &Intent, time_ms: u64) -> Result<Vec<ChangeId>, ClientError> {
         let Self { client, journal, space, .. } = self;
         let edit = match intent {
+            Intent::Limit { devices, role: None, .. } => return self.revoke_again(devices).await,
             Intent::Limit { devices, .. } => return client.cap(space, devices, intent.grant().as_ref()).await,
             Intent::Ban { devices, ban } => {
                 let bans = devices.iter().map(|device| (*device, *ban)).collect();
