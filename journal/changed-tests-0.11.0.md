@@ -34,5 +34,4 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | every seed with a backup | A third of its runs are now a while of following among the faults, and most of those that lose the cluster do so at a random instant while it is followed. They then expect all that was saved two seconds before, in place of all that the backup has | |
 | `rights::saved_work_that_only_a_reader_holds…` | It was expected to fail. Its successor in `device_folders` checks the refusal, the list by author, and that the reader's folder brings the work back | |
 | the seeds' check that sound folders restore completely | A folder that was freeing a space was excused for lacking a change's parents. It is now also excused for lacking the grants. [A seed failed wrongly](bugs/simulator-misses-half-freed-members.md) without that | |
-| `rights::saved_work_that_only_a_reader_holds…` | It was an expected failure, and is now a stated limit. `former_writers::work_that_only_a_reader_holds…` checks the refusal and the way out | |
 | the replica's `saving::a_restored_cluster_takes_back_a_revoked_writers_saved_change…` | It now opens the cluster in a new restore epoch, as `cluster open` does. In epoch 0 nothing is passed on any more | |

@@ -90,7 +90,7 @@ The simulator and a model testing the fix found two more mistakes in it. A freez
 
 - An owner that runs 0.9.0 heeds neither seals nor freezes.
 - An object cannot both keep a saved edit and stay deleted. Its period and all later ones stay, just as if the edit had come before the expiry.
-- Labels, and new or shorter rules, behind a refused cutoff are lost. If a lift is behind it, its objects are back for good. That is the price of never deleting an edit.
+- Labels, and new or shorter rules, behind a refused cutoff were lost, and are now [signed afresh too](bugs/settings-behind-a-refused-cutoff.md). If a lift is behind it, its objects are back for good. That is the price of never deleting an edit.
 - A lift that the journal repeats tells no time, since a second time would move the period of keyed writes.
 - Devices of 0.9.0 still use the oldest period after a lift.
 - A writer can hold back its type's expiry, by editing an old object or making undated ones, as honest devices do. Those objects have to stay. Later periods stay with them only because a cutoff covers all before it. [None can leave periods out](bugs/dishonest-writer.md#stopping-an-expiry) beside replicas of 0.9.0.

@@ -73,7 +73,7 @@ def the_saved_work_of_a_banned_tablet_that_keeps_running_does_not_return_to_fold
 
 @case(30)
 def old_nodes_vouch_for_a_tablet_that_only_the_rebuilt_cluster_has_revoked(rig: Rig) -> Seen:
-    """They may have run apart, for a thief. The new cluster is lost in its turn, so that the journal repeats the revocation."""
+    """They may have run apart, for a thief. The new cluster is lost too, so that the journal repeats the revocation."""
     rig.start()
     ada = rig.device("ada")
     _back_up(rig)

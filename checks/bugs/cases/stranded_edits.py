@@ -5,7 +5,7 @@ import shutil
 import time
 
 from cases.durability import _faulty
-from cases.seals import _due_reading, _edit_the_reading, _expire, _rebuild_and_restore
+from cases.seals import _due_reading, _edit_the_reading, _expire, _rebuild_and_restore, _retain
 from catalogue import Seen, case
 from processes import Device
 from rig import Rig
@@ -125,3 +125,22 @@ def in_step_with_a_wrong_digest_after_a_failed_commit(rig: Rig) -> Seen:
 
     took = waited(agrees, 60)
     return took == NEVER, f"in step: {tablet.status()['in_step']}, with {tablet.held('reading')} readings held"
+
+
+@case(60)
+def labels_and_stricter_rules_behind_a_refused_cutoff_are_lost(rig: Rig) -> Seen:
+    """In the control nothing has expired, so the tablet brings the edits themselves back."""
+    rig.start()
+    tablet = rig.device("tablet")
+    need(_retain(rig, "90d", "photo").code == 0, "photos have a rule")
+    _back_up_and_expire(rig, tablet)
+    line = f"{tablet.id} Van 3\n"
+    rig.instep("space", "grant", "yard", "--from", "-", "--role", "writer", *rig.admin, given=line)
+    need(_retain(rig, "30d", "photo").code == 0 and _retain(rig, "7d", "note").code == 0, "the rules are set")
+    tablet.sync()
+    tablet.stop()
+    _restore_with_the_old_folder(rig, edits=True)
+    _come_back(rig, tablet)
+    shown = rig.instep("space", "members", "yard", *rig.admin) + rig.instep("space", "retain", "yard", *rig.admin)
+    lacking = [words for words in ("Van 3", "30d", "7d") if words not in shown]
+    return bool(lacking) or not tablet.syncs(10), f"the space lacks {lacking}: {' '.join(shown.split())}"

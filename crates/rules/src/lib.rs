@@ -26,6 +26,7 @@ mod refusal;
 mod release;
 mod renewal;
 mod safeguards;
+mod settings;
 mod sides;
 mod voting;
 
@@ -41,5 +42,6 @@ pub use refusal::OpenOffers;
 pub use release::Boot;
 pub use renewal::NewObject;
 pub use safeguards::Safeguard;
+pub use settings::LostSettings;
 pub use sides::{Side, Sides};
 pub use voting::Vote;

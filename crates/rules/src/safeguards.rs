@@ -22,7 +22,7 @@ pub enum Safeguard {
         /// `None` for no limit.
         rule: Option<RetentionRule>,
     },
-    /// The encoded body of a stranded edit. All are given if any is [to be copied](Safeguard::to_copy).
+    /// The encoded body of a stranded edit. All are given if any is [to be copied](Safeguard::to_copy), or has a [setting](crate::LostSettings).
     Edit(Vec<u8>),
     /// A device has shown more edits than the node could keep, so the others may be incomplete.
     Unread,
@@ -54,13 +54,16 @@ impl Safeguard {
             }
         }
         if !Self::to_copy(members, stranded).is_empty() {
-            lacking.extend(stranded.iter().map(|edit| {
-                let mut body = Vec::new();
-                edit.encode(&mut body);
-                Self::Edit(body)
-            }));
+            lacking.extend(stranded.iter().map(|edit| Self::edit(edit)));
         }
         lacking
+    }
+
+    /// [`Safeguard::Edit`] for this one.
+    pub fn edit(edit: &Change) -> Self {
+        let mut body = Vec::new();
+        edit.encode(&mut body);
+        Self::Edit(body)
     }
 
     /// The `stranded` edits of roles that need [a copy](Members::copy), in the order for that.

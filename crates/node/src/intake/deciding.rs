@@ -296,7 +296,8 @@ impl Intake {
             Effect::CloseReturningSpace => returning::close_returning_space(log, ledger, ready, space, now)?,
             Effect::NoteStranded { edit, is_by_an_admin } => self.stranded.note(conn, space, &edit, is_by_an_admin),
             Effect::CloseForStranded => {
-                if !ledger.is_closed(space) && self.stranded.review(conn, space, &log.members(space)?.logged) {
+                let (log, members) = log.with_logged_members(space)?;
+                if !ledger.is_closed(space) && self.stranded.review(conn, space, members, &log.store) {
                     returning::close_by_name(log, ledger, ready, space, now);
                 }
             }

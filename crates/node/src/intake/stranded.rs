@@ -1,7 +1,7 @@
 //! The lost edits of a membership that follow a cutoff which may not come back, and so cannot be logged either.
 //!
-//! A device shows all its lost edits before it gives any up. If one of them would give or take a right, or keep objects for
-//! longer, the space is closed and `cluster open` signs that afresh. Only then is the device told to give them up. So
+//! A device shows all its lost edits before it gives any up. If one of them would give or take a right, or change a rule or
+//! a label, the space is closed and `cluster open` signs that afresh. Only then is the device told to give them up. So
 //! nothing here has to outlast a restart: the device shows its edits again.
 //!
 //! The same is done for the edits behind a cutoff that has to wait long. Its device is not told to give any up.
@@ -9,7 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use instep_model::{Change, ChangeId, Members, SpaceId};
-use instep_rules::Safeguard;
+use instep_rules::{LostSettings, Safeguard};
+use instep_store::Store;
 use instep_wire::{ConnId, Record};
 
 use super::weight;
@@ -80,11 +81,16 @@ impl Stranded {
     }
 
     /// Works out what the space would lose with the edits that have been shown. Returns whether it has to be closed for that.
-    pub(super) fn review(&mut self, conn: ConnId, space: SpaceId, members: &Members) -> bool {
+    pub(super) fn review(&mut self, conn: ConnId, space: SpaceId, members: &Members, store: &Store) -> bool {
         let shown = self.shown.entry(space).or_default();
         shown.conns.insert(conn);
-        let edits = shown.edits.values().collect();
-        let mut lacking = Safeguard::lacking(members, &Safeguard::by_admins(members, edits));
+        let edits = Safeguard::by_admins(members, shown.edits.values().collect());
+        let (mut lacking, mut settings) = (Safeguard::lacking(members, &edits), LostSettings::of(members, &edits));
+        // Such a rule could be refused, and the space would then be closed for it again and again.
+        settings.rules.retain(|ty, _| !store.has_names(space, ty));
+        if !settings.is_empty() && !lacking.iter().any(|safeguard| matches!(safeguard, Safeguard::Edit(_))) {
+            lacking.extend(edits.iter().map(|edit| Safeguard::edit(edit)));
+        }
         if !shown.cut_short.is_empty() {
             // An edit that was not read may have ended any of those grants.
             lacking.retain(|safeguard| !matches!(safeguard, Safeguard::Edit(_)));

@@ -176,6 +176,35 @@ fn a_revocation_and_a_lift_behind_a_refused_cutoff_close_the_space_until_they_ar
 }
 
 #[test]
+fn a_label_and_stricter_rules_behind_a_refused_cutoff_close_the_space_until_they_are_signed_afresh() {
+    let Extension::Retain { rule, .. } = keep(5000) else { unreachable!() };
+    let first_rule = |ty: &str| Extension::Retain { ty: ty.parse().unwrap(), rule, replaces: Vec::new() };
+    let label = Extension::Label(vec![(key(9).id(), "Van 3".into())]);
+    // The type `order` has a named object, and so could not be given its rule.
+    for (setting, closes) in [(label, true), (first_rule("note"), true), (first_rule("order"), false)] {
+        let mut operator = Operator::new();
+        let space = operator.space;
+        operator.cluster.run(seconds(5));
+        assert_eq!(operator.offer(&keep(9000)), Verdict::Saved);
+        operator.cluster.save(0, space, &[first_put(space, "order", "WO-1", "{}")]);
+        let cutoff = edit_after(&operator.last_edit, &expire(2000, Some(1000)));
+        let lost = edit_after(&cutoff, &setting);
+        let come_back = |operator: &mut Operator| {
+            operator.cluster.offer_as(&writer(), 0, space, std::slice::from_ref(&lost));
+            (operator.offer_as(&writer(), &cutoff), operator.safeguards())
+        };
+        if closes {
+            let (verdict, safeguards) = come_back(&mut operator);
+            assert_eq!(verdict, Verdict::Unavailable);
+            assert!(safeguards.contains(&Safeguard::edit(&lost.change)));
+            assert_eq!(operator.offer(&setting), Verdict::Saved);
+            operator.cluster.open();
+        }
+        assert_eq!(come_back(&mut operator), (GIVE_IT_UP, Vec::new()));
+    }
+}
+
+#[test]
 fn a_lost_promotion_takes_effect_although_the_grant_before_it_was_copied_first() {
     for has_expired_again in [false, true] {
         let mut operator = Operator::new();

@@ -1,15 +1,15 @@
-//! Signing afresh the grants, revocations and longer keeps that devices cannot bring back, since they follow a refused cutoff.
+//! Signing afresh the grants, revocations, rules and labels that devices cannot bring back, since they follow a refused cutoff.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use instep_backup::Intent;
 use instep_model::{Change, Members, SpaceId};
-use instep_net::{Client, ClusterFolder};
+use instep_net::{Client, ClientError, ClusterFolder};
 use instep_node::{AdminReply, AdminRequest};
-use instep_rules::Safeguard;
+use instep_rules::{LostSettings, Safeguard};
 
-use crate::operate::journal::JournalFolder;
+use crate::operate::journal::{JournalFolder, describe};
 use crate::operate::survey::{ClusterClock, Survey, ask_each};
 use crate::output::{count, note};
 
@@ -27,7 +27,7 @@ pub async fn sign_afresh(folder: &ClusterFolder, client: &Client, survey: &Surve
 
 async fn sign_in(space: SpaceId, safeguards: Vec<Safeguard>, client: &Client, journal: &JournalFolder) -> Result<()> {
     let mut members = match client.members(space).await {
-        Err(instep_net::ClientError::Deleted(_)) => return Ok(()),
+        Err(ClientError::Deleted(_)) => return Ok(()),
         members => members?,
     };
     let name = &members.name().unwrap_or_default().to_owned();
@@ -37,6 +37,11 @@ async fn sign_in(space: SpaceId, safeguards: Vec<Safeguard>, client: &Client, jo
     }));
     let edits = Vec::from_iter(&edits);
     copy_roles(space, &mut members, &edits, client, journal).await?;
+    let settings = LostSettings::of(&members, &edits);
+    if !settings.is_empty() {
+        repeat_settings(space, &members, settings, client, journal).await?;
+        members = client.members(space).await?;
+    }
     // The node's limits are from before those copies, and would cut them down.
     let safeguards = if edits.is_empty() { safeguards } else { Safeguard::lacking(&members, &edits) };
     let mut limits = BTreeMap::<_, Vec<_>>::new();
@@ -67,6 +72,40 @@ async fn sign_in(space: SpaceId, safeguards: Vec<Safeguard>, client: &Client, jo
         let verb = if grant.is_some() { "lowered the role of" } else { "revoked" };
         note(format_args!("from a device: {verb} {} in {name:?} again", count(devices.len() as u64, "device")));
         journal.record(space, name, Intent::limit(devices, grant.as_ref()), changes)?;
+    }
+    Ok(())
+}
+
+async fn repeat_settings(
+    space: SpaceId,
+    members: &Members,
+    LostSettings { labels, rules }: LostSettings,
+    client: &Client,
+    journal: &JournalFolder,
+) -> Result<()> {
+    let name = members.name().unwrap_or_default();
+    if !labels.is_empty() {
+        client.set_labels(space, &Vec::from_iter(labels.clone())).await?;
+        note(format_args!("from a device: labelled {} in {name:?} again", count(labels.len() as u64, "device")));
+    }
+    for (ty, (rule, lost)) in rules {
+        // Objects have been made without the rule meanwhile, so a new one counts from now.
+        let (retention, now_ms) = (members.retention(&ty), ClusterClock::read(client).await?.now_ms());
+        let rule = Some(retention.next_rule(rule.keep_ms, rule.even_if_edited, now_ms));
+        let (edit, intent) = (retention.edit_to(&ty, rule, &lost), Intent::Retain { ty, rule });
+        match client.extend(space, &edit).await {
+            Err(error @ ClientError::Refused(..)) => {
+                note(format_args!(
+                    "warning: {name:?} stays without {}, which a device has: {error}",
+                    describe(&intent)
+                ));
+            }
+            change => {
+                let change = change?;
+                note(format_args!("from a device: repeated {} in {name:?}", describe(&intent)));
+                journal.record(space, name, intent, vec![change])?;
+            }
+        }
     }
     Ok(())
 }
