@@ -2,7 +2,6 @@
 
 import json
 from datetime import timedelta
-from datetime import timedelta
 
 import pytest
 from conftest import Site
