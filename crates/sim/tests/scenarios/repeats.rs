@@ -211,6 +211,47 @@ fn a_keyed_edit_wins_over_what_it_followed_although_its_repeat_does_not() {
     assert_eq!(values(&world), before);
 }
 
+/// No rule of replay can prevent this, so it has to show.
+#[test]
+fn with_a_clock_that_has_gone_back_it_can_lose_to_what_it_followed_but_only_in_a_conflict() {
+    let (mut world, space, _) = cluster(Options::small(0));
+    let [crew, office] = [(); 2].map(|()| world.join(space, &TYPES));
+    let orders = crate::fill(&mut world, office, "order", 20, None);
+    world.sync(crew);
+    let backup = world.disk(crew).snapshot();
+    for order in &orders {
+        world.patch(office, *order, None, r#"{"field0":0,"field1":0,"field2":0}"#.into());
+    }
+    world.sync(office);
+    world.sync(crew);
+    let edits = orders.iter().map(|order| (edit(*order), None));
+    let write = world.plan_keyed(edits.chain([(create("note"), None)]).collect());
+    world.write_keyed(crew, &write).unwrap();
+    world.sync(crew);
+    let read = |world: &World, order: TreeId| world.replica(crew).object(space, order).unwrap();
+    let meant = Vec::from_iter(orders.iter().map(|order| read(&world, *order).value));
+
+    world.set_wall_clock(crew, world.true_time_ms() - DAY_MS);
+    restore(&mut world, crew, &backup);
+    assert!(matches!(world.write_keyed(crew, &write), Ok(Keyed::New(_))));
+    world.settle();
+    let mut losses = 0;
+    for (order, meant) in orders.iter().zip(meant) {
+        let shown = read(&world, *order);
+        for (name, part) in
+            meant.as_object().unwrap().iter().filter(|(name, part)| shown.value[name.as_str()] != **part)
+        {
+            let conflict = shown.conflicts.iter().find(|conflict| conflict.path == format!("/{name}"));
+            assert!(conflict.is_some_and(|it| it.values.iter().any(|side| side.value == *part)), "{shown:?}");
+            losses += 1;
+        }
+        world.patch(crew, *order, None, meant.to_string());
+        let settled = read(&world, *order);
+        assert!(settled.value == meant && settled.conflicts.is_empty(), "{settled:?}");
+    }
+    assert!(losses > 0);
+}
+
 #[test]
 fn nor_does_it_win_over_a_concurrent_edit_that_only_its_repeat_follows() {
     let (mut world, space, _) = cluster(Options::small(0));
