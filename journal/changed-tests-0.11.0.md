@@ -35,3 +35,5 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `rights::saved_work_that_only_a_reader_holds…` | It was expected to fail. Its successor in `device_folders` checks the refusal, the list by author, and that the reader's folder brings the work back | |
 | the seeds' check that sound folders restore completely | A folder that was freeing a space was excused for lacking a change's parents. It is now also excused for lacking the grants. [A seed failed wrongly](bugs/simulator-misses-half-freed-members.md) without that | |
 | the replica's `saving::a_restored_cluster_takes_back_a_revoked_writers_saved_change…` | It now opens the cluster in a new restore epoch, as `cluster open` does. In epoch 0 nothing is passed on any more | |
+| every seed's check that no device goes backwards | It is stricter: a device with a damaged disk is no longer excused | |
+| `spares::a_lost_page_or_end_of_a_run…` in `crates/store` | Where the run's end is lost it now expects `Damage::Commit` beside `Damage::Metadata`, since [the list of types may be short](bugs/heads-go-back-after-damage-to-the-index.md). All other places still expect the latter alone | |

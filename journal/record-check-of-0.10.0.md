@@ -21,7 +21,7 @@ It is not known whether 0.9.0 has these.
 
 - **Two tablets said that they were in step, with another digest than all nodes.** That was 91 s after an expiry that followed restores, and that held some periods back. Both selected that type and not all others. The next grant ended it. Two like loads, 44 aimed rounds and 463 later comparisons at rest did not repeat it. [One possible cause](bugs/a-cut-that-fails-is-never-taken.md) is fixed.
 - A former owner logged "cannot store a large payload" just after a move, and the cluster was not healthy for 60 s. Twelve more moves did not repeat it.
-- After damage to a device's index, a named object's heads went back. That was on ad17d811.
+- After damage to a device's index, a named object's heads went back. That was on ad17d811. [Three causes](bugs/heads-go-back-after-damage-to-the-index.md) of that symptom are fixed in 0.11.0.
 
 ## What the testers of the fixes found
 

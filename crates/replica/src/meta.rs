@@ -66,7 +66,8 @@ pub(crate) enum Table {
     NotedTypes = b'N',
     /// No name and no value. The device has left the space, whose large payloads may still be on the disk.
     Left = b'l',
-    /// No name and no value. Damage may have set the index back, and it has not matched a node's since.
+    /// No value. The index has not matched a node's since damage took entries of the type that is the name or, with no name,
+    /// since damage may have set it back.
     Outdated = b'h',
     /// No name; the cluster's era when all digests last matched, or 0 until they have. A folder of 0.7.0 has none.
     ProvenEra = b't',

@@ -329,8 +329,9 @@ impl World {
         let machine = &self.machines[tablet.host.0];
         let is_lost = |id: &&ChangeId| !self.may_take_back(tablet, **id) && !self.record.may_be_lost(**id);
         let lost = app.seen.get(&entry.id).and_then(|seen| seen.difference(&known).find(is_lost));
+        // Damage may make a read fail, but not give older heads.
+        assert!(lost.is_none(), "{} moved backwards, from {lost:?} to {entry:?}", machine.name);
         let excused = machine.is_corrupted();
-        assert!(lost.is_none() || excused, "{} moved backwards, from {lost:?} to {entry:?}", machine.name);
         let ahead = entry.held_heads.iter().find(|head| !known.contains(head) && !self.record.may_lack_support(**head));
         assert!(ahead.is_none() || excused, "{} holds {ahead:?}, which is beyond the heads of {entry:?}", machine.name);
         known.retain(|id| self.must_stay(tablet, *id));

@@ -72,7 +72,8 @@ pub enum Damage {
         /// The type.
         ty: TypeName,
     },
-    /// A device has lost a whole commit, so any entry may be older than it was. [`Damage::Metadata`] comes with it.
+    /// A device has lost a whole commit, or a part of its list of types, so any entry may be older than it was.
+    /// [`Damage::Metadata`] comes with it.
     Commit,
     /// Some metadata is lost in both its copies, and what that had replaced or removed may be back. Trust no cursor.
     Metadata,

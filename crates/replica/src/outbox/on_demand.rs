@@ -6,7 +6,7 @@
 use instep_model::{TreeId, TypeName};
 use instep_store::Stub;
 
-use super::{Local, Outbox, remove_payload};
+use super::{Local, Outbox, overlaid::ENTRY_MAY_BE_LOST, remove_payload};
 use crate::{Error, Result, core::Core};
 
 impl Outbox {
@@ -24,6 +24,9 @@ impl Local {
 
     /// The same for a put, which starts its object again if that is not held.
     pub(super) fn check_put(&self, core: &Core, ty: &TypeName, tree: TreeId) -> Result<()> {
+        if self.trees.may_have_lost_entries(core, ty) && core.store.stub(self.id, ty, tree)?.is_none() {
+            return Err(ENTRY_MAY_BE_LOST);
+        }
         let may_be_skipped = self.trees.is_on_demand(ty) && core.store.stub(self.id, ty, tree)?.is_some();
         if may_be_skipped { self.check_kept(ty, tree) } else { Ok(()) }
     }

@@ -14,11 +14,13 @@ use instep_model::{
 use instep_store::Stub;
 use instep_wire::PayloadKey;
 
-use super::Local;
+use super::{Local, Queued};
 use crate::{Counts, Entry, Error, PayloadReader, Result, core::Core, stage::Source, view::is_erased};
 
 /// The most missing payloads that reads note before healing takes them.
 const LOST_PAYLOADS: usize = 1024;
+pub(super) const ENTRY_MAY_BE_LOST: Error =
+    Error::NotHeld("damage may have taken what this device had of the object, so it has to sync first");
 
 impl Local {
     /// Fails unless memory holds the outbox as it is stored.
@@ -49,8 +51,20 @@ impl Local {
         let stub = core.store.stub(self.id, &edited.ty, tree)?;
         if stub.is_some() {
             self.trees.check_index(core)?;
+        } else if self.may_have_lost_entry(core, tree) {
+            return Err(ENTRY_MAY_BE_LOST);
         }
         Ok((edited.ty.clone(), stub))
+    }
+
+    /// Whether a tree that is only in the outbox may have had an entry before some damage. Its queued changes alone would then
+    /// show older heads than the device has shown. Only an object that starts in the outbox, and has no name, is surely new.
+    pub fn may_have_lost_entry(&self, core: &Core, tree: TreeId) -> bool {
+        let Some(edited) = self.outbox.trees.get(&tree) else { return false };
+        let is_new = |(_, first): (_, &Queued)| {
+            first.parents.has(&tree.as_change()) && !first.has_name && self.outbox.is_unsaved(&first.id)
+        };
+        self.trees.may_have_lost_entries(core, &edited.ty) && !self.outbox.of_tree(tree).next().is_some_and(is_new)
     }
 
     /// [`Local::locate`] among the periods of one type, which checks nothing.
@@ -126,7 +140,7 @@ impl Local {
         let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         let queued = self.outbox.types.get(ty).into_iter().flat_map(move |overlay| overlay.trees.range(range));
         let mut queued = queued.copied().peekable();
-        std::iter::from_fn(move || {
+        let trees = std::iter::from_fn(move || {
             let next_queued = queued.peek().copied();
             let is_next = |stub: &Result<Stub, _>| !matches!((stub, next_queued), (Ok(stub), Some(id)) if id < stub.id);
             Some(match stubs.next_if(is_next) {
@@ -137,7 +151,8 @@ impl Local {
                 Some(Err(error)) => Err(error.into()),
                 None => Ok((queued.next()?, None)),
             })
-        })
+        });
+        trees.filter(move |tree| !matches!(tree, Ok((id, None)) if self.may_have_lost_entry(core, *id)))
     }
 
     /// Each type's counts, by its plain name.

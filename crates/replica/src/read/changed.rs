@@ -265,8 +265,10 @@ impl Reader<'_> {
     fn as_changed(&self, ty: TypeName, id: TreeId) -> Result<Changed> {
         let stub = self.core.store.stub(self.local.id(), &ty, id)?;
         let deleted = self.is_deleted(&ty, id, stub.as_ref().map_or(&Tip::default(), |stub| &stub.held))?;
+        let is_shown = stub.is_some() || !self.local.may_have_lost_entry(self.core, id);
         let entry = self.local.entry(ty.clone(), id, stub);
-        let (erased, heads) = (entry.is_erased(), entry.heads);
+        let erased = entry.is_erased();
+        let heads = if is_shown { entry.heads } else { Default::default() };
         let gone = heads.is_empty() || !self.local.trees().wants(&ty, id);
         Ok(Changed {
             space: self.local.id(),

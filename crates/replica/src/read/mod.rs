@@ -63,8 +63,11 @@ impl Reader<'_> {
     pub fn entries(&self, ty: &TypeName, objects: &[TreeId]) -> Result<Vec<Option<Entry>>> {
         let Self { core, local, .. } = *self;
         local.check_index(core)?;
-        let entry =
-            |&id: &TreeId| Ok(local.locate_in(core, ty, id)?.map(|(period, stub)| local.entry(period, id, stub)));
+        let entry = |&id: &TreeId| {
+            let located = local.locate_in(core, ty, id)?;
+            let shown = located.filter(|(_, stub)| stub.is_some() || !local.may_have_lost_entry(core, id));
+            Ok(shown.map(|(period, stub)| local.entry(period, id, stub)))
+        };
         let entries: Vec<_> = objects.iter().map(entry).collect::<Result<_>>()?;
         // The keys of a damaged block read as absent, and only the store's doubt shows it.
         if core.store.entries_in_doubt() && entries.iter().any(Option::is_none) {

@@ -2,6 +2,8 @@
 //!
 //! A commit that is lost in both its copies may have moved any object, and the entries from before it still look sound.
 //! So the whole index counts as *outdated* until its digests have matched a node's again.
+//!
+//! Other damage only takes entries away. Until that match, a tree that such a type lacks may still have been shown before.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +21,8 @@ use crate::{
 #[derive(Debug, Default)]
 pub(super) struct Trust {
     is_outdated: bool,
+    /// The plain names of the types that have lost entries since the index last matched a node's.
+    types_with_losses: BTreeSet<TypeName>,
     /// The damage that the store has told of. It tells only once, so that stays here until what follows is committed.
     unheeded: BTreeSet<Damage>,
 }
@@ -26,7 +30,24 @@ pub(super) struct Trust {
 impl Trust {
     pub fn load(&mut self, store: &Store, space: SpaceId) -> Result<()> {
         self.is_outdated = undamaged(Table::Outdated.get(store, space, &[]))?.is_some();
+        self.types_with_losses.clear();
+        for record in Table::Outdated.scan(store, space) {
+            let name = undamaged(record)?.and_then(|(name, _)| String::from_utf8(name).ok());
+            self.types_with_losses.extend(name.and_then(|name| TypeName::stored(&name).ok()));
+        }
         Ok(())
+    }
+
+    fn note_loss(&mut self, store: &mut Store, space: SpaceId, ty: &TypeName) -> Result<()> {
+        self.types_with_losses.insert(ty.plain());
+        Table::Outdated.put(store, space, ty.plain_str().as_bytes(), &())
+    }
+
+    fn note_match(&mut self, store: &mut Store, space: SpaceId) -> Result<()> {
+        for ty in std::mem::take(&mut self.types_with_losses) {
+            Table::Outdated.remove(store, space, ty.as_str().as_bytes())?;
+        }
+        self.set_outdated(store, space, false)
     }
 
     fn set_outdated(&mut self, store: &mut Store, space: SpaceId, is_outdated: bool) -> Result<()> {
@@ -41,12 +62,21 @@ impl Trust {
 impl Trees {
     /// Fails if the index may have older heads than the device has shown before.
     pub fn check_index(&self, core: &Core) -> Result<()> {
-        let Trust { is_outdated, unheeded } = &self.trust;
+        let Trust { is_outdated, unheeded, .. } = &self.trust;
         let is_suspect = *is_outdated || core.store.has_lost_commit() || unheeded.contains(&Damage::Commit);
         match is_suspect && core.store.types(self.space).next().is_some() {
             true => Err(Error::NotHeld("damage may have set this device's objects back, so it has to sync first")),
             false => Ok(()),
         }
+    }
+
+    /// Whether damage may have taken the entry of a tree of this type, so that one which the index lacks need not be new.
+    pub fn may_have_lost_entries(&self, core: &Core, ty: &TypeName) -> bool {
+        let Trust { is_outdated, types_with_losses, unheeded } = &self.trust;
+        *is_outdated
+            || core.store.entries_in_doubt()
+            || unheeded.iter().any(|damage| matches!(damage, Damage::Entries { .. }))
+            || types_with_losses.iter().any(|damaged| damaged.as_str() == ty.plain_str())
     }
 
     /// Whether the index has had every tree at some time, and no damage has been met since.
@@ -61,7 +91,7 @@ impl Trees {
 
     pub fn set_index_complete(&mut self, core: &mut Core, complete: bool) -> Result<()> {
         if complete {
-            self.trust.set_outdated(&mut core.store, self.space, false)?;
+            self.trust.note_match(&mut core.store, self.space)?;
         }
         if std::mem::replace(&mut self.joined.index_complete, complete) != complete {
             Table::Spaces.put(&mut core.store, self.space, &[], &self.joined)?;
@@ -108,7 +138,8 @@ impl Trees {
             core.store.note_strays(self.space, &ty);
         }
         match damage {
-            Damage::Entries { .. } => {
+            Damage::Entries { ty, .. } => {
+                self.trust.note_loss(&mut core.store, self.space, ty)?;
                 self.set_index_complete(core, false)?;
                 self.changed_log.discard(&mut core.store)
             }
@@ -130,6 +161,9 @@ impl Trees {
         Table::Spaces.put(store, self.space, &[], &self.joined)?;
         for (tree, pin) in self.pins.of_app() {
             Table::Pins.put(store, self.space, &tree.0, &pin.ty)?;
+        }
+        for ty in self.trust.types_with_losses.clone() {
+            self.trust.note_loss(store, self.space, &ty)?;
         }
         self.trust.set_outdated(store, self.space, self.trust.is_outdated)
     }

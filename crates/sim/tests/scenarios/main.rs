@@ -25,6 +25,7 @@ mod homes;
 mod journals;
 mod large_data;
 mod links;
+mod lost_entries;
 mod maps;
 mod moving_goals;
 mod names;

@@ -176,12 +176,15 @@ impl Index {
         Ok(())
     }
 
+    /// Says whether a commit is lost. On a device, a lost part of the list of types counts as one: such a type is filled as at a
+    /// join, in which objects can pass through their old heads.
     fn replay(&mut self, generation: u64, from: Offset, last_settled: Option<Offset>) -> Result<bool> {
         let commits = self.commits.snapshot();
         let (mut records, mut lost, mut counting) = (commits.view().records(from), false, false);
+        let mut is_catalog_whole = true;
         while let Some(record) = records.next()? {
             if !counting && Some(record.offset) > last_settled {
-                self.load_catalog()?;
+                is_catalog_whole = self.load_catalog()?;
                 counting = true;
             }
             let Some(body) = record.body else {
@@ -213,9 +216,9 @@ impl Index {
             self.crowded.commit();
         }
         if !counting {
-            self.load_catalog()?;
+            is_catalog_whole = self.load_catalog()?;
         }
-        Ok(lost)
+        Ok(lost || !is_catalog_whole && !self.folder.is_node())
     }
 
     /// The keys of the metadata that are written by the commits which are not known to be durable.
@@ -254,9 +257,11 @@ impl Index {
         self.count(number, id, old.as_ref(), new.as_ref())
     }
 
-    fn load_catalog(&mut self) -> Result<()> {
+    /// Says whether it is surely whole: no block of the metadata has been found damaged so far.
+    fn load_catalog(&mut self) -> Result<bool> {
         let stored = self.table(TableId::Meta).scan(&[Section::Type as u8], &[]);
         let states: Vec<_> = stored.map(|key, value| Some((last_number(key), TypeState::decode(value)))).collect();
+        let is_whole = self.table(TableId::Meta).holes() == 0;
         for state in states {
             let (number, state) = state?;
             let state = TypeState { files: self.content_files(plausible(number)?), ..state? };
@@ -266,7 +271,7 @@ impl Index {
             }
             self.catalog.set(number, Some(state));
         }
-        Ok(())
+        Ok(is_whole)
     }
 
     /// Removes the records of commits that a crash has taken back, since no history would lead an erasure to them.

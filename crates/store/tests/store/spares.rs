@@ -386,11 +386,11 @@ fn with_one_long_run() -> (SimDisk, Keys, (String, u64)) {
 
 /// Checks that damage has taken no more than `most` of `all` keys, changed none, and is reported if it took any.
 #[track_caller]
-fn check_left(disk: &SimDisk, all: &Keys, most: usize, case: &str) {
+fn check_left(disk: &SimDisk, all: &Keys, most: usize, expected: &[Damage], case: &str) {
     let (problems, (left, damage)) = (problems(disk), healed(disk));
     assert!(left.iter().all(|(key, value)| all.get(key) == Some(value)), "{case}");
     assert!(all.len() - left.len() <= most, "sound blocks are lost with their index: {case}");
-    assert!(left == *all || problems > 0 && damage == [Damage::Metadata], "{case}: {damage:?}");
+    assert!(left == *all || problems > 0 && damage == expected, "{case}: {damage:?}");
     let store = device(disk, OVERLAY_BYTES);
     assert!(keys(&store) == left && all.keys().all(|key| store.meta(key).unwrap().as_ref() == left.get(key)), "{case}");
 }
@@ -403,7 +403,7 @@ fn one_place_that_is_damaged_in_both_copies_takes_no_more_than_a_block_of_keys()
         for path in &[path.clone(), spare_of(&path)] {
             disk.flip_byte(path, at);
         }
-        check_left(&disk, &all, 7, &format!("at {at}"));
+        check_left(&disk, &all, 7, &[Damage::Metadata], &format!("at {at}"));
     }
 }
 
@@ -421,7 +421,10 @@ fn a_lost_page_or_end_of_a_run_that_has_no_sound_spare_takes_only_its_own_keys()
         // Folders of 0.7.0 have none.
         (!has_spare).then(|| disk.shared().remove(&spare_of(&path)).unwrap());
         let lost_bytes = if is_cut { len - start } else { PAGE };
-        check_left(&disk, &all, lost_bytes as usize / 160 + 12, &format!("at {start}, cut: {is_cut}"));
+        // Nothing says which keys a run has had whose end is lost, so the list of types is in doubt.
+        let expected: &[_] =
+            if start + lost_bytes >= len { &[Damage::Commit, Damage::Metadata] } else { &[Damage::Metadata] };
+        check_left(&disk, &all, lost_bytes as usize / 160 + 12, expected, &format!("at {start}, cut: {is_cut}"));
     }
 }
 
@@ -432,7 +435,7 @@ fn blocks_are_found_in_either_copy_once_both_have_lost_their_end() {
         disk.flip_byte(&path, at);
         disk.shared().open(&path).unwrap().truncate(len - 64).unwrap();
     }
-    check_left(&disk, &all, 0, "without trailers");
+    check_left(&disk, &all, 0, &[], "without trailers");
 }
 
 #[test]

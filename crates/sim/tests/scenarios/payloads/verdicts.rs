@@ -63,8 +63,8 @@ fn a_second_copy_does_not_count_once_its_owner_has_started_again() {
     world.settle();
 }
 
-#[test]
-fn a_payload_that_both_pledged_owners_lose_in_turn_comes_from_its_author() {
+/// The third owner gets a photo's record alone and is cut off, and the other two lose their disks in turn. Its author is down.
+fn lose_both_copies_in_turn() -> (World, Tablet, ChangeId, [Host; 3]) {
     let (mut world, space, [a, b, c]) = cluster(Options { pledge_after: Some(secs(2)), ..Options::small(3) });
     for node in [a, b, c] {
         world.set_link(node, Link { delay: ms(10), ..Link::LAN });
@@ -91,6 +91,22 @@ fn a_payload_that_both_pledged_owners_lose_in_turn_comes_from_its_author() {
     }
     world.set_free_bytes(c, None);
     world.heal();
+    (world, camera, change, [a, b, c])
+}
+
+#[test]
+#[should_panic(expected = "a change that was never saved keeps its object pending")]
+fn a_photo_that_was_never_saved_is_not_shown_once_its_payload_is_lost_everywhere() {
+    let (mut world, camera, _, owners) = lose_both_copies_in_turn();
+    wait_ready(&mut world, &owners);
+    let office = world.join(camera.space, &["photo"]);
+    world.run_for(secs(600));
+    assert_eq!(world.status(office).counts.pending, 0, "a change that was never saved keeps its object pending");
+}
+
+#[test]
+fn a_payload_that_both_pledged_owners_lose_in_turn_comes_from_its_author() {
+    let (mut world, camera, change, [a, b, c]) = lose_both_copies_in_turn();
     wait_shown(&mut world, camera, c);
     wait_ready(&mut world, &[a, b, c]);
     assert_eq!(copies(&world, change, &[a, b, c]), 0);
