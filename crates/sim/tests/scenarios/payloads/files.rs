@@ -109,3 +109,18 @@ fn an_erased_payload_that_the_disk_refuses_to_remove_is_counted_and_holds_up_no_
     world.wait_until("it is counted again", secs(5), |world| unremoved(world, a) == 1);
     assert_eq!(world.run_until(secs(100), |world| unremoved(world, a) != 1), None);
 }
+
+#[test]
+fn such_a_payload_holds_up_no_other_on_a_tablet() {
+    let (mut world, space, _) = cluster(Options::small(16));
+    let camera = world.join(space, &["photo", "scan"]);
+    let objects = ["photo", "scan"].map(|ty| world.try_create(camera, ty, Some(20_000)).unwrap().object);
+    world.settle();
+    let damaged = payload_files(world.disk(camera)).remove(0);
+    world.erase(objects[0]);
+    world.disk(camera).ruin_inode(&damaged);
+    world.run_for(secs(30));
+    world.erase(objects[1]);
+    world.run_for(secs(30));
+    assert_eq!(payload_files(world.disk(camera)), [damaged]);
+}
