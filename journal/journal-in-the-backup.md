@@ -5,15 +5,16 @@ The backup's machine often has a read-only copy, and should need no journal. And
 
 **Chosen.** Commands sign the journal and hand it to three nodes, and the backup fetches it. [Restoring](../docs/internals/restoring.md#copies-of-the-journal) has the format.
 
-| how it travels | for a journal of 10,000 erasures, 1.7 MB | why not |
+| how it travels | bytes for one more entry | why not |
 |---|---|---|
-| the whole journal with each command | 1.7 MB each time | the total grows with the square of the journal, and a bucket would get each version |
-| each file signed apart | 200 bytes | a deleted file in the middle goes unnoticed, and pruned cutoffs could never leave |
+| the whole journal with each command | all, which is 7.5 MB at 20,000 revocations | the total grows with the square of the journal, and a bucket would get each version |
+| each file signed apart | its own few hundred | a deleted file in the middle goes unnoticed, and pruned cutoffs could never leave |
 | in the nodes' ledgers | | the ledger is written each second, and holds the node's outputs |
 | as changes in a space | | it would share the fate of that space in a restore, and could not be read before the restore that needs it |
 | **a chain of pieces, whose last is replaced while it is short** | under 17 KiB | chosen |
 
 A command still lists the names in `journal/`, as it always did to find the next number. It reads old files only if one has been removed, and in `repair`, `restore` and `open`, which read them anyway.
+With 20,000 files, the first handing over and a backup took 0.5 s together. A `space revoke` then took 75 ms, against 46 ms with a short journal. That is one run of a debug build on a busy machine, and it listed the names once more than it does now.
 
 **Wrong guesses, found on paper.**
 

@@ -26,7 +26,7 @@ Another tester then rescued a space within those minutes, and lost it again. So 
 **A slow clock, fixed in 0.11.0.** A node's folder from after an unnoticed rollback showed that it had outlived a deletion only by the times of its changes. With an edit from a tablet whose clock was behind, or one that was written offline before the expiry, the restore repeated the cutoff and deleted it.
 [The logs](../dating-by-logs.md) could clear a folder, and now also convict it. A disk that is rolled back starts with a new boot. So an owner's folder has gone on if it lacks the deletion, and has reached a boot of its own or of a co-owner that the journal's entry does not know.
 That needs no new record, and works for the folders of 0.10.0. We had first planned to store the time of each start, which would have trusted the node's clock instead.
-The test is `timelines::a_slow_clock_does_not_let…` in `crates/cli`. The cost is that a very old folder, from before its node was last wiped, counts as having gone on. That keeps data, and the restore says so.
+The tests are `outliving_folders` in the simulator, and `timelines::a_slow_clock_does_not_let…` in `crates/cli`. The cost is that a very old folder, from before its node was last wiped, counts as having gone on. That keeps data, and the restore says so.
 
 **What is left.** Without the journal's entry, only the clocks tell such a folder from an older one beside a backup that has the cutoff. `cluster repair` takes the entry out only after it has noticed the loss. The same holds for an entry of 0.9.0, which has no boots.
 

@@ -2,11 +2,34 @@
 
 use std::path::Path;
 
-use instep_backup::{Handed, Journal, JournalCopy, JournalFetcher, Result, Scope, Signer};
+use instep_backup::{Handed, Journal, JournalCopy, JournalFetcher, Network, Result, Scope, Signer};
 use instep_disk::SimDisk;
+use instep_model::SpaceId;
+use instep_node::{AdminReply, AdminRequest};
+use instep_wire::{Position, ToDevice, ToNode, encode};
 use rand::Rng;
 
-use crate::{Stage, World, command::Command};
+use crate::{Stage, World, command::Command, secs};
+
+/// How far the running owners' logs have got, as a command notes it in the entry of a deletion.
+pub fn logs_of_owners(world: &mut World, space: SpaceId) -> Vec<Position> {
+    let (mut command, mut logs) = (Command::start(world), Vec::new());
+    for owner in command.map().owners(&space) {
+        command.send(owner, ToNode::Admin(encode(&AdminRequest::LogHistory)));
+    }
+    while let Ok(Some((node, heard))) = command.receive(secs(1)) {
+        match heard {
+            Ok(ToDevice::Admin(reply)) => {
+                let Ok(AdminReply::LogHistory(history)) = AdminReply::read(&reply) else { panic!("a wrong reply") };
+                logs.extend(history.extents);
+                command.close(node);
+            }
+            Ok(_) => {}
+            Err(_) => command.close(node),
+        }
+    }
+    logs
+}
 
 /// Hands over the journal in a cluster's `folder`, as a command does at its end.
 pub fn hand_over_journal(stage: &mut dyn Stage, folder: &Path) -> Result<Handed> {

@@ -49,7 +49,7 @@ pub use command::{During, Meanwhile, Stage};
 pub use disk_copies::DiskCopy;
 pub use faults::Crash;
 pub use following::{Followed, LOSS_WINDOW, brisk_following, follow, follow_unchecked};
-pub use journals::{back_up_journals, hand_over_journal, restore_journal};
+pub use journals::{back_up_journals, hand_over_journal, logs_of_owners, restore_journal};
 pub use keyed::KeyedWrite;
 pub use logs::{Holes, run_log_seed};
 pub use machine::{Host, ServingCost};

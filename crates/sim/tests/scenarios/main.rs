@@ -33,6 +33,7 @@ mod old_content;
 mod old_heads;
 mod on_demand;
 mod orphans;
+mod outliving_folders;
 mod paces;
 mod payloads;
 mod persisting;

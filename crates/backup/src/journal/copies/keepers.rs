@@ -13,7 +13,7 @@ use instep_wire::{ToDevice, ToNode};
 use super::signing::{OwnCopy, Signer};
 use crate::{
     Network, Result,
-    journal::files::numbers,
+    journal::files::FOLDER,
     network::{TICK, ask},
 };
 
@@ -163,7 +163,7 @@ fn number_of(folder: FolderId, labels: &[Label]) -> u64 {
 
 /// Signs what has changed in a folder's journal, and gives each keeper what it lacks.
 pub fn hand_over(network: &mut dyn Network, signer: Signer<'_>) -> Result<Handed> {
-    if numbers(signer.folder)?.is_empty() {
+    if !signer.folder.join(FOLDER).try_exists()? {
         return Ok(Handed::Needless);
     }
     let issuer = Issuer::of(network.map());
