@@ -94,9 +94,12 @@ def old_nodes_vouch_for_a_tablet_that_only_the_rebuilt_cluster_has_revoked(rig: 
 
 @case(30)
 def the_status_does_not_say_who_has_passed_on_a_former_writers_work(rig: Rig) -> Seen:
-    """Only another writer holds the work."""
+    """Only another writer holds the work. That runs 0.10.0, and has to ignore the journal's note on the revocation."""
     rig.start()
-    ada, ben = rig.device("ada"), rig.device("ben")
+    new, rig.program = rig.program, rig.program.with_name("instep-0.10.0")
+    ben = rig.device("ben")
+    rig.program = new
+    ada = rig.device("ada")
     _back_up(rig)
     orders = _save_orders(ada)
     ben.sync()
@@ -108,6 +111,7 @@ def the_status_does_not_say_who_has_passed_on_a_former_writers_work(rig: Rig) ->
     _open(rig)
     ben.start()
     need(_count_back(rig, orders, 20) == 5, "the work is back")
+    ben.sync()
     status = json.loads(rig.instep("cluster", "status", rig.cluster, "--json"))
     counts = [space["passed_on"] for space in status.get("spaces_with_passed_on_work", [])]
     is_told = f"5 from {ben.id}" in rig.instep("cluster", "status", rig.cluster)

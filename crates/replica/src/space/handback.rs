@@ -87,6 +87,8 @@ impl Handback {
         }
         let has_payload = self.round.iter().any(|record| record.large_payload(local.id()).is_some());
         if has_payload && core.pace != Pace::Live {
+            // The wait may be long, and must keep no link open.
+            self.conn = None;
             return Ok(0);
         }
         self.conn = self.conn.or_else(|| core.dial(route.owner(self.failures)));
