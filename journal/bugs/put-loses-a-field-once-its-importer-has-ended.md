@@ -14,3 +14,5 @@ The same happened if the office unpinned the job or dropped its type. And a cloc
 **Left.** A put that writes nothing still needs its device and its clock. The journal has the proof.
 
 **Tests.** `names::promises` in `crates/sim`, whose random histories check whole rows, with wrong clocks too; `dropped_puts` in `checks/bugs`; rule D15 of `checks/record`.
+
+**Measured.** Two importers made 1,000 puts each of one row with 52 fields. A third device's first read took 44 ms if one had been offline, and 82 ms if they raced. With 0.10.0 it took 75 and 58 ms. Each is one run on a busy machine, with a test build against an optimised one.

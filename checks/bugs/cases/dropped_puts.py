@@ -102,3 +102,57 @@ def a_clock_that_is_behind_hides_the_conflict_of_a_put(rig: Rig) -> Seen:
     found = laptop.get(job)
     is_lost = found["value"]["state"] != "closed" and not found["conflicts"]
     return is_lost, f"the value is {found['value']}, with {len(found['conflicts'])} conflicts"
+
+
+@case(5)
+def a_repeated_row_that_has_lost_stays_lost_at_the_next_import(rig: Rig) -> Seen:
+    """The laptop drops the type after a put that writes nothing, which is a limit. In the control it keeps the type."""
+    rig.start()
+    office, laptop = rig.device("office"), rig.device("laptop")
+    path = f"{office.base}/named/job/A-17"
+    job = office.ok("PUT", f"{path}?wait=saved", ROW)["id"]
+    laptop.sync()
+    laptop.ok("PUT", "/v1/pace", {"pace": "paused"})
+    office.ok("PUT", f"{path}?wait=saved", ROW | {"due": "Tuesday"})
+    laptop.ok("PUT", path, ROW)
+    if not rig.is_control:
+        laptop.select(["note"])
+    laptop.ok("PUT", "/v1/pace", {"pace": "live"})
+    laptop.sync()
+    laptop.select("all")
+    laptop.sync()
+    sides = [side["value"] for it in laptop.get(job)["conflicts"] for side in it["values"]]
+    laptop.ok("PUT", f"{path}?wait=saved", ROW)
+    office.sync()
+    found = office.get(job)
+    is_mended = sides == ["Monday", "Tuesday"] and found["value"] == ROW and not found["conflicts"]
+    return not is_mended, f"with the type back, the sides are {sides}; after the next put it is {found['value']}"
+
+
+@case(5)
+def the_two_releases_disagree_on_repeated_and_overwritten_rows(rig: Rig) -> Seen:
+    """Each repeats an outdated row, and the new one overwrites an edit. The control has only the new release."""
+    rig.start()
+    office, new, old = rig.device("office"), rig.device("new"), rig.enrol("old")
+    if not rig.is_control:
+        old.program = rig.program.with_name("instep-0.10.0")
+    old.start()
+    old.select("all")
+    jobs = []
+    for laptop in (new, old):
+        path = f"{office.base}/named/job/{laptop.name}"
+        jobs.append(office.ok("PUT", f"{path}?wait=saved", ROW)["id"])
+        laptop.sync()
+        laptop.ok("PUT", "/v1/pace", {"pace": "paused"})
+        office.ok("PUT", f"{path}?wait=saved", ROW | {"due": "Tuesday"})
+        laptop.ok("PUT", path, ROW)
+        laptop.ok("PUT", "/v1/pace", {"pace": "live"})
+        laptop.sync()
+    old.edit(jobs[0], {"state": "started"}, "wait=saved")
+    new.sync()
+    new.ok("PUT", f"{office.base}/named/job/new?overwrite=true&wait=saved", ROW | {"due": "Tuesday"})
+    old.sync()
+    values = [device.get(job)["value"] for device in (new, old) for job in jobs]
+    sides = [[side["value"] for it in new.get(job)["conflicts"] for side in it["values"]] for job in jobs]
+    is_right = values == [ROW | {"due": "Tuesday"}] * 4 and sides == [["Monday", "Tuesday"]] * 2
+    return not is_right, f"the values are {values}, and the new release shows the sides {sides}"

@@ -3,7 +3,7 @@
 mod expired_keys;
 
 use instep_disk::SimDisk;
-use instep_model::{Role, TreeId, parse_patch};
+use instep_model::{Json, Role, TreeId, parse_patch};
 use instep_replica::{Error, Keyed, Target};
 use instep_sim::{Crash, KeyedWrite, Options, Tablet, World, ms};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -184,15 +184,17 @@ fn nor_does_a_clock_that_has_gone_back_undo_an_edit() {
     assert!(repeats > 250, "only {repeats} repeats");
 }
 
-#[test]
-fn a_keyed_edit_wins_over_what_it_followed_although_its_repeat_does_not() {
+/// A crew overwrites the office's edits under a key, and repeats that from a folder which has neither. Its clock has gone
+/// back by `setback_ms`. Gives each order with the value that it had before the repeat.
+fn repeat_without_the_overwritten_edits(setback_ms: u64) -> (World, Tablet, Vec<(TreeId, Json)>) {
     let (mut world, space, _) = cluster(Options::small(0));
     let [crew, office] = [(); 2].map(|()| world.join(space, &TYPES));
     let orders = crate::fill(&mut world, office, "order", 20, None);
     world.sync(crew);
     let backup = world.disk(crew).snapshot();
+    let zeros = r#"{"field0":0,"field1":0,"field2":0}"#;
     for order in &orders {
-        world.patch(office, *order, None, r#"{"field0":0,"field1":0,"field2":0}"#.into());
+        world.patch(office, *order, None, zeros.into());
     }
     world.sync(office);
     world.sync(crew);
@@ -200,43 +202,31 @@ fn a_keyed_edit_wins_over_what_it_followed_although_its_repeat_does_not() {
     let write = world.plan_keyed(edits.chain([(create("note"), None)]).collect());
     world.write_keyed(crew, &write).unwrap();
     world.sync(crew);
-    let values =
-        |world: &World| Vec::from_iter(orders.iter().map(|it| world.replica(crew).object(space, *it).unwrap().value));
-    let before = values(&world);
-    assert!(!before.contains(&parse_patch(br#"{"field0":0,"field1":0,"field2":0}"#).unwrap()));
+    let before = Vec::from_iter(orders.iter().map(|it| (*it, world.replica(crew).object(space, *it).unwrap().value)));
+    assert!(before.iter().all(|(_, value)| *value != parse_patch(zeros.as_bytes()).unwrap()));
 
+    world.set_wall_clock(crew, world.time_ms(crew) - setback_ms);
     restore(&mut world, crew, &backup);
     assert!(matches!(world.write_keyed(crew, &write), Ok(Keyed::New(_))));
     world.settle();
-    assert_eq!(values(&world), before);
+    (world, crew, before)
+}
+
+#[test]
+fn a_keyed_edit_wins_over_what_it_followed_although_its_repeat_does_not() {
+    let (world, crew, before) = repeat_without_the_overwritten_edits(0);
+    for (order, value) in before {
+        assert_eq!(world.replica(crew).object(crew.space, order).unwrap().value, value);
+    }
 }
 
 /// No rule of replay can prevent this, so it has to show.
 #[test]
 fn with_a_clock_that_has_gone_back_it_can_lose_to_what_it_followed_but_only_in_a_conflict() {
-    let (mut world, space, _) = cluster(Options::small(0));
-    let [crew, office] = [(); 2].map(|()| world.join(space, &TYPES));
-    let orders = crate::fill(&mut world, office, "order", 20, None);
-    world.sync(crew);
-    let backup = world.disk(crew).snapshot();
-    for order in &orders {
-        world.patch(office, *order, None, r#"{"field0":0,"field1":0,"field2":0}"#.into());
-    }
-    world.sync(office);
-    world.sync(crew);
-    let edits = orders.iter().map(|order| (edit(*order), None));
-    let write = world.plan_keyed(edits.chain([(create("note"), None)]).collect());
-    world.write_keyed(crew, &write).unwrap();
-    world.sync(crew);
-    let read = |world: &World, order: TreeId| world.replica(crew).object(space, order).unwrap();
-    let meant = Vec::from_iter(orders.iter().map(|order| read(&world, *order).value));
-
-    world.set_wall_clock(crew, world.true_time_ms() - DAY_MS);
-    restore(&mut world, crew, &backup);
-    assert!(matches!(world.write_keyed(crew, &write), Ok(Keyed::New(_))));
-    world.settle();
+    let (mut world, crew, before) = repeat_without_the_overwritten_edits(DAY_MS);
+    let read = |world: &World, order: TreeId| world.replica(crew).object(crew.space, order).unwrap();
     let mut losses = 0;
-    for (order, meant) in orders.iter().zip(meant) {
+    for (order, meant) in &before {
         let shown = read(&world, *order);
         for (name, part) in
             meant.as_object().unwrap().iter().filter(|(name, part)| shown.value[name.as_str()] != **part)
@@ -247,7 +237,7 @@ fn with_a_clock_that_has_gone_back_it_can_lose_to_what_it_followed_but_only_in_a
         }
         world.patch(crew, *order, None, meant.to_string());
         let settled = read(&world, *order);
-        assert!(settled.value == meant && settled.conflicts.is_empty(), "{settled:?}");
+        assert!(settled.value == *meant && settled.conflicts.is_empty(), "{settled:?}");
     }
     assert!(losses > 0);
 }
