@@ -67,6 +67,10 @@ pub struct Status {
     pub unsaved: u64,
     /// Local changes on the refused list.
     pub refused: u64,
+    /// Those of them that were saved before a restore. The operator can still restore them from this folder.
+    pub refused_after_restore: u64,
+    /// Objects that a restore has lost, and that this device knew only as skipped or pending. Another device may bring them back.
+    pub lost_objects: u64,
     /// Bytes on the wire, TLS included, since the device was opened, over all its spaces.
     pub bytes_received: u64,
     /// Bytes to the network, likewise.
@@ -110,6 +114,8 @@ impl Status {
             by_type: status.by_type,
             unsaved: status.unsaved,
             refused: status.refused,
+            refused_after_restore: status.refused_after_restore,
+            lost_objects: status.lost_objects,
             bytes_received: traffic.bytes_received(),
             bytes_sent: traffic.bytes_sent(),
             digest_mismatches: status.digest_mismatches,

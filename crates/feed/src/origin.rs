@@ -50,6 +50,14 @@ impl Origin<'_> {
         Ok(role.unwrap_or_else(|| self.node.role(space, device))?.is_some())
     }
 
+    /// Whether any grant has ever named the `device`, as far as can be told now.
+    pub fn has_granted(&mut self, space: SpaceId, device: &DeviceId) -> bool {
+        match self.relays.get(space) {
+            Some(mirror) => mirror.copy.members.has_granted(device),
+            None => self.node.members(space, Some(&[*device])).is_some_and(|members| members.has_granted(device)),
+        }
+    }
+
     pub fn is_worth_sampling(&self, space: SpaceId, ty: &TypeName, config: &Config) -> bool {
         self.node.store(space).is_ok_and(|store| store.summary(space, ty).trees >= config.sampled_trees)
     }

@@ -541,6 +541,12 @@ pub struct Status {
     /// The types that are selected object by object.
     #[uniffi(default = [])]
     pub on_demand: Vec<String>,
+    /// The refused changes that were saved before a restore. The operator can still restore them from this folder.
+    #[uniffi(default = 0)]
+    pub refused_after_restore: u64,
+    /// Objects that a restore has lost, and that this device knew only as skipped or pending. Another device may bring them back.
+    #[uniffi(default = 0)]
+    pub lost_objects: u64,
 }
 
 impl From<device::Status> for Status {
@@ -560,6 +566,8 @@ impl From<device::Status> for Status {
             skipped: status.skipped,
             unsaved: status.unsaved,
             refused: status.refused,
+            refused_after_restore: status.refused_after_restore,
+            lost_objects: status.lost_objects,
             bytes_received: status.bytes_received,
             bytes_sent: status.bytes_sent,
             digest_mismatches: status.digest_mismatches,

@@ -22,6 +22,9 @@ pub struct LastSeen {
     /// Whether it then said that it was leaving the space.
     #[serde(with = "instep_wire::added")]
     pub has_left: bool,
+    /// What it has then said of itself.
+    #[serde(with = "instep_wire::added")]
+    pub report: Option<instep_wire::DeviceReport>,
 }
 
 instep_wire::extensible!(LastSeen);
@@ -30,6 +33,11 @@ impl LastSeen {
     /// What lists of them are in the order of.
     pub fn key(&self) -> (SpaceId, DeviceId) {
         (self.space, self.device)
+    }
+
+    /// Whether the device has told of anything that a restore has lost.
+    pub fn has_losses(&self) -> bool {
+        self.report.is_some_and(|report| report.has_losses())
     }
 
     /// Takes in another word on the same device and space.

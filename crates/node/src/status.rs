@@ -396,6 +396,8 @@ pub enum AdminRequest {
     NotReplaced(Vec<DeviceId>),
     /// A step in handing over or fetching the journal. Answered by [`AdminReply::Journal`].
     Journal(crate::journal_protocol::JournalRequest),
+    /// Asks whether any device has told of losses. Answered by [`AdminReply::LastSeen`], with the latest entry that does.
+    ReportedLoss,
 }
 
 /// The answer, in `ToDevice::Admin`.

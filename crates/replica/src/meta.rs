@@ -96,6 +96,8 @@ pub(crate) enum Table {
     UncheckedPuts = b'U',
     /// The id of a first change that was refused as expired; its alibi, as `NewObject` in `instep_rules` has it.
     Alibis = b'A',
+    /// An object that a restore has lost, and that was only a stub here; its type.
+    LostObjects = b'H',
     /// No name. Only 0.8.0 has written it, and it is only ever removed.
     Born = b'y',
 }
@@ -150,6 +152,7 @@ impl Table {
         Self::LastPuts,
         Self::UncheckedPuts,
         Self::Alibis,
+        Self::LostObjects,
         Self::Born,
     ];
 

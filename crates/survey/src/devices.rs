@@ -1,20 +1,22 @@
 //! The members of all spaces, each with the last time that any node has served it.
 
-use std::collections::{BTreeMap, btree_map::Entry};
+use std::collections::BTreeMap;
 
 use futures_util::future::join_all;
 use instep_model::{DeviceId, NodeInfo, OWNERS, Role, SpaceId, TypeName};
 use instep_net::Client;
 use instep_node::device_protocol::{Enrolment, LastSeen};
 use instep_node::{AdminReply, AdminRequest};
+use instep_wire::DeviceReport;
 use serde::{Serialize, Serializer};
 
+use crate::sightings::{Sightings, UNKNOWN_MS, is_recent};
 use crate::{Survey, ask};
 
 /// How many spaces one request names.
 const SPACES_ASKED: usize = 16;
 
-/// The present members of a cluster's spaces.
+/// The present members of a cluster's spaces, and the former ones that still hold writes.
 #[derive(Debug, Default)]
 pub struct Devices {
     /// In the order of their ids.
@@ -33,11 +35,13 @@ pub struct DeviceSummary {
     /// The label that it was last given in any space.
     pub label: Option<String>,
     /// The latest that any of its spaces has seen of it. It is in step only as far as it is in all that have seen it,
-    /// but for those that it has said it was leaving.
+    /// but for those that it has said it was leaving. Its counts are the sums over all, former ones included.
     #[serde(flatten)]
     pub seen: Seen,
     /// The spaces that it is a member of, by name.
     pub spaces: Vec<Membership>,
+    /// Those in which it has been revoked, and has lately reported unsaved or refused writes.
+    pub former_spaces: Vec<Membership>,
 }
 
 /// One device in one space.
@@ -47,8 +51,8 @@ pub struct Membership {
     pub id: SpaceId,
     /// The space's name.
     pub name: Option<String>,
-    /// The device's role there.
-    pub role: Role,
+    /// The device's role there, unless it has been revoked.
+    pub role: Option<Role>,
     /// What the space has seen of it.
     #[serde(flatten)]
     pub seen: Seen,
@@ -65,9 +69,46 @@ pub struct Seen {
     pub types: Option<Types>,
     /// The release that it ran then.
     pub version: Option<String>,
+    /// What it then said of itself.
+    #[serde(flatten)]
+    pub reported: Reported,
     /// Whether it then said that it was leaving the space. One that has only stayed away may have been unable to reach it.
     #[serde(skip)]
     pub has_left: bool,
+}
+
+/// The counts of a [`DeviceReport`]. They are `None` if the device, or the node that served it, runs 0.10.0.
+#[derive(Debug, Clone, Copy, Default, Serialize)]
+pub struct Reported {
+    /// Its changes that wait to be saved.
+    pub unsaved: Option<u64>,
+    /// The changes on its refused list.
+    pub refused: Option<u64>,
+    /// Those of them that were saved before a restore.
+    pub refused_after_restore: Option<u64>,
+    /// The objects that a restore has lost, and that it knew only as stubs.
+    pub lost_objects: Option<u64>,
+}
+
+impl Reported {
+    fn of(report: DeviceReport) -> Self {
+        Self {
+            unsaved: Some(report.unsaved),
+            refused: Some(report.refused),
+            refused_after_restore: Some(report.refused_after_restore),
+            lost_objects: Some(report.lost_objects),
+        }
+    }
+
+    fn plus(self, other: Self) -> Self {
+        let add = |one: Option<u64>, other: Option<u64>| one.into_iter().chain(other).reduce(u64::saturating_add);
+        Self {
+            unsaved: add(self.unsaved, other.unsaved),
+            refused: add(self.refused, other.refused),
+            refused_after_restore: add(self.refused_after_restore, other.refused_after_restore),
+            lost_objects: add(self.lost_objects, other.lost_objects),
+        }
+    }
 }
 
 /// A selection, or `None` for all types.
@@ -85,18 +126,34 @@ impl Serialize for Types {
 }
 
 impl From<LastSeen> for Seen {
-    fn from(LastSeen { seen_ms, in_step_ms, types, release, has_left, .. }: LastSeen) -> Self {
+    fn from(LastSeen { seen_ms, in_step_ms, types, release, has_left, report, .. }: LastSeen) -> Self {
         Self {
-            last_seen_ms: Some(seen_ms),
+            last_seen_ms: Some(seen_ms).filter(|ms| *ms != UNKNOWN_MS),
             last_in_step_ms: in_step_ms,
             types: Some(Types(types)),
             version: release,
+            reported: report.map(Reported::of).unwrap_or_default(),
             has_left,
         }
     }
 }
 
 impl DeviceSummary {
+    fn new(id: DeviceId) -> Self {
+        Self { id, label: None, seen: Seen::default(), spaces: Vec::new(), former_spaces: Vec::new() }
+    }
+
+    fn sum_up(&mut self) {
+        self.spaces.sort_by(|a, b| a.name.cmp(&b.name));
+        self.former_spaces.sort_by(|a, b| a.name.cmp(&b.name));
+        let in_all = || self.spaces.iter().chain(&self.former_spaces).map(|space| &space.seen);
+        let latest = in_all().max_by_key(|seen| seen.last_seen_ms).cloned().unwrap_or_default();
+        let joined = self.spaces.iter().map(|space| &space.seen).filter(|seen| seen.types.is_some() && !seen.has_left);
+        let last_in_step_ms = joined.map(|seen| seen.last_in_step_ms).min().flatten();
+        let reported = in_all().map(|seen| seen.reported).fold(Reported::default(), Reported::plus);
+        self.seen = Seen { last_in_step_ms, reported, ..latest };
+    }
+
     /// Whether no node has seen it since this time, if ever.
     pub fn is_silent_since(&self, time_ms: u64) -> bool {
         self.seen.last_seen_ms < Some(time_ms)
@@ -109,45 +166,31 @@ impl Devices {
         let mut list = Self { gaps: Vec::from_iter(survey.unheard_co_owners()), ..Self::default() };
         let enrolments = list.enrolments(client, survey).await;
         list.has_all_members = list.gaps.is_empty();
-        let mut last_seen = list.last_seen(client, survey).await;
-        let names = BTreeMap::from_iter(survey.spaces().into_iter().map(|space| (space.id, space.name)));
-        let mut by_device = BTreeMap::<_, Vec<_>>::new();
-        for enrolment in enrolments {
-            by_device.entry(enrolment.device).or_default().push(enrolment);
+        let Sightings { latest: mut last_seen, gaps } = Sightings::gather(client, survey).await;
+        list.gaps.extend(gaps);
+        let live = survey.spaces().into_iter().filter(|space| !space.deleted);
+        let names = BTreeMap::from_iter(live.map(|space| (space.id, space.name)));
+        let (mut by_id, mut labels) = (BTreeMap::new(), BTreeMap::new());
+        for Enrolment { space, device, role, label } in enrolments {
+            let seen = last_seen.remove(&(space, device)).map(Seen::from).unwrap_or_default();
+            let membership = Membership { id: space, name: names.get(&space).cloned().flatten(), role: Some(role), seen };
+            by_id.entry(device).or_insert_with(|| DeviceSummary::new(device)).spaces.push(membership);
+            let latest: &mut Option<_> = labels.entry(device).or_default();
+            *latest = latest.take().max(label);
         }
-        for (id, enrolments) in by_device {
-            let label = enrolments.iter().filter_map(|it| it.label.clone()).max().map(|(_, label)| label);
-            let membership = |Enrolment { space, role, .. }| {
-                let seen = last_seen.remove(&(space, id)).map(Seen::from).unwrap_or_default();
-                Membership { id: space, name: names.get(&space).cloned().flatten(), role, seen }
-            };
-            let mut spaces = Vec::from_iter(enrolments.into_iter().map(membership));
-            spaces.sort_by(|a, b| a.name.cmp(&b.name));
-            let in_spaces = || spaces.iter().map(|space| &space.seen);
-            let latest = in_spaces().max_by_key(|seen| seen.last_seen_ms).cloned().unwrap_or_default();
-            let joined = in_spaces().filter(|seen| seen.last_seen_ms.is_some() && !seen.has_left);
-            let seen = Seen { last_in_step_ms: joined.map(|seen| seen.last_in_step_ms).min().flatten(), ..latest };
-            list.devices.push(DeviceSummary { id, label, seen, spaces });
+        let holds_writes = |seen: &LastSeen| seen.report.is_some_and(|report| report.unsaved > 0 || report.refused > 0);
+        for ((space, device), seen) in last_seen.into_iter().filter(|(_, seen)| holds_writes(seen) && is_recent(seen)) {
+            // Without its members, nothing shows that the device has been revoked.
+            let Some(name) = names.get(&space).filter(|_| list.has_all_members) else { continue };
+            let membership = Membership { id: space, name: name.clone(), role: None, seen: seen.into() };
+            by_id.entry(device).or_insert_with(|| DeviceSummary::new(device)).former_spaces.push(membership);
+        }
+        for mut device in by_id.into_values() {
+            device.label = labels.remove(&device.id).flatten().map(|(_, label)| label);
+            device.sum_up();
+            list.devices.push(device);
         }
         list
-    }
-
-    /// Any node may have served a device, as a relay if not as an owner.
-    async fn last_seen(&mut self, client: &Client, survey: &Survey) -> BTreeMap<(SpaceId, DeviceId), LastSeen> {
-        let answers = join_all(survey.answering().map(|node| seen_by(client, node))).await;
-        if let silent @ 1.. = survey.nodes.len() - answers.iter().flatten().count() {
-            self.gaps.push(format!(
-                "{silent} of the nodes did not answer, so devices may have been seen later than it says"
-            ));
-        }
-        let mut latest = BTreeMap::<_, LastSeen>::new();
-        for seen in answers.into_iter().flatten().flatten() {
-            match latest.entry(seen.key()) {
-                Entry::Occupied(known) => known.into_mut().merge(seen),
-                Entry::Vacant(place) => _ = place.insert(seen),
-            }
-        }
-        latest
     }
 
     /// Asks each space's owners in turn, those with a current copy first.
@@ -178,20 +221,6 @@ impl Devices {
             self.gaps.push(format!("no owner has given the members of {} of the spaces", left.len()));
         }
         enrolments
-    }
-}
-
-async fn seen_by(client: &Client, node: &NodeInfo) -> Option<Vec<LastSeen>> {
-    let mut all = Vec::new();
-    loop {
-        let after = all.last().map(LastSeen::key);
-        let AdminReply::LastSeen(page) = ask(client, node, &AdminRequest::LastSeen(after)).await.ok()? else {
-            return None;
-        };
-        if page.last().map(LastSeen::key) <= after {
-            return Some(all);
-        }
-        all.extend(page);
     }
 }
 

@@ -8,11 +8,14 @@ mod clock;
 mod condition;
 mod devices;
 mod health;
+mod losses;
+mod sightings;
 mod survey;
 
 pub use asking::{ask, ask_each, tell};
 pub use clock::{ClockError, ClusterClock};
 pub use condition::condition;
-pub use devices::{DeviceSummary, Devices, Membership, Seen, Types, rosters_of};
+pub use devices::{DeviceSummary, Devices, Membership, Reported, Seen, Types, rosters_of};
 pub use health::{Health, NodeRow, ZoneRow};
+pub use losses::ReportedLoss;
 pub use survey::{Answer, Depth, NoNodeAnswers, SpaceSummary, Survey, Unanswered};

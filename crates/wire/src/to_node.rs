@@ -210,6 +210,13 @@ pub enum ToNode {
         /// The proof.
         proof: Box<crate::SaveProof>,
     },
+    /// Replaces the [`Opening::report`] of a subscription. It has no answer.
+    Report {
+        /// The subscription.
+        channel: Channel,
+        /// The new report.
+        report: crate::DeviceReport,
+    },
 }
 
 /// How a subscription's first round begins.
@@ -238,6 +245,9 @@ pub struct Opening {
     pub map_version: u64,
     /// Whether a type without a cursor is sent from its start. Otherwise only its state is, and what follows.
     pub is_replica: bool,
+    /// What the operator is to know. It is noted even if the device has been revoked.
+    #[serde(with = "crate::added")]
+    pub report: Option<crate::DeviceReport>,
 }
 
 /// The things a device can ask for. The node keeps nothing about them once it has answered.

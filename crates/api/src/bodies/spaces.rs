@@ -138,6 +138,14 @@ pub struct Status {
     pub unsaved: u64,
     /// Local changes on the refused list.
     pub refused: u64,
+    /// Those of them that were saved before a restore. The operator can still restore them from this folder.
+    #[serde(default)]
+    #[schema(required)]
+    pub refused_after_restore: u64,
+    /// Objects that a restore has lost, and that this device knew only as skipped or pending. Another device may bring them back.
+    #[serde(default)]
+    #[schema(required)]
+    pub lost_objects: u64,
     /// Bytes from the network since the process started.
     pub bytes_received: u64,
     /// Bytes to the network since the process started.
@@ -184,6 +192,8 @@ impl Status {
             by_type: by_type.collect(),
             unsaved: status.unsaved,
             refused: status.refused,
+            refused_after_restore: status.refused_after_restore,
+            lost_objects: status.lost_objects,
             bytes_received: status.bytes_received,
             bytes_sent: status.bytes_sent,
             digest_mismatches: status.digest_mismatches,

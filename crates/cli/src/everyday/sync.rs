@@ -146,6 +146,10 @@ fn describe(status: &Status) -> String {
     if !status.in_step && (status.changes_behind > 0 || status.seconds_behind.is_some()) {
         lines.insert(2, format!("behind    {}", how_far_behind(status)));
     }
+    if status.lost_objects > 0 || status.refused_after_restore > 0 {
+        let (lost, refused) = (count(status.lost_objects, "object"), count(status.refused_after_restore, "saved change"));
+        lines.push(format!("restore   has lost {lost}, and refused {refused} that this folder still has"));
+    }
     if let Some(progress) = status.progress {
         let left = progress.seconds_left.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
         let left = left.map_or(String::new(), |left| format!(", about {} left", HumanDuration(left)));

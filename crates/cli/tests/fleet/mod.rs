@@ -8,7 +8,7 @@ use instep_net::clock_ms;
 use instep_server::testing::{TestCluster, wait_for};
 use serde_json::json;
 
-use crate::backups::{addresses, rebuild};
+use crate::backups::{addresses, enrol, put, rebuild, sync};
 use crate::{ACCESS, Running, Shell, three_nodes};
 
 fn init_device(shell: &Shell, name: &str) -> String {
@@ -237,4 +237,71 @@ fn only_a_command_for_the_whole_cluster_undoes_its_revocation() {
 
     shell.run(&format!("cluster revoke c {stolen}"));
     shell.fails(2, &with("foreman/device.key", &readmit("north")), "cluster reinstate");
+}
+
+#[test]
+fn a_moved_tablet_reports_the_writes_that_its_former_space_has_refused() {
+    let cluster = TestCluster::start(3);
+    let shell = Shell::beside(&cluster);
+    let [ada, stranger] = ["ada", "stranger"].map(|name| init_device(&shell, name));
+    for space in ["north", "south"] {
+        shell.run(&format!("space create {space} {ACCESS}"));
+        shell.run(&format!("space grant {space} {ada} --role writer {ACCESS}"));
+    }
+    let find = |id: &str| shell.json("cluster devices c").as_array().unwrap().iter().find(|it| it["id"] == id).cloned();
+    let counts = || find(&ada).map(|it| json!([it["unsaved"], it["refused"]]));
+    shell.run("select --all --space north --device ada");
+    shell.run("sync --device ada");
+    put(&shell, "ada", b"saved");
+    shell.run("sync --device ada");
+    wait_for("the report of a tablet that has saved all", || counts().filter(|it| *it == json!([0, 0])));
+
+    shell.run(&format!("space revoke north {ada} {ACCESS}"));
+    put(&shell, "ada", b"refused");
+    shell.run("select --all --space north --device stranger");
+    put(&shell, "stranger", b"refused");
+    wait_for("the report of the refusal", || {
+        for device in ["stranger", "ada"] {
+            shell.fails(5, &format!("sync --device {device}"), "");
+        }
+        counts().filter(|it| *it == json!([0, 1]))
+    });
+    assert_eq!(find(&ada).unwrap()["former_spaces"][0]["name"], "north");
+    assert!(shell.run("cluster devices c").contains("1 refused"));
+    assert_eq!(find(&stranger), None);
+}
+
+#[test]
+fn the_app_and_the_operator_hear_of_what_a_restore_has_lost() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    let [author, holder, skipper] = ["author", "holder", "skipper"].map(|name| enrol(&shell, name, "north"));
+    shell.run(&format!("space grant north {holder} {skipper} --role reader {ACCESS}"));
+    shell.run("select order --device skipper");
+    shell.run("cluster backup c b");
+    put(&shell, "author", b"after the backup");
+    for device in ["author", "holder", "skipper"] {
+        sync(&shell, device);
+    }
+    shell.run(&format!("space revoke north {author} {ACCESS}"));
+    assert_eq!(shell.json("cluster status c")["reported_losses"], json!([]));
+    drop(nodes);
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.run("cluster restore c b --yes");
+    shell.run("cluster open c");
+    let expected = json!([1, {holder.to_string(): 1}]);
+    wait_for("both reports", || {
+        for device in ["holder", "skipper"] {
+            shell.command(&format!("sync --device {device}")).output().unwrap();
+        }
+        let loss = &shell.json("cluster status c")["reported_losses"][0];
+        (json!([loss["lost_objects"], loss["refused_after_restore"]]) == expected).then_some(())
+    });
+    assert!(shell.run("cluster status c").contains(&format!("1 saved change that {holder} still holds")));
+    assert!(shell.run("cluster devices c").contains("1 refused after a restore"));
+    assert_eq!(shell.json("status --device skipper")["lost_objects"], 1);
+    assert_eq!(shell.json("status --device holder")["refused_after_restore"], 1);
 }

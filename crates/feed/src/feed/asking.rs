@@ -190,6 +190,12 @@ impl Feed {
                 }
                 return Ok(());
             }
+            ToNode::Report { channel, report } => {
+                if let Some(session) = connection.sessions.get_mut(&channel) {
+                    session.take_report(report);
+                }
+                return Ok(());
+            }
             ToNode::Pause { channel, is_paused } => {
                 if let Some(it) = connection.sessions.get_mut(&channel) {
                     it.pause(is_paused, self.now);

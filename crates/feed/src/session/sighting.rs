@@ -3,17 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use instep_model::{DeviceId, Selection, SpaceId, TypeName};
-use instep_wire::Now;
+use instep_wire::{DeviceReport, End, Now};
 
 use super::state::Session;
-use crate::port::Port;
+use crate::{origin::Origin, port::Port};
 
 /// A session that goes on is told of again after this long. So that is how much a node's end can take from the time last seen.
 const AGAIN_AFTER: Duration = Duration::from_secs(60);
 /// The most types that are told of a selection.
 const TYPES: usize = 64;
 
-/// A device that follows a space.
+/// A device that follows a space, or has tried to since it was revoked.
 #[derive(Debug, Clone)]
 pub struct Sighting {
     /// The device.
@@ -30,6 +30,8 @@ pub struct Sighting {
     pub release: Option<Arc<str>>,
     /// Whether it has said that it leaves the space.
     pub has_left: bool,
+    /// What it has last said of itself. A device of 0.10.0 says nothing.
+    pub report: Option<DeviceReport>,
 }
 
 /// When a session was last told of, and whether it had been in step.
@@ -47,7 +49,18 @@ impl Session {
         self.in_step_at = self.in_step_at.max(at);
     }
 
-    /// `None` until it has been let in, so that strangers leave no trace. One that `is_fetching` lacks changes,
+    pub fn take_report(&mut self, report: DeviceReport) {
+        self.report = Some(report);
+        self.sighted = None;
+    }
+
+    /// Takes in `why` it cannot start. A revoked device's report still counts, since that is where refused writes mostly are.
+    pub(super) fn note_denial(&mut self, origin: &mut Origin<'_>, why: &End) {
+        let has_news = *why == End::NotAMember && self.report.is_some();
+        self.is_former_member = has_news && origin.has_granted(self.space, &self.device);
+    }
+
+    /// `None` unless its device is or was a member, so that strangers leave no trace. One that `is_fetching` lacks changes,
     /// however current its stream is.
     pub fn sighting(
         &mut self,
@@ -56,7 +69,7 @@ impl Session {
         release: &Option<Arc<str>>,
         now: Now,
     ) -> Option<Sighting> {
-        if !self.is_started() {
+        if !self.is_started() && !self.is_former_member {
             return None;
         }
         self.sighted = Some(Sighted(now, self.in_step_at.is_some()));
@@ -76,6 +89,7 @@ impl Session {
             types,
             release: release.clone(),
             has_left: false,
+            report: self.report,
         })
     }
 }

@@ -69,7 +69,7 @@ impl Session {
                 self.is_awaited = true;
                 self.hurry_round(origin, spaces.get(self.space).ok_or(End::Unavailable)?, token, now)?;
             } else {
-                self.admit(origin)?;
+                self.admit(origin).inspect_err(|why| self.note_denial(origin, why))?;
                 self.doubt = None;
                 started = self.start(origin, spaces, config, now)?;
                 if !self.is_started() {

@@ -124,6 +124,10 @@ pub(crate) struct Session {
     /// The time of the last cut that a round has taken all its types to.
     pub(super) in_step_at: Option<Now>,
     pub(super) sighted: Option<Sighted>,
+    /// What the device has last said of itself.
+    pub(super) report: Option<instep_wire::DeviceReport>,
+    /// Whether it is not let in, although its device has once been a member.
+    pub(super) is_former_member: bool,
     /// What keeping it in step has taken since this was last read, and what catching up has.
     pub live_bytes: usize,
     pub late_bytes: usize,
@@ -169,6 +173,8 @@ impl Session {
             token: 0,
             told_token: None,
             is_awaited: opening.is_awaited,
+            report: opening.report,
+            is_former_member: false,
             opening: Some((cursors, *opening)),
             failed_relays,
             distance: Distance::Near,

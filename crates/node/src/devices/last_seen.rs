@@ -16,13 +16,22 @@ const QUESTIONS: usize = 256;
 
 type Answers = Vec<(ConnId, Bytes)>;
 
+/// What an operator asks of the table.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Question {
+    /// The next entries after a key.
+    Page(Option<Key>),
+    /// The latest entry that tells of losses, if there is any.
+    AnyLoss,
+}
+
 pub(crate) struct Sightings {
     disk: Arc<dyn Disk>,
     clock: WallClock,
     /// The first job loads it.
     table: Arc<Mutex<Option<Table>>>,
     news: Vec<Sighting>,
-    questions: Vec<(ConnId, Option<Key>)>,
+    questions: Vec<(ConnId, Question)>,
     job: Option<Ticket<Answers>>,
 }
 
@@ -37,10 +46,10 @@ impl Sightings {
         }
     }
 
-    /// Has the entries `after` a key sent on `conn`.
-    pub fn ask(&mut self, conn: ConnId, after: Option<Key>) {
+    /// Has the answer sent on `conn`.
+    pub fn ask(&mut self, conn: ConnId, question: Question) {
         if self.questions.len() < QUESTIONS {
-            self.questions.push((conn, after));
+            self.questions.push((conn, question));
         }
     }
 
@@ -67,7 +76,7 @@ impl Sightings {
         let (news, questions) = (std::mem::take(&mut self.news), std::mem::take(&mut self.questions));
         let (disk, table, now_ms) = (self.disk.clone(), self.table.clone(), self.clock.time_ms(now));
         let time_ms = move |at: Now| now_ms.saturating_sub(now.saturating_sub(at).as_millis() as u64);
-        let entry = move |Sighting { device, space, at, in_step_at, types, release, has_left }| LastSeen {
+        let entry = move |Sighting { device, space, at, in_step_at, types, release, has_left, report }| LastSeen {
             space,
             device,
             seen_ms: time_ms(at),
@@ -75,13 +84,20 @@ impl Sightings {
             types,
             release: release.as_deref().map(String::from),
             has_left,
+            report,
         };
         move || {
             let mut table = table.lock().unwrap_or_else(PoisonError::into_inner);
             let table = table.get_or_insert_with(|| Table::load(disk));
             table.add(news.into_iter().map(entry).collect());
-            let answer = |after| instep_wire::encode(&AdminReply::LastSeen(table.page(after)));
-            questions.into_iter().map(|(conn, after)| (conn, answer(after))).collect()
+            let answer = |(conn, question)| {
+                let entries = match question {
+                    Question::Page(after) => table.page(after),
+                    Question::AnyLoss => Vec::from_iter(table.latest_loss().cloned()),
+                };
+                (conn, instep_wire::encode(&AdminReply::LastSeen(entries)))
+            };
+            questions.into_iter().map(answer).collect()
         }
     }
 }

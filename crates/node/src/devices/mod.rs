@@ -4,5 +4,5 @@ mod last_seen;
 mod roster;
 mod table;
 
-pub(crate) use last_seen::Sightings;
+pub(crate) use last_seen::{Question, Sightings};
 pub(crate) use roster::roster;

@@ -73,7 +73,8 @@ impl Table {
         for mut seen in news {
             match self.entries.entry(seen.key()) {
                 Entry::Occupied(mut known) => {
-                    seen.in_step_ms = seen.in_step_ms.max(known.get().in_step_ms).map(|ms| ms.min(seen.seen_ms));
+                    let earlier = known.get().in_step_ms.filter(|ms| *ms <= seen.seen_ms);
+                    seen.in_step_ms = seen.in_step_ms.max(earlier);
                     known.insert(seen);
                 }
                 Entry::Vacant(place) => _ = place.insert(seen),
@@ -118,6 +119,11 @@ impl Table {
         Ok(())
     }
 
+    /// The latest entry whose report tells of losses.
+    pub fn latest_loss(&self) -> Option<&LastSeen> {
+        self.entries.values().filter(|seen| seen.has_losses()).max_by_key(|seen| seen.seen_ms)
+    }
+
     /// The next entries `after` a key. There are none at the end.
     pub fn page(&self, after: Option<Key>) -> Vec<LastSeen> {
         let later = self.entries.range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
@@ -141,6 +147,7 @@ mod tests {
             types: None,
             release: None,
             has_left: false,
+            report: None,
         }
     }
 
@@ -156,6 +163,13 @@ mod tests {
         disk.flip_byte(PATH, table.end - 1);
         Table::load(disk.shared()).add(vec![seen(1, 600)]);
         assert_eq!(Table::load(disk.shared()).page(None)[..2], [seen(0, 498), seen(1, 600)]);
+    }
+
+    #[test]
+    fn a_time_in_step_from_a_clock_that_was_ahead_does_not_pass_for_the_present() {
+        let mut table = Table::load(SimDisk::new(0).shared());
+        table.note(vec![LastSeen { in_step_ms: Some(900), ..seen(1, 900) }, seen(1, 500)]);
+        assert_eq!(table.page(None), [seen(1, 500)]);
     }
 
     #[test]

@@ -11,7 +11,7 @@ use instep_store::Shown;
 
 use super::Saver;
 use crate::{
-    devices::roster,
+    devices::{Question, roster},
     driver::Remote,
     durability::disk_watch::Health,
     intake::Intake,
@@ -341,7 +341,11 @@ impl Saver {
             Ok(_) if self.is_stuck() => Err("this node's disk does not answer; ask another".into()),
             Ok(AdminRequest::LastSeen(after)) => {
                 self.sightings.add(feed.take_sightings(after.is_none(), self.now));
-                self.sightings.ask(conn, after);
+                self.sightings.ask(conn, Question::Page(after));
+                return None;
+            }
+            Ok(AdminRequest::ReportedLoss) => {
+                self.sightings.ask(conn, Question::AnyLoss);
                 return None;
             }
             Ok(AdminRequest::Journal(request)) => match self.journal_copies.ask(conn, request) {

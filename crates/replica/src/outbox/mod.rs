@@ -17,6 +17,7 @@ mod last_puts;
 mod leaving;
 mod local;
 mod long_write;
+mod losses;
 mod marks;
 mod on_demand;
 mod once_saved;

@@ -147,6 +147,8 @@ impl Place {
 #[derive(Debug, Default)]
 pub(crate) struct RefusedList {
     pub changes: BTreeMap<ChangeId, Rejection>,
+    /// How many of them have come back from the held content, and so were saved before a restore.
+    pub(super) once_saved: u64,
     /// In the order of writing.
     order: BTreeSet<(Seq, ChangeId)>,
     by_batch: BTreeSet<(Seq, Seq, ChangeId)>,
@@ -226,6 +228,7 @@ impl RefusedList {
         if let Some(key) = &large {
             *self.payloads.entry(key.clone()).or_default() += 1;
         }
+        self.once_saved += u64::from(Lane::of(place.seq) != Lane::Local);
         self.order.insert((place.seq, id));
         self.by_batch.insert((place.last, place.seq, id));
         self.by_tree.insert((tree, id));
@@ -237,6 +240,7 @@ impl RefusedList {
 
     pub(super) fn forget(&mut self, id: &ChangeId) -> Option<Rejection> {
         let rejection = self.changes.remove(id)?;
+        self.once_saved -= u64::from(Lane::of(rejection.place.seq) != Lane::Local);
         self.order.remove(&(rejection.place.seq, *id));
         self.by_batch.remove(&(rejection.place.last, rejection.place.seq, *id));
         self.by_tree.remove(&(rejection.tree, *id));

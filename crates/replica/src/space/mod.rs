@@ -150,6 +150,7 @@ impl Space {
         self.local.clear_up_expired(core);
         self.review_puts(core);
         self.untold.tell_slice(core, &self.local);
+        self.stream.report(core, &self.local);
         self.syncs.report_barriers(core, &self.local, &self.stream);
         if self.local.take_moved() {
             self.monitor.note_moved();

@@ -173,6 +173,8 @@ impl Monitor {
             counts: total(&by_type),
             unsaved: local.outbox().unsaved.len() as u64,
             refused: local.refused().changes.len() as u64,
+            refused_after_restore: local.report().refused_after_restore,
+            lost_objects: trees.lost_count(),
             digest_mismatches: stream.mismatches(),
             bytes_received: self.received,
             bytes_sent: stream.sent_bytes() + self.uploaded_bytes,

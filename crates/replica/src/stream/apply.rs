@@ -282,13 +282,7 @@ impl Batch<'_> {
                 Ok(cost + self.apply_step(core, step, rest)?)
             }
             Step::Remove(tree) => {
-                if let Some(mut stub) = self.local.trees().look_up(core, ty, TreeRef::Id(tree))? {
-                    self.local.rescue(core, ty, &mut stub)?;
-                    // The node has nothing of the tree, so there is no need to ask which parents it lacks.
-                    let lost = self.local.loose_ends(core, tree);
-                    self.local.list_orphans(core, tree, &lost)?;
-                }
-                self.local.move_heads(core, ty, Move::Remove(tree))?;
+                self.local.drop_lost_tree(core, ty, tree)?;
                 Ok(SIGNATURE_COST)
             }
             Step::GoOn(sequel) => {

@@ -6,6 +6,7 @@
 //! | `position`, `claims` | where the device has got to, and how a subscription says so |
 //! | `denial` | what follows if the cluster says that the device is no member |
 //! | `recheck` | whether the owners are still out of reach when the app asks |
+//! | `reporting` | what the operator is told of the device |
 //! | `inbox` | queues frames; `steps`, `signatures`, `resolve` and `brief` read and check them |
 //! | `apply` | gives their items to the trees; `cover` and `doubts` work out what heads cover |
 //! | `following` | a stream that has begun: each type's state, and the `requests` that are open |
@@ -30,6 +31,7 @@ mod lacking;
 mod phase;
 mod position;
 mod recheck;
+mod reporting;
 mod requests;
 mod resolve;
 mod session;
@@ -51,6 +53,7 @@ use self::{
     phase::{Line, Phase},
     position::Position,
     recheck::Recheck,
+    reporting::Reporter,
 };
 pub(crate) use self::{
     following::{Beat, Following},
@@ -79,6 +82,7 @@ pub(crate) struct Stream {
     phase: Phase,
     route: Route,
     recheck: Recheck,
+    reporter: Reporter,
     position: Position,
     admission: Admission,
     guesses: Guesses,
@@ -99,6 +103,7 @@ impl Stream {
             phase: Phase::Idle,
             route: Route::new(core, space),
             recheck: Recheck::default(),
+            reporter: Reporter::default(),
             position: Position::new(space),
             admission: Admission::default(),
             guesses: Guesses::default(),

@@ -103,6 +103,7 @@ impl Stream {
             is_far: core.links.round_trip() > instep_wire::limits::FAR_ROUND_TRIP,
             is_at_home: self.route.is_home(line.node),
             map_version: core.config.map.version,
+            report: Some(self.reporter.begin(local, core.clock.now)),
             ..Default::default()
         };
         self.phase = Phase::Opening(Box::new(Opening::subscribe(core, line, local.trees(), &self.position, terms)));

@@ -43,6 +43,7 @@ impl Trees {
         match step {
             Move::Insert { stub, root } => {
                 core.store.insert_hashed(stub.id, root, stub.known.clone())?;
+                self.note_found(core, ty, stub.id)?;
                 let own_root = (root.author == core.config.key.id()).then(|| Box::new(root.clone()));
                 self.gains.push_back(Gain::Tree { tree: stub.id, own_root, head: stub.known.first().copied() });
                 self.note_entry(core, ty, stub)?;

@@ -43,6 +43,7 @@ fn the_longest_silent_come_first_and_those_seen_today_not_at_all() {
         label: None,
         seen: instep_survey::Seen { last_seen_ms: days.map(|days| now_ms - days * DAY_MS), ..Default::default() },
         spaces: Vec::new(),
+        former_spaces: Vec::new(),
     };
     let shown = summary(
         &Devices { devices: [Some(2), None, Some(0), Some(30)].map(device).into(), ..Devices::default() },

@@ -444,7 +444,29 @@ fn a_tree_that_survives_a_restore_only_as_stubs_is_dropped() {
     world.wipe(writer);
     world.restore_cluster(&backup);
     world.settle();
-    assert_eq!(world.status(reader).counts.skipped, 3);
+    assert_eq!((world.status(reader).counts.skipped, world.status(reader).lost_objects), (3, 2));
+    world.crash(reader, Crash::Kill);
+    world.start(reader);
+    assert_eq!(world.status(reader).lost_objects, 2);
+}
+
+#[test]
+fn a_dropped_stub_counts_as_lost_only_until_another_device_brings_its_object_back() {
+    let (mut world, space, _) = cluster(Options::small(9));
+    let (writer, reader) = (world.join(space, &["photo"]), world.join(space, &[]));
+    world.settle();
+    let backup = world.back_up_cluster();
+    fill(&mut world, writer, "photo", 2, None);
+    world.sync(writer);
+    world.sync(reader);
+
+    world.isolate(writer);
+    world.restore_cluster(&backup);
+    world.sync(reader);
+    assert_eq!(world.status(reader).lost_objects, 2);
+    world.reconnect(writer);
+    world.settle();
+    assert_eq!([writer, reader].map(|tablet| world.status(tablet).lost_objects), [0, 0]);
 }
 
 #[test]

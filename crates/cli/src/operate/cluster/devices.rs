@@ -8,14 +8,16 @@ use clap::Args;
 use indicatif::HumanDuration;
 use instep_model::TypeName;
 use instep_net::clock_ms;
-use instep_survey::{DeviceSummary, Devices, Membership, Seen, Types};
+use instep_survey::{DeviceSummary, Devices, Membership, Reported, Seen, Types};
 
 use super::{Folder, admin_client};
 use crate::operate::survey::{Depth, Survey};
-use crate::output::{Format, note, plain};
+use crate::output::{Format, count, note, plain};
 
 /// How many spaces or types a cell of the table names.
 const NAMED: usize = 3;
+
+pub(super) const RESTORE_THEM: &str = "Give their folders to `instep cluster restore`.";
 
 #[derive(Args)]
 pub struct List {
@@ -43,6 +45,10 @@ pub async fn run(List { folder, not_seen, format }: List) -> Result<()> {
     }
     devices.sort_by_key(|device| device.seen.last_seen_ms);
     format.print(&devices, if format.json { String::new() } else { table(&devices, now_ms)? })?;
+    let holders = devices.iter().filter(|device| device.seen.reported.refused_after_restore > Some(0)).count();
+    if holders > 0 {
+        note(format_args!("saved changes were refused after a restore on {}. {RESTORE_THEM}", count(holders as u64, "device")));
+    }
     ensure!(has_all_members, "the list may lack members, or have former ones");
     Ok(())
 }
@@ -54,9 +60,9 @@ fn table(devices: &[DeviceSummary], now_ms: u64) -> Result<String> {
         None => "never".into(),
     };
     let mut table = tabwriter::TabWriter::new(Vec::new());
-    write!(table, "ID\tSEEN\tIN STEP\tVERSION\tSPACES\tTYPES\tLABEL")?;
-    for DeviceSummary { id, label, seen: Seen { last_seen_ms, last_in_step_ms, types, version, .. }, spaces } in devices
-    {
+    write!(table, "ID\tSEEN\tIN STEP\tWRITES\tVERSION\tSPACES\tTYPES\tLABEL")?;
+    for DeviceSummary { id, label, seen, spaces, former_spaces } in devices {
+        let Seen { last_seen_ms, last_in_step_ms, types, version, reported, .. } = seen;
         let name = |space: &Membership| space.name.clone().unwrap_or_else(|| space.id.to_string());
         let types = match types {
             Some(Types(Some(types))) => name_some(types.iter().map(TypeName::to_string)),
@@ -64,10 +70,22 @@ fn table(devices: &[DeviceSummary], now_ms: u64) -> Result<String> {
             None => "-".into(),
         };
         let [version, label] = [version, label].map(|text| plain(text.as_deref().unwrap_or("-")));
-        let (seen, in_step, spaces) = (ago(last_seen_ms), ago(last_in_step_ms), name_some(spaces.iter().map(name)));
-        write!(table, "\n{id}\t{seen}\t{in_step}\t{version}\t{spaces}\t{types}\t{label}")?;
+        let names = spaces.iter().map(name).chain(former_spaces.iter().map(|space| format!("({})", name(space))));
+        let (spaces, writes) = (name_some(Vec::from_iter(names).into_iter()), describe_writes(reported));
+        let (seen, in_step) = (ago(last_seen_ms), ago(last_in_step_ms));
+        write!(table, "\n{id}\t{seen}\t{in_step}\t{writes}\t{version}\t{spaces}\t{types}\t{label}")?;
     }
     Ok(String::from_utf8(table.into_inner()?)?)
+}
+
+fn describe_writes(reported: &Reported) -> String {
+    let Reported { unsaved: Some(unsaved), refused: Some(refused), refused_after_restore, .. } = *reported else {
+        return "-".into();
+    };
+    let restored = refused_after_restore.unwrap_or(0);
+    let counts = [(unsaved, "unsaved"), (refused.saturating_sub(restored), "refused"), (restored, "refused after a restore")];
+    let parts = Vec::from_iter(counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}")));
+    if parts.is_empty() { "saved".into() } else { parts.join(", ") }
 }
 
 fn name_some(names: impl ExactSizeIterator<Item = String>) -> String {

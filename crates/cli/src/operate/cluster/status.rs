@@ -13,11 +13,12 @@ use instep_node::Lack;
 use serde::Serialize;
 
 use super::backup_status::BackupStatus;
+use super::devices::RESTORE_THEM;
 use super::listing::{Listing, ShownLosses};
 use super::{Folder, admin_client, leavers, lost_payloads::Accepted, open::why_unsettled};
 use crate::operate::journal::audit::{Audit, Findings};
 use crate::operate::journal::deletions;
-use crate::operate::survey::{Depth, Health, NodeRow, SpaceSummary, Survey, ZoneRow};
+use crate::operate::survey::{Depth, Health, NodeRow, ReportedLoss, SpaceSummary, Survey, ZoneRow};
 use crate::output::count;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -67,6 +68,8 @@ struct Report {
     journal: Vec<String>,
     /// `None` if no node has heard of a backup.
     backup: Option<BackupStatus>,
+    /// What devices say that restores have lost. It does not count against health, since any member can say anything.
+    reported_losses: Vec<ReportedLoss>,
 }
 
 pub async fn run(show: Show) -> Result<()> {
@@ -98,6 +101,7 @@ pub async fn run(show: Show) -> Result<()> {
         report.health.is_sound = false;
         report.health.healthy = false;
     }
+    report.reported_losses = ReportedLoss::list(&admin_client(&folder)?, &survey).await;
     if show.json {
         writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?;
     } else {
@@ -144,6 +148,7 @@ impl Report {
             kept_spaces: survey.kept_spaces(),
             journal: Vec::new(),
             backup: BackupStatus::of(survey, &spaces),
+            reported_losses: Vec::new(),
         })
     }
 
@@ -207,6 +212,7 @@ impl Report {
         if let Some(backup) = &self.backup {
             writeln!(out, "{backup}")?;
         }
+        print_reported_losses(out, &self.reported_losses)?;
         if health.closed {
             writeln!(
                 out,
@@ -236,6 +242,33 @@ impl Report {
         }
         Ok(())
     }
+}
+
+fn print_reported_losses(out: &mut impl Write, losses: &[ReportedLoss]) -> io::Result<()> {
+    if losses.is_empty() {
+        return Ok(());
+    }
+    writeln!(out, "\nWhen they were last connected, devices reported that a restore has lost saved work:")?;
+    let mut lines = Vec::new();
+    for ReportedLoss { id, name, lost_objects, refused_after_restore } in losses {
+        let space = name.as_ref().map_or(id.to_string(), |name| format!("{name:?}"));
+        if *lost_objects > 0 {
+            lines.push(format!("{space} lacks {} that devices knew only as stubs", count(*lost_objects, "object")));
+        }
+        for (device, changes) in refused_after_restore {
+            lines.push(format!("{space} has refused {} that {device} still holds", count(*changes, "saved change")));
+        }
+    }
+    for line in lines.iter().take(LISTED_SPACES) {
+        writeln!(out, "  {line}")?;
+    }
+    if let more @ 1.. = lines.len().saturating_sub(LISTED_SPACES) {
+        writeln!(out, "  and {more} more; --json lists all")?;
+    }
+    if losses.iter().any(|loss| !loss.refused_after_restore.is_empty()) {
+        writeln!(out, "`instep cluster devices` has the labels of those devices. {RESTORE_THEM}")?;
+    }
+    Ok(())
 }
 
 fn print_nodes(out: &mut impl Write, health: &Health, all: bool) -> io::Result<()> {

@@ -25,6 +25,7 @@ impl Babbler {
             is_at_home: self.one_in(4),
             map_version: self.number(),
             is_replica: self.one_in(2),
+            report: self.one_in(2).then(|| instep_wire::DeviceReport { refused: self.number(), ..Default::default() }),
         });
         let cursors = self.several(|it| (it.type_name(), it.cursor()));
         let (selection, beat_ms) = (self.selection(), self.number() as u32);
