@@ -37,3 +37,4 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | the replica's `saving::a_restored_cluster_takes_back_a_revoked_writers_saved_change…` | It now opens the cluster in a new restore epoch, as `cluster open` does. In epoch 0 nothing is passed on any more | |
 | every seed's check that no device goes backwards | It is stricter: a device with a damaged disk is no longer excused | |
 | `spares::a_lost_page_or_end_of_a_run…` in `crates/store` | Where the run's end is lost it now expects `Damage::Commit` beside `Damage::Metadata`, since [the list of types may be short](bugs/heads-go-back-after-damage-to-the-index.md). All other places still expect the latter alone | |
+| `retention::a_retry_renews_the_object…` and `so_it_does_after_a_restart…` in the simulator | A plain retry no longer renews after a restart, since the app can ask for that. Both now expect that a plain retry leaves the object, and that one as new renews it. The second was an expected failure | |

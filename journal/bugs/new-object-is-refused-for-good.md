@@ -18,10 +18,12 @@
 
 **Cost.** The object gets a new id, and its large payloads are copied once. It still takes a retry.
 
-**A clock that is far behind.** Such an object's time proves nothing, so it was renewed only by the opening that had seen it refused, and never if it had a key. The refusal now stores the latest time that an admin has signed. Every renewal by any copy of the folder is in a later period, so none can have expired before a cutoff passes that time. A key is no reason to refuse, since it is free again once its object has expired.
+**A clock that is far behind.** Such an object's time proves nothing, so it was renewed only by the opening that had seen it refused, and never if it had a key. In 0.10.0 the refusal stored the latest time that an admin has signed. Every renewal by any copy of the folder is in a later period, so none can have expired before a cutoff passes that time. A key is no reason to refuse, since it is free again once its object has expired.
 
-**Left, since nothing can tell.** The device restarts between the write and its refusal, or a cutoff passes that time before a retry after a restart. Take a copy of its folder just then, let the original save the object, let that expire, and start the copy. Its disk and all that it hears are the same as in the first story, since an expired period leaves no trace. There a renewal would bring back what has expired, or was erased. The object stays listed, with its payload. So does one whose key has an expired time in it.
+**What nothing can tell.** The device restarts between the write and its refusal. Take a copy of its folder just then, let the original save the object, let that expire, and start the copy. Its disk and all that it hears are the same as in the first story, since an expired period leaves no trace. There a renewal would bring back what has expired, or was erased.
 
-That argument does not cover a device that was first enrolled after the cutoff, less than `keep` ago: no copy of it can have saved anything earlier. Its grant's place in the membership could stand in for the stored time. That is not built. A restore signs lost grants and cutoffs again, in another order, so an old copy could then renew what has expired or was erased. And it would do nothing for older devices.
+**So in 0.11.0 the app says it.** `retry_refused_as_new` renews every new object that is refused as expired. The advice had been to copy the work to a new object by hand, which is the same renewal without its edits, payloads and key.
+It takes the whole list, as a retry does, since the app can discard first. The stored time is deleted with it: it covered only a restart between the refusal and the retry, for about one `keep`.
+We had also thought of going by the place of the device's grant in the membership. A restore signs lost grants and cutoffs again in another order, so that was unsound.
 
-**Tests.** `retention::a_retry_renews_the_object…` in the simulator, where the one after it is expected to fail; `retention::a_retry_saves_the_new_objects…` in `crates/cli`, and the two cases `…is_refused_for_good`.
+**Tests.** `retention::a_retry_renews_the_object…` and the one after it in the simulator; `retention::a_retry_saves_the_new_objects…` in `crates/cli`, and the two cases `…is_refused_for_good`.

@@ -125,6 +125,7 @@ def test_refused_writes_are_listed_in_order_and_a_retry_saves_them(site: Site) -
     space.retry_refused()
     space.wait_saved(edits[-1], WAIT)
     assert space.refused().items == []
+    assert (space.status().refused_after_restore, space.status().lost_objects) == (0, 0)
 
 
 def test_a_thread_that_waits_for_events_sees_another_devices_change(site: Site) -> None:

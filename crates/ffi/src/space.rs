@@ -225,6 +225,12 @@ impl Space {
         Ok(self.0.retry_refused()?)
     }
 
+    /// The same, and makes a new object of each one that this device has created and that is refused as expired. If the folder
+    /// is an old copy, that can bring back an object which has expired or was erased.
+    pub fn retry_refused_as_new(&self) -> Result<()> {
+        Ok(self.0.retry_refused_as_new()?)
+    }
+
     /// Takes a change off the refused list, and frees its payload.
     pub fn discard_refused(&self, change: &str) -> Result<()> {
         Ok(self.0.discard_refused(change.parse()?)?)

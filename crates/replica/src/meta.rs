@@ -94,7 +94,7 @@ pub(crate) enum Table {
     LastPuts = b'T',
     /// Such an object, and no value. It has got an older put since, which has yet to be reviewed.
     UncheckedPuts = b'U',
-    /// The id of a first change that was refused as expired; its alibi, as `NewObject` in `instep_rules` has it.
+    /// Only 0.10.0 wrote these, and nothing reads them: the id of a first change that was refused as expired, and a time.
     Alibis = b'A',
     /// An object that a restore has lost, and that was only a stub here; its type.
     LostObjects = b'H',

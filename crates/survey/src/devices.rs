@@ -173,7 +173,8 @@ impl Devices {
         let (mut by_id, mut labels) = (BTreeMap::new(), BTreeMap::new());
         for Enrolment { space, device, role, label } in enrolments {
             let seen = last_seen.remove(&(space, device)).map(Seen::from).unwrap_or_default();
-            let membership = Membership { id: space, name: names.get(&space).cloned().flatten(), role: Some(role), seen };
+            let membership =
+                Membership { id: space, name: names.get(&space).cloned().flatten(), role: Some(role), seen };
             by_id.entry(device).or_insert_with(|| DeviceSummary::new(device)).spaces.push(membership);
             let latest: &mut Option<_> = labels.entry(device).or_default();
             *latest = latest.take().max(label);

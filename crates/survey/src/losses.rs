@@ -38,7 +38,11 @@ impl ReportedLoss {
         let mut by_space = BTreeMap::new();
         for seen in latest.values().filter(|seen| seen.has_losses() && is_recent(seen) && !seen.has_left) {
             let (Some(name), Some(report)) = (names.get(&seen.space), seen.report) else { continue };
-            let loss = by_space.entry(seen.space).or_insert_with(|| Self { id: seen.space, name: name.clone(), ..Self::default() });
+            let loss = by_space.entry(seen.space).or_insert_with(|| Self {
+                id: seen.space,
+                name: name.clone(),
+                ..Self::default()
+            });
             loss.lost_objects = loss.lost_objects.max(report.lost_objects);
             if report.refused_after_restore > 0 {
                 loss.refused_after_restore.insert(seen.device, report.refused_after_restore);

@@ -27,10 +27,13 @@ pub(crate) struct Sightings {
 impl Sightings {
     /// Any node may have served a device, as a relay if not as an owner.
     pub async fn gather(client: &Client, survey: &Survey) -> Self {
-        let answers = join_all(survey.answering().map(async |node| Some((node.index, seen_by(client, node).await?)))).await;
+        let answers =
+            join_all(survey.answering().map(async |node| Some((node.index, seen_by(client, node).await?)))).await;
         let mut all = Self::default();
         if let silent @ 1.. = survey.nodes.len() - answers.iter().flatten().count() {
-            all.gaps.push(format!("{silent} of the nodes did not answer, so devices may have been seen later than it says"));
+            all.gaps.push(format!(
+                "{silent} of the nodes did not answer, so devices may have been seen later than it says"
+            ));
         }
         let (latest_ms, mut ahead) = (clock_ms() + SKEW_MS, BTreeSet::new());
         for (node, entries) in answers.into_iter().flatten() {

@@ -117,13 +117,23 @@ pub async fn leave(space: Joined) -> Result<StatusCode> {
     space.call(|space| Ok(space.leave()?)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Retrying {
+    /// Also make a new object of each one that this device has created and that is refused as expired. If the folder is an
+    /// old copy, that can bring back an object which has expired or was erased.
+    #[serde(default)]
+    as_new: bool,
+}
+
 /// Offers all refused changes again, with their ids unchanged.
 #[utoipa::path(
-    post, path = "/v1/spaces/{space}/refused/retry", tag = "changes", params(SpacePath),
+    post, path = "/v1/spaces/{space}/refused/retry", tag = "changes", params(SpacePath, Retrying),
     responses((status = 200, description = "They are queued; the status now", body = Status)),
 )]
-pub async fn retry_refused(space: Joined) -> Result<Json<Status>> {
-    space.call(|space| once_done(space.retry_refused().map(|()| Status::of(&space))?)).await
+pub async fn retry_refused(space: Joined, Query(Retrying { as_new }): Query<Retrying>) -> Result<Json<Status>> {
+    let retry = if as_new { Space::retry_refused_as_new } else { Space::retry_refused };
+    space.call(move |space| once_done(retry(&space).map(|()| Status::of(&space))?)).await
 }
 
 /// Waits until the device has all that was saved before the request, and its own earlier writes are saved or refused.

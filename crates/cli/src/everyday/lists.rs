@@ -215,6 +215,9 @@ pub struct Refused {
     /// Offer them all again, as they were written
     #[arg(long, conflicts_with = "discard")]
     retry: bool,
+    /// Also make a new object of each one that this device has created and that is refused as expired
+    #[arg(long, requires = "retry")]
+    as_new: bool,
 }
 
 impl Action for Refused {
@@ -227,7 +230,8 @@ impl Action for Refused {
         }
         if self.retry {
             let before = space.status()?;
-            let status: Status = space.client.call(space.request(Method::POST, "/refused/retry"))?;
+            let request = space.request(Method::POST, "/refused/retry").query("as_new", self.as_new);
+            let status: Status = space.client.call(request)?;
             let queued = count(before.refused.saturating_sub(status.refused), "change");
             let printed = format.print(&status, format_args!("{queued} queued again"));
             space.note_if_queued();

@@ -147,7 +147,8 @@ fn describe(status: &Status) -> String {
         lines.insert(2, format!("behind    {}", how_far_behind(status)));
     }
     if status.lost_objects > 0 || status.refused_after_restore > 0 {
-        let (lost, refused) = (count(status.lost_objects, "object"), count(status.refused_after_restore, "saved change"));
+        let (lost, refused) =
+            (count(status.lost_objects, "object"), count(status.refused_after_restore, "saved change"));
         lines.push(format!("restore   has lost {lost}, and refused {refused} that this folder still has"));
     }
     if let Some(progress) = status.progress {

@@ -198,6 +198,15 @@ fn a_retry_saves_the_new_objects_of_a_device_that_had_not_heard_of_the_rule_and_
     assert_eq!(shell.json(&format!("get {new} --device office"))["value"]["caption"], "Clip");
     assert!(shell.run(&format!("get {new} --device office")) == photo);
     assert_eq!(write(&shell, "--type note --key form-17 --device copy", &photo), *new);
+
+    shell.run("refused --retry --as-new --device copy");
+    assert_eq!(refused(&shell, "copy"), 0);
+    let read = |id: &String| shell.run(&format!("get {id} --device office"));
+    assert_eq!(
+        notes(&shell, "office").iter().filter(|id| read(id) == "expires").count(),
+        1,
+        "the app has asked for it"
+    );
 }
 
 #[test]

@@ -205,8 +205,21 @@ impl Space {
     /// A long list moves a few megabytes at a time, and what has moved may be saved at once. So a failure after the first
     /// of those is [`Error::Unconfirmed`]. The rest stay listed, for a repeat.
     pub fn retry_refused(&self) -> Result<()> {
+        self.retry(Renewal::new(self.id, wall_clock_ms()))
+    }
+
+    /// [`Space::retry_refused`], which also makes a new object of each one that this device has created and that is refused
+    /// as expired. That happens if its clock was far behind, or if it was offline for longer than the type is kept.
+    ///
+    /// If this folder is an old copy, such an object may have been saved and have expired or been erased, and then comes
+    /// back. So discard what is not wanted first.
+    pub fn retry_refused_as_new(&self) -> Result<()> {
+        self.retry(Renewal::of_all_expired(self.id, wall_clock_ms()))
+    }
+
+    fn retry(&self, renewal: Renewal) -> Result<()> {
         let mut has_begun = false;
-        self.retry_in_slices(&mut has_begun).map_err(|error| match has_begun {
+        self.retry_in_slices(renewal, &mut has_begun).map_err(|error| match has_begun {
             true => Error::Unconfirmed(format!(
                 "only some of the refused changes are queued again, so repeat this: {error}"
             )),
@@ -214,9 +227,8 @@ impl Space {
         })
     }
 
-    fn retry_in_slices(&self, has_begun: &mut bool) -> Result<()> {
+    fn retry_in_slices(&self, mut renewal: Renewal, has_begun: &mut bool) -> Result<()> {
         self.driver.ensure_writable()?;
-        let mut renewal = Renewal::new(self.id, wall_clock_ms());
         while self.driver.read(|replica| replica.find_misplaced(&mut renewal))? {
             if renewal.sign(&self.driver.stager)? {
                 self.driver.set(Some(self.id), |replica, now| replica.renew(&mut renewal, now))?;

@@ -133,7 +133,6 @@ impl Local {
                 core.store.make_durable_twice();
                 let record = read_record(&core.store, self.id, seq)?;
                 self.list_refused(core, &record, Reason::Expired, Place::alone(seq))?;
-                self.store_alibi(core, &record)?;
             }
         }
         self.take_back(core, seq)

@@ -461,9 +461,6 @@ impl Local {
         if self.has_expired_writes(core, rejection.tree) {
             core.store.wipe_outbox();
         }
-        if rejection.ruling.reason == Reason::Expired {
-            Table::Alibis.remove(&mut core.store, self.id, &id.0)?;
-        }
         let discard = Discard { seq: rejection.place.seq, is_final: rejection.ruling.is_final };
         Table::Discarded.put(&mut core.store, self.id, &id.0, &discard)?;
         Table::Refused.remove(&mut core.store, self.id, &id.0)

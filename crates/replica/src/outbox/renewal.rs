@@ -24,7 +24,7 @@ use super::{
 use crate::{
     Commit, Result, Stager,
     core::Core,
-    meta::{self, Table, undamaged},
+    meta::{Table, undamaged},
 };
 
 /// How many keys or objects one slice looks at.
@@ -36,6 +36,8 @@ const SLICE_LOOKS: usize = 256;
 pub struct Renewal {
     pub(crate) space: SpaceId,
     clock_ms: u64,
+    /// Whether it also renews the objects that may have been saved before they expired.
+    takes_all_expired: bool,
     next_key: Option<Vec<u8>>,
     /// The names of the records of the keys that have created listed objects.
     keys: BTreeMap<TreeId, Vec<u8>>,
@@ -59,7 +61,20 @@ impl Renewal {
     /// Begins when the wall clock shows `clock_ms`.
     pub fn new(space: SpaceId, clock_ms: u64) -> Self {
         let (next_key, next_tree) = (Some(Vec::new()), Bound::Unbounded);
-        Self { space, clock_ms, next_key, keys: BTreeMap::new(), next_tree, slice: Vec::new() }
+        Self {
+            space,
+            clock_ms,
+            takes_all_expired: false,
+            next_key,
+            keys: BTreeMap::new(),
+            next_tree,
+            slice: Vec::new(),
+        }
+    }
+
+    /// One that renews every new object whose period has expired, even if a copy of the folder may have saved it before.
+    pub fn of_all_expired(space: SpaceId, clock_ms: u64) -> Self {
+        Self { takes_all_expired: true, ..Self::new(space, clock_ms) }
     }
 
     /// Signs the objects that were found, and copies their large payloads. It blocks on the disk, and needs no replica.
@@ -156,20 +171,6 @@ impl Local {
         Ok(undamaged(records.collect::<Result<_>>())?.unwrap_or_default())
     }
 
-    fn new_object<'a>(&self, Record { ty: period, change, .. }: &'a Record) -> NewObject<'a> {
-        // Offers are counted only by the opening that has made the write, which is therefore no copy's. A key may have served
-        // a copy before, but it is free again once that object has expired.
-        let was_never_saved = self.refused.changes[&change.id()].ruling.open_offers.is_refusal_final();
-        NewObject { period, created_ms: change.time_ms, was_never_saved, alibi_ms: None }
-    }
-
-    /// Stores what lets a change that has just been listed as expired be renewed after a restart.
-    pub(super) fn store_alibi(&self, core: &mut Core, record: &Record) -> Result<()> {
-        let alibi_ms = self.new_object(record).alibi_ms(self.trees.members().retention(&record.ty));
-        let Some(alibi_ms) = alibi_ms.filter(|_| record.change.is_first()) else { return Ok(()) };
-        Table::Alibis.put(&mut core.store, self.id, &record.change.id().0, &alibi_ms)
-    }
-
     /// The root that the object with this `first` change has to have, if that is not its own.
     fn right_root(&self, core: &Core, renewal: &Renewal, first: &Record) -> Result<Option<Root>> {
         let (Record { ty: period, change, .. }, tree) = (first, first.change.tree());
@@ -185,13 +186,15 @@ impl Local {
                 return Ok(Some(original));
             }
         }
-        let object = match renewal.keys.get(&tree).and_then(|name| time_in_name(name)) {
-            // Such a key is known by its time alone, so that it is never used again.
-            Some(created_ms) => NewObject { period, created_ms, was_never_saved: false, alibi_ms: None },
-            None => {
-                let alibi = Table::Alibis.get(&core.store, self.id, &change.id().0).and_then(|it| meta::decode(&it));
-                NewObject { alibi_ms: undamaged(alibi)?, ..self.new_object(first) }
-            }
+        let time_in_key = renewal.keys.get(&tree).and_then(|name| time_in_name(name));
+        // Offers are counted only by the opening that has made the write, which is therefore no copy's. A key may have served
+        // a copy before, but it is free again once that object has expired. One with a time in it is never used again.
+        let is_final = self.refused.changes[&change.id()].ruling.open_offers.is_refusal_final();
+        let object = NewObject {
+            period,
+            created_ms: time_in_key.unwrap_or(change.time_ms),
+            was_never_saved: is_final && time_in_key.is_none(),
+            is_wanted_as_new: renewal.takes_all_expired,
         };
         Ok(object.period_to_renew_in(self.trees.members().retention(period), renewal.clock_ms).map(root_in))
     }

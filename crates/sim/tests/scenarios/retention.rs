@@ -750,8 +750,8 @@ fn restart(world: &mut World, tablet: Tablet) {
     world.start(tablet);
 }
 
-fn would_renew(world: &World, tablet: Tablet) -> bool {
-    let (replica, mut renewal) = (world.replica(tablet), Renewal::new(tablet.space, world.true_time_ms()));
+fn would_renew(world: &World, tablet: Tablet, begin: fn(SpaceId, u64) -> Renewal) -> bool {
+    let (replica, mut renewal) = (world.replica(tablet), begin(tablet.space, world.true_time_ms()));
     while replica.find_misplaced(&mut renewal).unwrap() {}
     renewal.sign(&replica.stager()).unwrap()
 }
@@ -767,25 +767,22 @@ fn a_retry_renews_the_object_of_a_tablet_that_knew_neither_the_rule_nor_the_time
             world.create(tablet, "photo");
         }
         be_refused(&mut world, tablet);
-        restart(&mut world, tablet);
-        assert!(would_renew(&world, tablet), "it stays refused");
+        assert!(would_renew(&world, tablet, Renewal::new), "it stays refused");
 
-        // By now another copy of the folder may have renewed it, and that object have expired.
-        fill(&mut world, tablet, "photo", 1, None);
-        expire_all(&mut world, tablet.space);
-        world.sync(tablet);
-        assert!(!would_renew(&world, tablet));
+        // Now the folder may be a copy, whose original has renewed the object before that expired.
+        restart(&mut world, tablet);
+        assert!(!would_renew(&world, tablet, Renewal::new));
+        assert!(would_renew(&world, tablet, Renewal::of_all_expired), "it stays refused");
     }
 }
 
-/// An open bug: such a folder cannot be told from a copy of one whose object has been saved and has expired.
 #[test]
-#[should_panic(expected = "it stays refused")]
-fn so_it_does_after_a_restart_before_the_refusal() {
+fn after_a_restart_before_the_refusal_it_does_so_only_if_the_app_asks() {
     let (mut world, tablet) = with_an_unset_clock();
     world.create(tablet, "photo");
     world.run_for(secs(1));
     restart(&mut world, tablet);
     be_refused(&mut world, tablet);
-    assert!(would_renew(&world, tablet), "it stays refused");
+    assert!(!would_renew(&world, tablet, Renewal::new));
+    assert!(would_renew(&world, tablet, Renewal::of_all_expired), "it stays refused");
 }

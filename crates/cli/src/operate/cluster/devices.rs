@@ -47,7 +47,10 @@ pub async fn run(List { folder, not_seen, format }: List) -> Result<()> {
     format.print(&devices, if format.json { String::new() } else { table(&devices, now_ms)? })?;
     let holders = devices.iter().filter(|device| device.seen.reported.refused_after_restore > Some(0)).count();
     if holders > 0 {
-        note(format_args!("saved changes were refused after a restore on {}. {RESTORE_THEM}", count(holders as u64, "device")));
+        note(format_args!(
+            "saved changes were refused after a restore on {}. {RESTORE_THEM}",
+            count(holders as u64, "device")
+        ));
     }
     ensure!(has_all_members, "the list may lack members, or have former ones");
     Ok(())
@@ -83,8 +86,10 @@ fn describe_writes(reported: &Reported) -> String {
         return "-".into();
     };
     let restored = refused_after_restore.unwrap_or(0);
-    let counts = [(unsaved, "unsaved"), (refused.saturating_sub(restored), "refused"), (restored, "refused after a restore")];
-    let parts = Vec::from_iter(counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}")));
+    let counts =
+        [(unsaved, "unsaved"), (refused.saturating_sub(restored), "refused"), (restored, "refused after a restore")];
+    let parts =
+        Vec::from_iter(counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{count} {what}")));
     if parts.is_empty() { "saved".into() } else { parts.join(", ") }
 }
 
