@@ -72,7 +72,10 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
         ),
         Some(Code::NotPermitted) => (
             5,
-            Some("an admin can run `instep space grant SPACE DEVICE --role writer`; `instep device id` prints DEVICE"),
+            Some(
+                "an admin can run `instep space grant SPACE DEVICE --role writer`, with --reinstate if it was revoked and \
+                 --widen to lift its limits; `instep device id` prints DEVICE",
+            ),
         ),
         Some(Code::TimedOut) => (6, Some("`instep status` shows whether the device is connected")),
         Some(Code::Unconfirmed) => {

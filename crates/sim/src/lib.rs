@@ -35,6 +35,7 @@ mod progress;
 mod random;
 mod record;
 mod refusals;
+mod reports;
 mod retention;
 mod settle;
 mod wiretap;

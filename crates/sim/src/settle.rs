@@ -273,12 +273,7 @@ impl World {
         expected.retain(|_, (ty, _)| !ty.is_members());
         for tablet in self.readers(space) {
             self.check_device(tablet);
-            let lost = self.status(tablet).lost_objects;
-            assert!(
-                is_restored || lost == 0,
-                "{} counts {lost} objects as lost, with no restore",
-                self.name(tablet.host)
-            );
+            self.check_reported_losses(tablet);
             let entries = self.list(tablet).expect("all damage is mended by now");
             let index = entries.into_iter().map(|entry| (entry.id, (entry.period, entry.heads))).collect();
             self.check_index(tablet.host, &index, &expected);

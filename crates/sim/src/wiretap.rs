@@ -20,6 +20,8 @@ pub struct Traffic {
     pub comparisons: usize,
     /// Its requests for content.
     pub pulls: usize,
+    /// Its reports beyond those in its subscriptions.
+    pub reports: usize,
     /// Its attempts to connect.
     pub dials: usize,
 }
@@ -37,7 +39,7 @@ pub(crate) struct Wiretap {
     pieces: BTreeMap<(BatchName, u32), Vec<u8>>,
     pub(crate) lies: BTreeMap<Host, Lie>,
     /// The devices to which a message has been altered.
-    misled: BTreeSet<Host>,
+    pub(crate) misled: BTreeSet<Host>,
 }
 
 impl World {
@@ -139,6 +141,7 @@ impl World {
         let message = ToNode::read(frame).ok().flatten().expect("a device's frames can be decoded");
         let traffic = self.wiretap.traffic.entry(device).or_default();
         traffic.bytes_up += frame.len();
+        traffic.reports += usize::from(matches!(message, ToNode::Report { .. }));
         match &message {
             ToNode::Offer { space, records, .. } | ToNode::OfferPart { space, records, .. } => {
                 return self.overhear_offer(device, node, *space, records);

@@ -256,10 +256,15 @@ fn a_moved_tablet_reports_the_writes_that_its_former_space_has_refused() {
     shell.run("sync --device ada");
     wait_for("the report of a tablet that has saved all", || counts().filter(|it| *it == json!([0, 0])));
 
+    for device in ["stranger", "ada"] {
+        shell.run(&format!("pace paused --device {device}"));
+        shell.run(&format!("select --all --space north --device {device}"));
+        put(&shell, device, b"refused");
+    }
     shell.run(&format!("space revoke north {ada} {ACCESS}"));
-    put(&shell, "ada", b"refused");
-    shell.run("select --all --space north --device stranger");
-    put(&shell, "stranger", b"refused");
+    for device in ["stranger", "ada"] {
+        shell.run(&format!("pace live --device {device}"));
+    }
     wait_for("the report of the refusal", || {
         for device in ["stranger", "ada"] {
             shell.fails(5, &format!("sync --device {device}"), "");

@@ -7,6 +7,7 @@ mod far_devices;
 mod lagging;
 mod links;
 mod old_cursors;
+mod reports;
 mod returns;
 mod serving;
 mod spreading;

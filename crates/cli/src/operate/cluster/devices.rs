@@ -75,7 +75,9 @@ fn table(devices: &[DeviceSummary], now_ms: u64) -> Result<String> {
         let [version, label] = [version, label].map(|text| plain(text.as_deref().unwrap_or("-")));
         let names = spaces.iter().map(name).chain(former_spaces.iter().map(|space| format!("({})", name(space))));
         let (spaces, writes) = (name_some(Vec::from_iter(names).into_iter()), describe_writes(reported));
-        let (seen, in_step) = (ago(last_seen_ms), ago(last_in_step_ms));
+        let has_wrong_times = last_seen_ms.is_none() && seen.types.is_some();
+        let [seen, in_step] =
+            [last_seen_ms, last_in_step_ms].map(|time| if has_wrong_times { "unknown".into() } else { ago(time) });
         write!(table, "\n{id}\t{seen}\t{in_step}\t{writes}\t{version}\t{spaces}\t{types}\t{label}")?;
     }
     Ok(String::from_utf8(table.into_inner()?)?)
