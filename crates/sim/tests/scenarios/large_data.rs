@@ -31,13 +31,14 @@ fn cost_of_missing(world: &mut World, tablet: Tablet, work: impl FnOnce(&mut Wor
     let before = world.traffic(tablet);
     world.start(tablet);
     world.sync(tablet);
-    let Traffic { bytes_down, bytes_up, comparisons, pulls, dials } = world.traffic(tablet);
+    let Traffic { bytes_down, bytes_up, comparisons, pulls, reports, dials } = world.traffic(tablet);
     Traffic {
         bytes_down: bytes_down - before.bytes_down,
         bytes_up: bytes_up - before.bytes_up,
         comparisons: comparisons - before.comparisons,
         pulls: pulls - before.pulls,
         dials: dials - before.dials,
+        reports: reports - before.reports,
     }
 }
 
