@@ -97,7 +97,9 @@ fn a_damaged_change_on_a_node_is_mended_and_stalls_nothing() {
 fn a_damaged_change_on_a_device_is_never_read_and_is_fetched_again() {
     // Until enough other orders have brought on a flush, a small change is mended from its commit.
     for (bytes, others, is_mended) in [(100, 20, true), (100, 400, false), (200_000, 20, false)] {
-        let (mut world, space, _) = cluster(Options::small(5));
+        // A tiny overlay can be flushed after any batch.
+        let overlay_bytes = Options::small(5).overlay_bytes.filter(|_| !is_mended);
+        let (mut world, space, _) = cluster(Options { overlay_bytes, ..Options::small(5) });
         let (writer, reader) = (world.join(space, &["order"]), world.join(space, &["order"]));
         let damaged = world.try_create(writer, "order", Some(bytes)).unwrap();
         fill(&mut world, writer, "order", others, None);
