@@ -118,7 +118,7 @@ impl Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 34] = [
+    pub const OF_A_SPACE: [Self; 35] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
