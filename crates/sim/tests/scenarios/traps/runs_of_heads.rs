@@ -75,15 +75,17 @@ impl Story {
 
 #[test]
 fn heads_pass_by_the_commit_log_unless_the_overlay_has_an_older_entry() {
-    let mut story = Story::new(1);
-    story.miss_edits();
-    let (comparisons, before) = (story.comparisons(), story.commit_bytes());
-    story.world.sync(story.reader);
-    // In a commit a head takes 68 bytes.
-    let logged = story.commit_bytes() - before;
-    assert!(logged < 25 * PHOTOS as u64, "{logged} bytes");
-    story.check_catch_up(comparisons);
-    story.world.settle();
+    for seed in 1..10 {
+        let mut story = Story::new(seed);
+        story.miss_edits();
+        let (comparisons, before) = (story.comparisons(), story.commit_bytes());
+        story.world.sync(story.reader);
+        // In a commit a head takes 68 bytes, so even the shortest frame would add over 6,000.
+        let logged = story.commit_bytes() - before;
+        assert!(logged < 26 * PHOTOS as u64, "{logged} bytes with seed {seed}");
+        story.check_catch_up(comparisons);
+        story.world.settle();
+    }
 }
 
 #[test]
