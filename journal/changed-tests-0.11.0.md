@@ -29,7 +29,7 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `reshaping::the_command_of_the_repair_unit…` | It expected "nothing to repair" beside a node that had just died. It now expects those words before the death, and the node's number after it | |
 | fourteen expected failures that [became limits](limits-of-0.11.0.md) | Each keeps its trigger, and now checks the warning and the way out | |
 | `copying::a_copy_comes_with_the_index_of_its_long_histories` | It waited for the copy's file, which a job renames a moment before the node takes it in, and could look in between. It now looks as soon as the index has the tree, and requires that file then | |
-| the simulator's search for erased bytes | It took the payload of a refused repeat of a keyed write, which is another object, for that of its erased original. Such an original is now sought by its signature alone | |
+| the simulator's search for erased bytes | It took the payload of a refused repeat of a keyed write, which is another object, for that of its erased original. Either of the two is now sought by its signature alone | |
 | `backups::under_way::a_first_run_that_is_killed_at_any_write…` | It now waits until its batches are saved. It took any backup with fewer changes than were written for a partial one, which held only because a first run used to be marked as ended in a later write than its last changes | |
 | every seed with a backup | A third of its runs are now a while of following among the faults, and most of those that lose the cluster do so at a random instant while it is followed. They then expect all that was saved two seconds before, in place of all that the backup has | |
 | `rights::saved_work_that_only_a_reader_holds…` | It was expected to fail. Its successor in `device_folders` checks the refusal, the list by author, and that the reader's folder brings the work back | |

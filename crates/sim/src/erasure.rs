@@ -35,8 +35,7 @@ impl World {
         let changes = objects.iter().flat_map(|object| &self.record.trees[object].changes);
         // A refused repeat of a keyed write is an object of its own, with the payload of its original.
         let is_also_of_another = |payload: &Bytes| {
-            let mut repeats = self.record.second_objects.iter().map(|id| &self.record.changes[id]);
-            repeats.any(|it| it.payload.as_ref() == Some(payload) && !objects.contains(&it.tree))
+            self.record.second_objects.iter().any(|id| self.record.changes[id].payload.as_ref() == Some(payload))
         };
         let mut markers = Vec::new();
         for written in changes.map(|id| &self.record.changes[id]) {
