@@ -1,14 +1,14 @@
 //! Giving the steps of a connection's comparisons to jobs.
 
-use instep_compare::{Question, StoredType};
-use instep_model::{SpaceId, TypeName};
-use instep_store::Store;
+use instep_compare::Question;
+use instep_model::TypeName;
 use instep_wire::{Channel, Fetch, Now};
 
 use super::state::Connection;
 use crate::{
     failure::Failure,
     jobs::Jobs,
+    origin::Origin,
     requests::{Answering, Desk, Request, Stage, Want},
     session::Instant,
 };
@@ -29,7 +29,7 @@ impl Connection {
         &mut self,
         channel: Channel,
         desk: &mut Desk,
-        (store, space, ty): (&Store, SpaceId, &TypeName),
+        (origin, ty): (&dyn Origin, &TypeName),
         instant: &Instant,
         now: Now,
     ) -> Result<(), Failure> {
@@ -40,10 +40,11 @@ impl Connection {
             && asked == ty
         {
             let question = match instant {
-                Instant::Present => Question::new(StoredType { store, space, ty }, ask.clone()),
-                Instant::Kept(index) => Question::about(index.clone(), ask.clone()),
+                Instant::Present => origin.question(ty, ask.clone())?,
+                Instant::Kept(index) => {
+                    Question::about(index.clone(), ask.clone()).map_err(|error| Failure::protocol(error.0))?
+                }
             };
-            let question = question.map_err(|error| Failure::protocol(error.0))?;
             let (is_listing, step) = (question.is_listing(), desk.totals.comparison_steps);
             desk.answering
                 .start(((self.id, Stage::Step(step)), vec![(channel, *request)]), now, move || question.answer());

@@ -1,16 +1,18 @@
 //! Which of a connection's sessions or requests has the next frame.
 
+use instep_model::SpaceId;
 use instep_wire::{Channel, End, Fetch, Frame, Now, PayloadMessage, ToDevice};
 
 use super::{scheduler::Class, state::Connection};
 use crate::{
     config::Config,
     failure::{Failure, Stop},
-    origin::Visit,
+    origin::{Origin, Reader, Visit},
     port::THIN_FRAME_BYTES,
+    relay::Forwarded,
     requests::{Asker, Desk, Rank, Read, Request, Subject, Want, soon},
     runs::Runs,
-    session::Session,
+    session::{Following, Session},
     space::Spaces,
     stream::Turn,
 };
@@ -56,7 +58,7 @@ impl Connection {
         let request = self
             .next_request()
             .map(|at| if self.requests[at].rank < Rank::Content { Class::CatchUp } else { Class::Bulk });
-        let trailing = busy().any(Session::has_content_due).then_some(Class::CatchUp);
+        let trailing = busy().any(Following::has_content_due).then_some(Class::CatchUp);
         streams.chain(request).chain(trailing).min()
     }
 
@@ -66,7 +68,7 @@ impl Connection {
             let is_waiting = request.is_waiting
                 || self.is_in_line && request.is_comparison()
                 || request.is_pull() && self.pulling.contains(&request.rank);
-            !is_waiting && self.sessions.get(&request.channel).is_some_and(Session::is_flowing)
+            !is_waiting && self.sessions.following(request.channel).is_some_and(Following::is_flowing)
         })
     }
 
@@ -78,7 +80,7 @@ impl Connection {
         class: Class,
         now: Now,
     ) -> Result<Option<Frame>, (Channel, Failure)> {
-        let (channel, step) = if let Some(channel) = self.next_session(Session::has_selected_due) {
+        let (channel, step) = if let Some(channel) = self.next_session(Following::has_selected_due) {
             (channel, Step::Selected)
         } else if let Some(channel) = self.next_session(|it| it.has_heads_overdue(means.spaces, means.config, now)) {
             (channel, Step::Round)
@@ -89,7 +91,7 @@ impl Connection {
             let request = self.next_request().filter(|at| !is_put_off(at));
             let request = request.map(|at| (self.requests[at].channel, Step::Request(at)));
             let is_urgent = self.next_request().is_some_and(|at| self.requests[at].rank == Rank::Awaited);
-            let trailing = || self.next_session(Session::has_content_due).map(|channel| (channel, Step::Trailing));
+            let trailing = || self.next_session(Following::has_content_due).map(|channel| (channel, Step::Trailing));
             let other = request.or_else(trailing).filter(|_| class > Class::Live);
             let Some(next) = (if self.round_lead <= 0 && !is_urgent { round.or(other) } else { other.or(round) })
             else {
@@ -127,7 +129,7 @@ impl Connection {
         ToDevice::Payload(piece)
     }
 
-    fn next_session(&self, is_due: impl Fn(&Session) -> bool) -> Option<Channel> {
+    fn next_session(&self, is_due: impl Fn(&Following) -> bool) -> Option<Channel> {
         self.sessions.busy_after(self.last_channel).find(|(_, session)| is_due(session)).map(|(channel, _)| channel)
     }
 
@@ -146,7 +148,7 @@ impl Connection {
         {
             return Ok(None);
         }
-        let session = self.sessions.get_mut(&channel).ok_or(End::Unavailable)?;
+        let session = self.sessions.get_mut(&channel).and_then(Session::following_mut).ok_or(End::Unavailable)?;
         let space = spaces.get(session.space).ok_or(End::Unavailable)?;
         // Few sizes, since each has runs of its own.
         let (wanted, usual) = (self.gauge.frame_bytes, settings.frame_bytes);
@@ -167,18 +169,16 @@ impl Connection {
             Step::Request(at) => at,
         };
         let space = session.space;
-        if let Want::Fetch(ty, Fetch::Compare(_)) = &self.requests[at].want
-            && turn.visit.origin()?.relays.get(space).is_none()
-        {
+        if let Want::Fetch(ty, Fetch::Compare(_)) = &self.requests[at].want {
+            turn.visit.origin(space)?.refer_to_owner(self.device)?;
             // A device that has yet to pull the cutoff's parents would take the period's objects for lost.
-            if turn.visit.origin()?.node.store(space)?.is_type_dead(space, ty) {
+            if turn.visit.origin(space)?.has_expired(ty)? {
                 return Ok(self.take_request(desk, at).map(|request| soon(request.id)));
             }
             // A comparison is about one instant.
             let (before, instant) = session.frame_before_answer(turn, ty)?;
             if let Some(instant) = instant {
-                let store = visit.origin()?.node.store(space)?;
-                self.begin_answers(channel, desk, (store, space, &ty.clone()), &instant, now)?;
+                self.begin_answers(channel, desk, (&*visit.origin(space)?, &ty.clone()), &instant, now)?;
             }
             return Ok(before);
         }
@@ -195,25 +195,43 @@ impl Connection {
             self.take_request(desk, at);
             return Ok(Some(answer));
         }
-        let origin = visit.origin()?;
-        if let Want::Payload(key, _) = &self.requests[at].want
-            && origin.node.has_lost(key)
-        {
-            self.push(&ToDevice::PayloadLost { channel, tree: key.tree });
-        }
-        match self.take_request(desk, at).ok_or(End::Unavailable)? {
-            Request { id: request, want: Want::Fetch(ty, Fetch::Pull { trees, urgent }), .. }
-                if origin.relays.get(space).is_none() =>
-            {
-                let max_bytes = settings.page_bytes.min(ANSWER_FRAMES * self.gauge.frame_bytes);
-                let subject = Subject::Pull { ty, trees, is_urgent: urgent };
-                self.begin_read(
-                    desk,
-                    Read { asker: Asker::Device(self.id, channel), request, space, subject, max_bytes },
-                );
-                Ok(None)
+        let mut origin = visit.origin(space)?;
+        let request = self.take_request(desk, at).ok_or(End::Unavailable)?;
+        Ok(self.ask_origin(&mut *origin, space, request, desk, settings))
+    }
+
+    /// Passes on a pull or a request for a payload, and gives the answer if there is one at once.
+    fn ask_origin(
+        &mut self,
+        origin: &mut dyn Origin,
+        space: SpaceId,
+        asked: Request,
+        desk: &mut Desk,
+        config: &Config,
+    ) -> Option<ToDevice> {
+        let (channel, request) = (asked.channel, asked.id);
+        let forwarded = Forwarded { conn: self.id, channel, request, is_payload: asked.is_payload() };
+        match asked.want {
+            Want::Payload(key, part) => {
+                if origin.has_lost(&key) {
+                    self.push(&ToDevice::PayloadLost { channel, tree: key.tree });
+                }
+                origin.payload_part(forwarded, key, part).map(ToDevice::Payload)
             }
-            request => request.answer((self.id, self.device), origin, space),
+            Want::Fetch(ty, Fetch::Pull { trees, urgent }) => {
+                let max_bytes = config.page_bytes.min(ANSWER_FRAMES * self.gauge.frame_bytes);
+                let subject = Subject::Pull { ty, trees, is_urgent: urgent };
+                let read = Read { asker: Asker::Device(self.id, channel), request, space, subject, max_bytes };
+                match origin.read(forwarded, read) {
+                    Reader::Job(read) => self.begin_read(desk, read),
+                    Reader::Owner => {}
+                    Reader::Nobody => return Some(soon(request)),
+                }
+                None
+            }
+            Want::Fetch(_, Fetch::Compare(_) | Fetch::Page { .. }) | Want::Answered(_) => {
+                unreachable!("those are answered without the origin")
+            }
         }
     }
 }

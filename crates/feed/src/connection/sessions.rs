@@ -7,7 +7,7 @@ use std::{
 
 use instep_wire::Channel;
 
-use crate::session::Session;
+use crate::session::{Following, Session};
 
 /// A session at rest gets work only by being changed, and every way to change one leads through here.
 #[derive(Debug, Default)]
@@ -45,6 +45,11 @@ impl Sessions {
         self.all.get_mut(channel).inspect(|_| _ = self.busy.insert(*channel))
     }
 
+    /// The session on a channel, once its stream has begun.
+    pub fn following(&self, channel: Channel) -> Option<&Following> {
+        self.all.get(&channel)?.following()
+    }
+
     /// Lets `edit` change each.
     pub fn edit_each(&mut self, mut edit: impl FnMut(Channel, &mut Session)) {
         for (channel, session) in &mut self.all {
@@ -59,8 +64,8 @@ impl Sessions {
     }
 
     /// Those that may have a frame, in turn from the one after `last`.
-    pub fn busy_after(&self, last: Channel) -> impl Iterator<Item = (Channel, &Session)> {
+    pub fn busy_after(&self, last: Channel) -> impl Iterator<Item = (Channel, &Following)> {
         let later = self.busy.range(last..).filter(move |channel| **channel != last);
-        later.chain(self.busy.range(..=last)).map(|channel| (*channel, &self.all[channel]))
+        later.chain(self.busy.range(..=last)).filter_map(|channel| Some((*channel, self.following(*channel)?)))
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     port::{Gauge, Port},
     requests::{Desk, Rank, Read, Request, Subject, Ticket, Want},
     ring::Rings,
-    session::Session,
+    session::Following,
 };
 
 /// A device counts as widening for this long after it has selected more, and after its last page.
@@ -160,8 +160,8 @@ impl Connection {
     }
 
     /// The session that has had the last turn.
-    pub fn last_session(&self) -> Option<&Session> {
-        self.sessions.get(&self.last_channel)
+    pub fn last_session(&self) -> Option<&Following> {
+        self.sessions.following(self.last_channel)
     }
 
     /// The session that has to leave its ring for `message`. One that only asks for content keeps its seat, or a crowd
@@ -177,13 +177,13 @@ impl Connection {
     }
 
     pub fn channel_for(&self, space: SpaceId) -> Option<Channel> {
-        self.sessions.iter().find(|(_, session)| session.space == space).map(|(channel, _)| *channel)
+        self.sessions.iter().find(|(_, session)| session.space() == space).map(|(channel, _)| *channel)
     }
 
     /// A crowd that selects more leaves its rings at once, and must not then be ahead of other devices.
     pub fn note_if_wider(&mut self, message: &ToNode, now: Now) {
         if let ToNode::Select { channel, selection } = message
-            && self.sessions.get(channel).is_some_and(|session| session.selection.clone().widen(selection))
+            && self.sessions.get(channel).is_some_and(|session| session.selection().clone().widen(selection))
         {
             self.widened_at = Some(now);
         }
@@ -257,7 +257,7 @@ impl Connection {
 
     /// Remembers why a stream is ending, if it has started.
     pub fn note_end(&mut self, channel: Channel, why: &End) {
-        if self.ends.len() < CHANNELS && self.sessions.get(&channel).is_some_and(Session::is_started) {
+        if self.ends.len() < CHANNELS && self.sessions.following(channel).is_some() {
             self.ends.insert(channel, why.clone());
         }
     }

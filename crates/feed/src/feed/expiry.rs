@@ -7,6 +7,7 @@ use instep_model::{SpaceId, TypeName};
 use instep_wire::Now;
 
 use super::state::Feed;
+use crate::session::Session;
 
 impl Feed {
     pub(super) fn drop_periods(&mut self, id: SpaceId, has_expired: impl Fn(&TypeName) -> bool) {
@@ -28,11 +29,14 @@ impl Feed {
     pub(super) fn forget_runs(&mut self, id: SpaceId, places: &[usize]) {
         self.runs.forget(|space, place| space == id && places.contains(&place));
         let sessions = self.connections.iter().flat_map(|(conn, connection)| {
-            let waiting = connection.sessions.iter().filter(|(_, it)| it.space == id && it.awaits_run_of(places));
+            let waiting = connection
+                .sessions
+                .iter()
+                .filter(|(_, it)| it.following().is_some_and(|it| it.space == id && it.awaits_run_of(places)));
             waiting.map(|(channel, _)| (*conn, *channel))
         });
         for (conn, channel) in Vec::from_iter(sessions) {
-            if let Some(session) = self.session(conn, channel) {
+            if let Some(session) = self.session(conn, channel).and_then(Session::following_mut) {
                 session.stop_waiting();
             }
             self.schedule(conn);

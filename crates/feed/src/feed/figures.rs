@@ -20,7 +20,7 @@ impl Feed {
     pub(crate) fn device_counts(&self) -> BTreeMap<SpaceId, usize> {
         let mut counts = BTreeMap::new();
         for session in self.connections.values().flat_map(|connection| connection.sessions.values()) {
-            *counts.entry(session.space).or_default() += 1;
+            *counts.entry(session.space()).or_default() += 1;
         }
         counts
     }
@@ -30,7 +30,7 @@ impl Feed {
         let (mut subscriptions, mut catching_up, mut widening) = (0, 0, 0);
         for connection in self.connections.values() {
             subscriptions += connection.sessions.len();
-            catching_up += connection.sessions.values().filter(|session| session.behind).count();
+            catching_up += connection.sessions.values().filter(|session| session.is_behind()).count();
             widening += usize::from(connection.is_widening(self.now));
         }
         let Self { spaces, runs, desk, .. } = self;

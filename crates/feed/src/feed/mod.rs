@@ -11,6 +11,7 @@ mod reading;
 mod riding;
 mod sightings;
 mod state;
+mod subscribing;
 mod timers;
 mod turns;
 mod visit;

@@ -6,7 +6,7 @@ use super::{state::Feed, waiting::Waiter};
 use crate::{
     failure::{Failure, Stop},
     jobs::{Awaited, Ended},
-    origin::Origin,
+    origin::origin_of,
     requests::Stage,
     runs::Paged,
     seam::Source,
@@ -24,7 +24,7 @@ impl Feed {
             self.rings.retry();
         }
         self.pass_on(awaited, |feed, conn, channel, (key, run)| {
-            if let Some(session) = feed.session(conn, channel) {
+            if let Some(session) = feed.session(conn, channel).and_then(Session::following_mut) {
                 session.run_made(&key, &run);
             }
             feed.schedule(conn);
@@ -37,12 +37,13 @@ impl Feed {
             let Some(session) = feed.connections.get_mut(&conn).and_then(|it| it.sessions.get_mut(&channel)) else {
                 return;
             };
-            let (space, origin) = (session.space, Origin { node: source, relays: &mut feed.relays });
-            let known = feed.spaces.peek(space);
-            let cut =
-                |offset| known.map_or_else(|| origin.node.cut(space, offset), |it| origin.cut_between(it, offset));
-            for (ty, offset) in places {
-                session.place(&ty, cut(offset));
+            let space = session.space();
+            if let Some(starting) = session.starting_mut() {
+                let (origin, known) = (origin_of(space, source, &mut feed.relays), feed.spaces.peek(space));
+                for (ty, offset) in places {
+                    let cut = known.map_or_else(|| origin.positions(offset), |space| origin.cut_between(space, offset));
+                    starting.place(&ty, cut);
+                }
             }
             feed.wake(conn, channel);
         });
@@ -79,7 +80,7 @@ impl Feed {
         if let Some(session) = self.session(conn, channel)
             && let Some(barrier) = session.preparation_ended()
         {
-            let space = session.space;
+            let space = session.space();
             self.waiting.add(space, barrier, Waiter::Session(conn, channel));
             self.waiting.has_more = true;
         }

@@ -8,8 +8,8 @@ use instep_wire::{ConnId, ToDevice, limits::SOUNDING_BYTES};
 use super::{state::Feed, waiting::Waiter};
 use crate::{
     connection::{Question, Topic},
-    origin::Origin,
-    relay::{Asked, Forwarded},
+    origin::{Reader, origin_of},
+    relay::Forwarded,
     requests::{Asker, Read, Subject},
     seam::{Source, Standing},
 };
@@ -45,7 +45,7 @@ impl Feed {
         else {
             return;
         };
-        let barrier = Origin { node: source, relays: &mut self.relays }.barrier(space);
+        let barrier = origin_of(space, source, &mut self.relays).barrier();
         connection.questions.push(Question { space, barrier, topic });
         self.waiting.add(space, barrier, Waiter::Questions(conn));
     }
@@ -53,16 +53,18 @@ impl Feed {
     /// Answers those of a connection's questions whose barriers are decided.
     pub(super) fn answer_questions(&mut self, source: &mut impl Source, conn: ConnId) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
-        let (device, origin) = (connection.device, &mut Origin { node: source, relays: &mut self.relays });
+        let device = connection.device;
         for question in std::mem::take(&mut connection.questions) {
             let space = question.space;
-            let is_admitted = match origin.standing(space, Some(question.barrier)) {
+            let standing = origin_of(space, source, &mut self.relays).standing(Some(question.barrier));
+            let is_admitted = match standing {
                 Standing::Waiting => {
                     connection.questions.push(question);
                     continue;
                 }
                 Standing::Ready => {
-                    origin.is_member(space, &device) == Ok(true) && !origin.node.is_closed_to(space, &device)
+                    let is_member = origin_of(space, source, &mut self.relays).is_member(&device) == Ok(true);
+                    is_member && !source.is_closed_to(space, &device)
                 }
                 Standing::Ended(_) => false,
             };
@@ -73,12 +75,11 @@ impl Feed {
                 }
                 Topic::LookUp { channel, request, what } => {
                     let max_bytes = self.config.page_bytes.min(connection.gauge.frame_bytes);
-                    if origin.relays.get(space).is_some() {
-                        let forwarded = Forwarded { conn, channel, request, is_payload: false };
-                        origin.relays.forward(space, forwarded, Asked::LookUp { what, max_bytes: max_bytes as u32 });
-                    } else {
-                        let (asker, subject) = (Asker::Device(conn, channel), Subject::LookUp(what));
-                        connection.begin_read(&mut self.desk, Read { asker, request, space, subject, max_bytes });
+                    let forwarded = Forwarded { conn, channel, request, is_payload: false };
+                    let (asker, subject) = (Asker::Device(conn, channel), Subject::LookUp(what));
+                    let read = Read { asker, request, space, subject, max_bytes };
+                    if let Reader::Job(read) = origin_of(space, source, &mut self.relays).read(forwarded, read) {
+                        connection.begin_read(&mut self.desk, read);
                     }
                 }
             }

@@ -14,9 +14,10 @@ impl Feed {
     pub(super) fn tend_reads(&mut self, source: &mut impl Source) {
         let Self { connections, relays, desk, .. } = self;
         let is_waiting = |read: &Read| match read.asker {
-            Asker::Device(conn, channel) => {
-                connections.get(&conn).and_then(|it| it.sessions.get(&channel)).is_some_and(|it| it.space == read.space)
-            }
+            Asker::Device(conn, channel) => connections
+                .get(&conn)
+                .and_then(|it| it.sessions.get(&channel))
+                .is_some_and(|it| it.space() == read.space),
             Asker::Relay(node, stream) => {
                 relays.supplies.get(&(read.space, node)).is_some_and(|it| it.stream == stream)
             }

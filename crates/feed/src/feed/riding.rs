@@ -7,10 +7,11 @@ use instep_wire::{Channel, ConnId, End, Now};
 use super::state::{Feed, Output};
 use crate::{
     failure::Failure,
-    origin::{Origin, Visit},
+    origin::{Origins, Visit, origin_of},
     port::Call,
     ring::{Advance, Published},
     seam::Source,
+    session::Session,
     stream::Turn,
 };
 
@@ -38,9 +39,9 @@ impl Feed {
     /// [`Connection::alight`], for a session that goes on. It gets what the ring had for it at once.
     pub(crate) fn alight(&mut self, conn: ConnId, channel: Channel, rests_until: Now) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
-        if connection.sessions.get(&channel).is_some_and(|session| session.ring().is_some()) {
+        if connection.sessions.following(channel).is_some_and(|session| session.ring().is_some()) {
             connection.alight(&mut self.rings, channel, rests_until);
-            if let Some(session) = connection.sessions.get_mut(&channel)
+            if let Some(session) = connection.sessions.get_mut(&channel).and_then(Session::following_mut)
                 && let Some(space) = self.spaces.get(session.space)
             {
                 session.flush(space, &self.config, self.now);
@@ -55,11 +56,12 @@ impl Feed {
         for _ in 0..RINGS_AT_ONCE {
             let Self { config, spaces, rings, runs, totals, .. } = self;
             let Some((id, ring)) = rings.next_due() else { return };
-            let (now, mut origin) = (self.now, Origin { node: source, relays: &mut self.relays });
+            let now = self.now;
             let space = spaces.get(id.space).expect("a space's rings go before it does");
             if ring.has_new_members(space) {
-                let revoked = ring.riders().filter(|(.., device)| origin.is_member(id.space, device) != Ok(true));
-                let revoked: Vec<_> = revoked.collect();
+                let mut is_member =
+                    |device: &_| origin_of(id.space, source, &mut self.relays).is_member(device) == Ok(true);
+                let revoked = Vec::from_iter(ring.riders().filter(|(.., device)| !is_member(device)));
                 if !revoked.is_empty() {
                     // Their sessions say why. The ring goes on once they are off.
                     rings.note(id, Advance::HasMore);
@@ -69,7 +71,8 @@ impl Feed {
                     continue;
                 }
             }
-            let turn = &mut Turn { visit: &mut Visit(Some(origin)), space, runs, reader: None, config, now };
+            let visit = &mut Visit(Some(Origins::new(source, &mut self.relays)));
+            let turn = &mut Turn { visit, space, runs, reader: None, config, now };
             let why = match ring.is_fit(turn.space, now).then(|| ring.advance(turn)) {
                 Some(Ok((advance, published))) => {
                     let next = ring.next_flush(now);

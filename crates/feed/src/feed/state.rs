@@ -216,8 +216,8 @@ impl Feed {
         if let Some(connection) = self.connections.get_mut(&conn) {
             if let ToDevice::Verdicts { space, .. } = message {
                 connection.sessions.edit_each(|_, session| {
-                    if session.space == *space {
-                        session.note_verdict(self.now);
+                    if let Some(following) = session.following_mut().filter(|it| it.space == *space) {
+                        following.note_verdict(self.now);
                     }
                 });
             }
@@ -246,7 +246,7 @@ impl Feed {
         self.placing.forget(|key| spaces.contains_key(&key.0));
         let sessions = self.connections.iter().flat_map(|(conn, connection)| {
             let sessions = connection.sessions.iter();
-            sessions.filter_map(|(channel, session)| Some((*conn, *channel, spaces.get(&session.space)?)))
+            sessions.filter_map(|(channel, session)| Some((*conn, *channel, spaces.get(&session.space())?)))
         });
         for (conn, channel, why) in sessions.collect::<Vec<_>>() {
             self.end_session(conn, channel, why.clone());
@@ -277,7 +277,7 @@ impl Feed {
         connection.push(&ToDevice::Ended { channel, why });
         self.sightings.add(connection.last_sighting(channel, self.now));
         connection.remove_session(&mut self.rings, &mut self.desk, channel);
-        if is_refused && !connection.is_stranger && !connection.sessions.values().any(|it| it.is_started()) {
+        if is_refused && !connection.is_stranger && !connection.sessions.values().any(|it| it.following().is_some()) {
             connection.is_stranger = true;
             self.errands.push_back(Errand::Refused(conn));
         }

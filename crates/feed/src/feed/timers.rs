@@ -86,9 +86,7 @@ impl Feed {
             }
             let (mut is_flushed, mut is_awake) = (false, false);
             connection.sessions.edit_each(|_, session| {
-                if !session.is_started() || session.ring().is_some() {
-                    return;
-                }
+                let Some(session) = session.unseated() else { return };
                 if let Some(space) = self.spaces.get(session.space) {
                     session.flush(space, &self.config, now);
                 }

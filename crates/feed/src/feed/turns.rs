@@ -8,7 +8,7 @@ use super::state::{Feed, Output};
 use crate::{
     connection::{Class, Connection, Means},
     failure::{Failure, Stop},
-    origin::{Origin, Visit},
+    origin::{Origins, Visit},
     relay::Mirror,
     seam::Source,
 };
@@ -100,7 +100,7 @@ impl Feed {
             self.alight(conn, channel, self.now);
         }
         let (now, Some(connection)) = (self.now, self.connections.get_mut(&conn)) else { return 0 };
-        let (visit, mut bytes) = (&mut Visit(node.map(|node| Origin { node, relays: &mut self.relays })), 0);
+        let (visit, mut bytes) = (&mut Visit(node.map(|node| Origins::new(node, &mut self.relays))), 0);
         let mut stop = None;
         connection.read_gauge(&self.config, self.now);
         // Deep turns leave room in the budget for bulk.
@@ -153,9 +153,7 @@ impl Feed {
 
     fn after_turn(&mut self, conn: ConnId) {
         let session = self.connections.get(&conn).and_then(Connection::last_session);
-        if let Some(time) =
-            session.filter(|it| it.is_started() && it.ring().is_none()).map(|session| session.next_flush(self.now))
-        {
+        if let Some(time) = session.filter(|it| it.ring().is_none()).map(|session| session.next_flush(self.now)) {
             self.flush_by(time);
         }
         self.schedule(conn);

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     connection::Class,
-    origin::Origin,
+    origin::origin_of,
     seam::{Source, Standing},
 };
 
@@ -64,8 +64,8 @@ impl Feed {
     pub(crate) fn look_in(&mut self, source: &mut impl Source) {
         let now = self.now;
         self.spaces.begin_large(|space| source.last_changes(space), now);
-        let origin = &mut Origin { node: source, relays: &mut self.relays };
-        let is_decided = |space, barrier| origin.standing(space, Some(barrier)) != Standing::Waiting;
+        let is_decided =
+            |space, barrier| origin_of(space, source, &mut self.relays).standing(Some(barrier)) != Standing::Waiting;
         for waiter in self.waiting.take_decided(is_decided) {
             match waiter {
                 Waiter::Session(conn, channel) => self.pass_barriers(source, conn, channel),
@@ -88,10 +88,13 @@ impl Feed {
 
     /// A session finds its device revoked at its next turn. It gets none without room on its link, which a full disk keeps from it.
     fn turn_away_revoked_without_room(&mut self, source: &mut impl Source) {
-        let (origin, mut revoked) = (&mut Origin { node: source, relays: &mut self.relays }, Vec::new());
+        let mut revoked = Vec::new();
         for connection in self.connections.values().filter(|connection| !connection.gauge.has_room) {
             for (channel, session) in connection.sessions.iter() {
-                if self.spaces.peek(session.space).is_some_and(|space| session.is_revoked(origin, space)) {
+                if let Some(following) = session.following()
+                    && let Some(space) = self.spaces.peek(following.space)
+                    && following.is_revoked(&mut *origin_of(space.id, source, &mut self.relays), space)
+                {
                     revoked.push((connection.id, *channel));
                 }
             }
@@ -104,8 +107,11 @@ impl Feed {
     fn pass_barriers(&mut self, source: &mut impl Source, conn: ConnId, channel: Channel) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
         let Some(session) = connection.sessions.get_mut(&channel).filter(|it| it.awaits_barrier()) else { return };
-        let (space, origin) = (session.space, &mut Origin { node: source, relays: &mut self.relays });
-        match session.pass_barriers(origin, &mut self.spaces, &self.config, self.now) {
+        let space = session.space();
+        let mut origin = origin_of(space, source, &mut self.relays);
+        let outcome = session.pass_barriers(&mut *origin, &mut self.spaces, &self.config, self.now);
+        drop(origin);
+        match outcome {
             Ok(messages) => {
                 // A device on a relay offers its writes to the owners, so it must know them.
                 if !messages.is_empty() && self.relays.get(space).is_some() {

@@ -7,8 +7,8 @@ use instep_wire::Now;
 
 use super::{
     load::{Starvation, Strain},
-    mirror::{Forwarded, Mirror},
-    note::{Asked, Note, Outbox},
+    mirror::Mirror,
+    note::Outbox,
     pool::Pool,
     supply::Supply,
 };
@@ -77,26 +77,5 @@ impl Relays {
     /// This node has been shown a change of `space`. Says whether it relays that, which it then stops doing.
     pub fn ends_for_holding(&mut self, space: SpaceId) -> bool {
         self.mirrors.get_mut(&space).map(|mirror| mirror.is_over = true).is_some()
-    }
-
-    /// Names a barrier that begins after now, if the space is relayed.
-    pub fn barrier(&mut self, space: SpaceId) -> Option<u64> {
-        Some(self.mirrors.get_mut(&space)?.barrier(&mut self.outbox))
-    }
-
-    /// [`Mirror::forward`].
-    pub fn forward(&mut self, space: SpaceId, forwarded: Forwarded, asked: Asked) -> bool {
-        self.mirrors.get_mut(&space).is_some_and(|mirror| mirror.forward(forwarded, asked, &mut self.outbox))
-    }
-
-    /// [`Mirror::carry`], if the space is relayed.
-    pub fn carry(&mut self, space: SpaceId, selection: &instep_model::Selection) {
-        self.mirrors.entry(space).and_modify(|mirror| mirror.carry(selection, &mut self.outbox));
-    }
-
-    /// Tells the owner that a relay follows to keep a device, which is about to be sent there.
-    pub fn send_back(&mut self, space: SpaceId, device: instep_model::DeviceId) {
-        let owner = self.mirrors.get(&space).and_then(Mirror::owner);
-        self.outbox.extend(owner.map(|owner| (owner, space, Note::Keep(device))));
     }
 }

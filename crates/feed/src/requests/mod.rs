@@ -1,7 +1,6 @@
 //! What devices ask for: pulls, look-ups, payloads and the steps of comparisons, and the jobs that answer them.
 
 mod admission;
-mod answers;
 mod comparing;
 mod desk;
 mod look_ups;

@@ -197,7 +197,7 @@ impl Ring {
     fn fill(&mut self, turn: &mut Turn<'_, '_>, draft: &mut Draft, is_ready: bool) -> Result<Advance, Halt> {
         let frame_bytes = turn.config.frame_bytes;
         if self.has_new_members(turn.space) {
-            let goal = turn.visit.origin()?.take_cut(turn.space, turn.now)?;
+            let goal = turn.take_cut()?;
             while self.add(turn, draft, Audience::Selecting { place: MEMBERS }, &goal, frame_bytes)?.is_some() {}
             let sent_to = turn.space.types[MEMBERS].changed.min(goal.offset);
             self.members = (sent_to, self.trail.end() + draft.pieces.len() as u64);

@@ -192,13 +192,12 @@ impl Runs {
             Form::Heads(slice) => heads::encode(None, &entries, slice, history.state_at(key.to), key.piece_bytes),
             _ if entries.iter().map(Entry::content_bytes).sum::<usize>() > FEW_CONTENT_BYTES => return Ok(None),
             _ => {
-                // A read here tells the store of any damage.
-                let store = visit.origin()?.node.store(history.space).ok();
+                let origin = visit.origin(history.space)?;
                 content::encode(
                     entries.iter(),
                     key,
                     (instep_wire::Effort::Quick, self.codebooks.for_run(key, history, now)),
-                    |entry, start| store?.read_change(history.space, &history.ty, entry.tree, start).ok(),
+                    |entry, start| origin.read_change(&history.ty, entry.tree, start),
                 )
             }
         };

@@ -5,12 +5,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use instep_compare::{Snapshot, StoredType};
+use instep_compare::Snapshot;
 use instep_model::TypeName;
 use instep_store::Offset;
 use instep_wire::{Now, ToDevice};
 
-use super::state::Session;
+use super::following::Following;
 use crate::{
     failure::Failure,
     space::{MEMBERS, Mark, Space},
@@ -44,7 +44,7 @@ struct Standstill {
     limit: Now,
 }
 
-impl Session {
+impl Following {
     /// The next frame that takes a type to the instant of an answer. Also gives that instant, if the type is there with that frame.
     pub fn frame_before_answer(
         &mut self,
@@ -56,7 +56,7 @@ impl Session {
             self.compared = None;
             return Ok((None, Some(Instant::Present)));
         };
-        let origin = turn.visit.origin()?;
+        let origin = turn.visit.origin(self.space)?;
         self.compared.take_if(|compared| compared.place != place);
         let compared = self.compared.get_or_insert(Compared { place, since: now, kept: None, standstill: None });
         if let Compared { kept: Some((_, index)), standstill: Some(standstill), .. } = compared {
@@ -67,9 +67,9 @@ impl Session {
         }
         let goal = origin.take_cut(turn.space, now)?;
         if compared.kept.is_none() && now >= compared.since + CHASE && place != MEMBERS {
-            let index = StoredType { store: origin.node.store(self.space)?, space: self.space, ty };
-            compared.kept = Some((goal.clone(), Arc::new(Snapshot::of(index))));
+            compared.kept = Some((goal.clone(), Arc::new(origin.snapshot(ty)?)));
         }
+        drop(origin);
         let frame = self.frame(turn, (place, &goal, Aim::Heads), turn.config.frame_bytes)?;
         let is_there = !self.lacks(turn.space, place, Offset::MAX);
         self.compared.take_if(|_| is_there);

@@ -11,7 +11,10 @@ use std::sync::{
 use instep_model::{Selection, TypeName};
 use instep_wire::{Cursor, Cut, Position};
 
-use super::state::{Session, Subscription};
+use super::{
+    starting::Starting,
+    state::{Session, Subscription},
+};
 
 const BUDGET_BYTES: usize = 64 << 20;
 /// About the most that a selected type takes, or the name of one with a cursor.
@@ -37,6 +40,7 @@ impl Doubts {
             NAME_BYTES + size_of::<Cursor>() + cuts.into_iter().flatten().map(cut_bytes).sum::<usize>()
         };
         let bytes = size_of::<Session>()
+            + size_of::<Starting>()
             + selected * NAME_BYTES
             + cursors.iter().map(cursor_bytes).sum::<usize>()
             + opening.goal.as_ref().map_or(0, |goal| cut_bytes(&goal.cut))

@@ -6,7 +6,10 @@ use std::{sync::Arc, time::Duration};
 
 use instep_wire::{End, Goal, Now, Stamp, ToDevice};
 
-use super::state::{ECHO, QUIET, Session, stopped_at};
+use super::{
+    following::{ECHO, Following, NextRound, QUIET, stopped_at},
+    pausing::Pause,
+};
 use crate::{
     failure::Failure,
     port::beat_digest,
@@ -28,7 +31,7 @@ const MOST_SLOTS: u64 = 32;
 
 pub(super) type Framed = Result<Option<ToDevice>, Failure>;
 
-impl Session {
+impl Following {
     /// What must come before any other frame: the end, for a device that is no longer a member, or else new members.
     pub fn members_frame(&mut self, turn: &mut Turn<'_, '_>) -> Framed {
         assert!(self.ring.is_none(), "a session on a ring makes no frames");
@@ -36,13 +39,13 @@ impl Session {
         let history = &turn.space.types[MEMBERS];
         let changed = history.changed;
         if self.admitted_at != changed {
-            self.admit(turn.visit.origin()?)?;
+            turn.visit.origin(self.space)?.admit(&self.device)?;
             self.admitted_at = changed;
         }
         if !self.tracks[MEMBERS].has_news(history, changed, Aim::Content) {
             return Ok(None);
         }
-        let goal = turn.visit.origin()?.take_cut(turn.space, turn.now)?;
+        let goal = turn.take_cut()?;
         self.frame(turn, (MEMBERS, &goal, Aim::Content), turn.config.frame_bytes)
     }
 
@@ -80,13 +83,13 @@ impl Session {
 
     /// The next frame of the round, which begins if it is time.
     pub fn round_frame(&mut self, turn: &mut Turn<'_, '_>) -> Framed {
-        if let Some(what) = self.withheld.0.take().filter(|_| self.round.is_none()) {
+        if let Some(what) = self.pause.as_mut().and_then(Pause::take_news).filter(|_| self.round.is_none()) {
             return Ok(Some(ToDevice::Withheld { channel: self.channel, what }));
         }
         let mut round = match self.round.take() {
             Some(round) => round,
             None => {
-                let goal = turn.visit.origin()?.take_cut(turn.space, turn.now)?;
+                let goal = turn.take_cut()?;
                 self.begin_round(turn.space, goal, turn.now)
             }
         };
@@ -108,7 +111,7 @@ impl Session {
         self.flushing = None;
         self.flushed = goal.offset;
         let mut round = self.new_round(space, self.token, goal, now);
-        if self.next_round.1 && !self.is_awaited {
+        if self.next_round.is_regular && !self.is_awaited {
             round.pace(self.changes_to(space, &round.walk.goal), self.beat);
             round.is_to_share = false;
         }
@@ -149,7 +152,7 @@ impl Session {
             }
             if self.find_news(turn.space, &mut round.walk) {
                 if round.walk.aim == Aim::Content && self.is_content_overdue(turn, round) {
-                    round.aim_at(turn.visit.origin()?.take_cut(turn.space, turn.now)?, Aim::Heads);
+                    round.aim_at(turn.take_cut()?, Aim::Heads);
                     round.is_to_share = false;
                     continue;
                 }
@@ -236,7 +239,10 @@ impl Session {
         }
         // Otherwise a later barrier has passed, or a save is to be shown, and the next round is due.
         if round.token == self.token && !round.is_resumed && (round.is_awaited || !self.is_awaited) {
-            self.next_round = if self.paused_at.is_some() { (now + QUIET, false) } else { (due, now < due) };
+            self.next_round = match self.pause {
+                Some(_) => NextRound::irregular(now + QUIET),
+                None => NextRound { at: due, is_regular: now < due },
+            };
             self.is_awaited &= self.content_owed_since.is_some() || !is_ready;
         }
         if round.is_awaited && std::mem::replace(&mut self.echoed, round.token) != round.token {

@@ -3,9 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use instep_model::TypeName;
-use instep_wire::{Cursor, Differing, Groups};
+use instep_wire::{Differing, Groups};
 
-use super::state::Session;
 use crate::{
     history::History,
     space::{MEMBERS, Mark, Space},
@@ -38,16 +37,5 @@ impl Agreed {
     /// Where a type goes on, if it is one of these.
     pub fn track(&self, history: &History, is_selected: bool) -> Option<Track> {
         self.has(&history.ty).then(|| Track::at(history.changed.min(self.at.offset), &self.at.cut, is_selected))
-    }
-}
-
-impl Session {
-    /// Takes the cursors of the groups that differ, and says whether it was waiting for them.
-    pub fn take_cursors(&mut self, more: Vec<(TypeName, Cursor)>) -> bool {
-        let was_asked = self.agreed.as_mut().is_some_and(|agreed| std::mem::take(&mut agreed.awaits_cursors));
-        if let Some((cursors, _)) = self.opening.as_mut().filter(|_| was_asked) {
-            cursors.extend(more);
-        }
-        was_asked
     }
 }

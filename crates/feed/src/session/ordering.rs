@@ -2,7 +2,7 @@
 
 use instep_wire::ToDevice;
 
-use super::{frames::Framed, state::Session};
+use super::{following::Following, frames::Framed};
 use crate::{
     space::{Mark, Space},
     stream::{Aim, Round, Turn},
@@ -11,7 +11,7 @@ use crate::{
 /// A type that lacks at most this many changes waits for no other's backlog.
 const FEW_CHANGES: u64 = 256;
 
-impl Session {
+impl Following {
     /// Which of the types that are `due` sends content next. Equals go in the order given, and so take turns.
     pub(super) fn most_wanted(&self, space: &Space, goal: &Mark, due: impl Iterator<Item = usize>) -> Option<usize> {
         let mut best: Option<(usize, usize)> = None;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{frames::Framed, state::Session};
+use super::{following::Following, frames::Framed};
 use crate::{
     space::Space,
     stream::{Aim, Round, Turn},
@@ -17,7 +17,7 @@ const SLOW: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(2)];
 /// for a second round with a tenth of its time.
 const SLOW_IF_AWAITED: [Duration; 2] = [Duration::from_millis(1500), Duration::from_secs(10)];
 
-impl Session {
+impl Following {
     /// The next frame of a type that goes beyond the goal, if it is the turn of one.
     pub(super) fn overtaking_frame(&mut self, turn: &mut Turn<'_, '_>, round: &mut Round) -> Framed {
         if round.walk.aim != Aim::Content

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use instep_wire::{Now, Withheld};
 
-use super::state::{QUIET, Session, stopped_at};
+use super::following::{Following, NextRound, QUIET, stopped_at};
 use crate::{
     config::Config,
     history::{Detail, Entry},
@@ -24,32 +24,56 @@ const PASSING_BYTES: usize = 64 << 10;
 /// The most types that a device is told of by name.
 const NAMED_TYPES: usize = 16;
 
-impl Session {
-    pub fn pause(&mut self, is_paused: bool, now: Now) {
-        self.paused_at = is_paused.then_some(now);
-        self.withheld = (None, now + WITHHELD_EVERY);
-        if !is_paused {
-            self.next_round.0 = self.next_round.0.min(now);
+/// While it lasts, the device wants no rounds but those that it asks for.
+#[derive(Debug)]
+pub(super) struct Pause {
+    since: Now,
+    /// What it keeps back, if the device has yet to be told, and when that is next counted.
+    withheld: Option<Withheld>,
+    count_at: Now,
+}
+
+impl Pause {
+    pub fn new(now: Now) -> Self {
+        Self { since: now, withheld: None, count_at: now + WITHHELD_EVERY }
+    }
+
+    pub fn has_news(&self) -> bool {
+        self.withheld.is_some()
+    }
+
+    pub fn take_news(&mut self) -> Option<Withheld> {
+        self.withheld.take()
+    }
+}
+
+impl Following {
+    pub(super) fn set_pause(&mut self, pause: Option<Pause>, now: Now) {
+        if pause.is_none() {
+            self.next_round.at = self.next_round.at.min(now);
         }
+        self.pause = pause;
     }
 
     /// Between rounds, if it is paused: lets light changes pass, counts the others, and puts off the next round.
     pub(super) fn flush_in_pause(&mut self, space: &Space, newest: &Arc<Mark>, config: &Config, now: Now) {
-        let Some(paused_at) = self.paused_at else { return };
+        let Some(Pause { since, count_at, .. }) = self.pause else { return };
         self.add_tracks(space, |_| 0);
         let passing = Vec::from_iter((0..self.tracks.len()).filter(|place| self.may_pass(space, *place, newest)));
-        if now >= self.withheld.1 {
-            self.withheld = (self.count_withheld(space, &passing, newest), now + WITHHELD_EVERY);
+        if now >= count_at {
+            let withheld = self.count_withheld(space, &passing, newest);
+            self.pause = Some(Pause { since, withheld, count_at: now + WITHHELD_EVERY });
         }
         if !passing.is_empty() && self.flushing.is_none() && self.content_owed_since.is_none() {
             self.flushing = Some(Walk { passing: Some(passing), ..Walk::new(newest.clone(), Aim::Content) });
         }
         // Digests are promised to agree once writes have stopped, whatever content is owed.
-        let is_due = now >= (paused_at + config.content_patience).max(stopped_at(space, config));
+        let is_due = now >= (since + config.content_patience).max(stopped_at(space, config));
         // A relay that has changed owner answers no fetch until the device's heads are in the new owner's order.
         let is_out_of_order = self.rounded < space.reordered_at;
         let has_news = newest.offset > self.flushed;
-        self.next_round = (if is_due && has_news || is_out_of_order { now } else { now + self.beat.max(QUIET) }, false);
+        let is_urgent = (is_due && has_news) || is_out_of_order;
+        self.next_round = NextRound::irregular(if is_urgent { now } else { now + self.beat.max(QUIET) });
     }
 
     fn may_pass(&self, space: &Space, place: usize, goal: &Mark) -> bool {

@@ -3,7 +3,7 @@
 //! Heads at a goal within the history are merged from stubs that a whole crowd shares. At an older goal they take a scan of
 //! their own, so such rounds gather at a few later cuts.
 
-use super::state::Session;
+use super::following::Following;
 use crate::{
     history::{Detail, History},
     runs::shared_goal,
@@ -11,7 +11,7 @@ use crate::{
     stream::{Aim, Round, Track},
 };
 
-impl Session {
+impl Following {
     pub(super) fn renew_goal(&mut self, space: &Space, round: &mut Round) {
         let goal = round.walk.goal.offset;
         let types = || self.tracks.iter().zip(&space.types);

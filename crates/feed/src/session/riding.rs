@@ -2,14 +2,14 @@
 
 use instep_wire::Now;
 
-use super::state::Session;
+use super::following::{Following, NextRound};
 use crate::{
     ring::{Effect, Ridden, Rider, RingId},
     space::{MEMBERS, Space},
     stream::Aim,
 };
 
-impl Session {
+impl Following {
     /// The ring that it has a seat in.
     pub fn ring(&self) -> Option<RingId> {
         self.ring
@@ -23,9 +23,10 @@ impl Session {
     /// What a ring needs to know of it, if it has nothing to do but to follow the space.
     pub fn rider(&self, space: &Space, now: Now) -> Option<Rider<'_>> {
         let members = space.types.get(MEMBERS).filter(|_| self.layout == space.layout())?;
-        let is_idle = self.is_flowing() && self.round.is_none() && self.flushing.is_none() && self.barriers.is_empty();
-        let is_in_step = self.is_routine() && self.next_round.1 && !self.behind && self.content_owed_since.is_none();
-        let is_free = self.paused_at.is_none()
+        let is_idle = self.is_flowing() && self.round.is_none() && self.flushing.is_none();
+        let is_in_step =
+            self.is_routine() && self.next_round.is_regular && !self.behind && self.content_owed_since.is_none();
+        let is_free = self.pause.is_none()
             && self.compared.is_none()
             && self.echo_until.max(self.rests_until).is_none_or(|time| now >= time);
         let has_members = || !self.tracks[MEMBERS].has_news(members, members.changed, Aim::Content);
@@ -33,7 +34,7 @@ impl Session {
             channel: self.channel,
             token: self.token,
             beat: self.beat,
-            next_round: self.next_round.0,
+            next_round: self.next_round.at,
             tracks: &self.tracks,
             flushed: self.flushed,
             rounded: self.rounded,
@@ -60,7 +61,7 @@ impl Session {
                 Effect::Track(place, track) => self.tracks[place] = *track,
                 Effect::Beat { goal, next_round } => {
                     self.rounded = goal;
-                    self.next_round = (next_round, true);
+                    self.next_round = NextRound { at: next_round, is_regular: true };
                 }
             }
         }

@@ -3,10 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use instep_model::{DeviceId, Selection, SpaceId, TypeName};
-use instep_wire::{DeviceReport, End, Now};
+use instep_wire::{DeviceReport, Now};
 
-use super::state::Session;
-use crate::{origin::Origin, port::Port};
+use super::{
+    following::Following,
+    state::{Phase, Session},
+};
+use crate::port::Port;
 
 /// A session that goes on is told of again after this long. So that is how much a node's end can take from the time last seen.
 const AGAIN_AFTER: Duration = Duration::from_secs(60);
@@ -38,26 +41,26 @@ pub struct Sighting {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Sighted(Now, bool);
 
-impl Session {
-    pub fn is_sighting_due(&self, now: Now) -> bool {
-        self.sighted
-            .is_none_or(|Sighted(at, was_in_step)| now >= at + AGAIN_AFTER || was_in_step != self.in_step_at.is_some())
-    }
-
+impl Following {
     /// Takes in how far a seat has brought it.
     pub fn note_in_step(&mut self, at: Option<Now>) {
         self.in_step_at = self.in_step_at.max(at);
+    }
+}
+
+impl Session {
+    pub fn is_sighting_due(&self, now: Now) -> bool {
+        let is_in_step = self.in_step_at().is_some();
+        self.sighted.is_none_or(|Sighted(at, was_in_step)| now >= at + AGAIN_AFTER || was_in_step != is_in_step)
+    }
+
+    fn in_step_at(&self) -> Option<Now> {
+        self.following()?.in_step_at
     }
 
     pub fn take_report(&mut self, report: DeviceReport) {
         self.report = Some(report);
         self.sighted = None;
-    }
-
-    /// Takes in `why` it cannot start. A revoked device's report still counts, since that is where refused writes mostly are.
-    pub(super) fn note_denial(&mut self, origin: &mut Origin<'_>, why: &End) {
-        let has_news = *why == End::NotAMember && self.report.is_some();
-        self.is_former_member = has_news && origin.has_granted(self.space, &self.device);
     }
 
     /// `None` unless its device is or was a member, so that strangers leave no trace. One that `is_fetching` lacks changes,
@@ -69,21 +72,23 @@ impl Session {
         release: &Option<Arc<str>>,
         now: Now,
     ) -> Option<Sighting> {
-        if !self.is_started() && !self.is_former_member {
+        if matches!(&self.phase, Phase::Starting(starting) if !starting.is_revoked()) {
             return None;
         }
-        self.sighted = Some(Sighted(now, self.in_step_at.is_some()));
-        let types = match &self.selection {
+        self.sighted = Some(Sighted(now, self.in_step_at().is_some()));
+        let types = match self.selection() {
             Selection::All => None,
             Selection::Only(types) => Some(types.iter().take(TYPES).cloned().collect()),
         };
         // A ring makes the rounds of those that it seats.
-        self.note_in_step(self.ring.and_then(|_| port.in_step_at(self.channel)));
+        if let Some(seated) = self.following_mut().filter(|following| following.ring.is_some()) {
+            seated.note_in_step(port.in_step_at(seated.channel));
+        }
         let at = port.seen_at();
-        let in_step_at = self.in_step_at.filter(|_| !is_fetching).min(Some(at));
+        let in_step_at = self.in_step_at().filter(|_| !is_fetching).min(Some(at));
         Some(Sighting {
-            device: self.device,
-            space: self.space,
+            device: self.device(),
+            space: self.space(),
             at,
             in_step_at,
             types,

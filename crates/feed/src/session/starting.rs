@@ -1,23 +1,78 @@
-//! A session's barriers, and its start: finding the device's cursors, and the cut for its first round.
+//! A session's start: finding the device's cursors, and the cut for its first round.
 
 use instep_model::TypeName;
-use instep_wire::{Cut, End, Goal, Now, Sample, ToDevice};
+use instep_wire::{Cursor, Cut, End, Goal, Now, Sample, ToDevice};
 
-use super::{
-    grouping::Agreed,
-    state::{Sampling, Session},
-};
+use super::{doubt::Doubt, following::Following, grouping::Agreed, pausing::Pause, state::Subscription};
 use crate::{
     config::Config,
     history::{Detail, History},
     origin::Origin,
-    relay::Mirror,
-    seam::Standing,
-    space::{MEMBERS, Space, Spaces},
-    stream::{Aim, Round, Track},
+    space::{MEMBERS, Mark, Space, Spaces},
+    stream::{Round, Track},
 };
 
-impl Session {
+/// A device is asked for samples once, unless it has said that they follow.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Sampling {
+    NotAsked,
+    Asked,
+    Answered,
+}
+
+/// What is known of a device's membership.
+#[derive(Debug)]
+enum Admission {
+    /// Nothing yet. It takes a part of the budget for strangers meanwhile.
+    Doubted(#[expect(dead_code, reason = "held to be dropped")] Doubt),
+    /// It was known for a member, or a barrier has shown that.
+    Member,
+    /// It is not let in, although it has once been a member.
+    Revoked,
+}
+
+/// A session whose stream has yet to begin.
+#[derive(Debug)]
+pub(crate) struct Starting {
+    pub(super) subscription: Subscription,
+    admission: Admission,
+    /// For how many answers and jobs it is waiting.
+    holds: usize,
+    sampling: Sampling,
+    agreed: Option<Agreed>,
+    /// One that the stream will begin with.
+    pub(super) pause: Option<Pause>,
+}
+
+/// What follows once the first barrier has passed.
+pub(super) enum Start {
+    /// The device has to answer this first.
+    Asks(Box<ToDevice>),
+    /// The stream begins, with these messages.
+    Begins(Box<Following>, Vec<ToDevice>),
+}
+
+impl Starting {
+    pub(super) fn new(subscription: Subscription, doubt: Option<Doubt>) -> Self {
+        let has_samples = subscription.opening.has_samples;
+        Self {
+            subscription,
+            admission: doubt.map_or(Admission::Member, Admission::Doubted),
+            holds: has_samples.into(),
+            sampling: if has_samples { Sampling::Asked } else { Sampling::NotAsked },
+            agreed: None,
+            pause: None,
+        }
+    }
+
+    pub(super) fn is_doubted(&self) -> bool {
+        matches!(self.admission, Admission::Doubted(_))
+    }
+
+    pub(super) fn is_revoked(&self) -> bool {
+        matches!(self.admission, Admission::Revoked)
+    }
+
     /// Whether it was waiting for samples, which it now has.
     pub fn takes_samples(&mut self) -> bool {
         let was_asked = self.sampling == Sampling::Asked;
@@ -27,113 +82,96 @@ impl Session {
         was_asked
     }
 
+    /// Takes the cursors of the groups that differ, and says whether it was waiting for them.
+    pub fn take_cursors(&mut self, more: Vec<(TypeName, Cursor)>) -> bool {
+        let was_asked = self.agreed.as_mut().is_some_and(|agreed| std::mem::take(&mut agreed.awaits_cursors));
+        if was_asked {
+            self.subscription.cursors.extend(more);
+        }
+        was_asked
+    }
+
     /// Takes the cursor that a sample has led to.
     pub fn place(&mut self, ty: &TypeName, cut: Cut) {
-        let mut cursors = self.opening.iter_mut().flat_map(|(cursors, _)| cursors);
-        if let Some((_, cursor)) = cursors.find(|(other, _)| other == ty) {
-            *cursor = cut.clone().into();
+        if let Some((_, cursor)) = self.subscription.cursors.iter_mut().find(|(other, _)| other == ty) {
+            *cursor = cut.into();
         }
     }
 
-    /// Keeps it from starting until [`Session::preparation_ended`].
+    /// Keeps it from starting until [`Starting::release`].
     pub fn hold(&mut self) {
-        self.preparing += 1;
+        self.holds += 1;
     }
 
-    pub fn awaits_barrier(&self) -> bool {
-        !self.barriers.is_empty() && self.preparing == 0
+    pub(super) fn is_held(&self) -> bool {
+        self.holds > 0
     }
 
-    /// One of the jobs that its start waits for has ended. After the last, gives the barrier that is to be looked at again.
-    pub fn preparation_ended(&mut self) -> Option<u64> {
-        self.preparing = self.preparing.checked_sub(1)?;
-        self.barriers.front().filter(|_| self.preparing == 0).map(|(_, barrier)| *barrier)
+    /// Ends one hold, and says whether that was the last.
+    pub(super) fn release(&mut self) -> bool {
+        let was_last = self.holds == 1;
+        self.holds = self.holds.saturating_sub(1);
+        was_last
     }
 
-    /// Looks at the barriers, and gives what the device is to be told when the first has passed.
-    pub fn pass_barriers(
+    /// Checks that the device is a member. If a revoked one `has_report`, that still counts: it is where refused writes mostly are.
+    pub(super) fn admit(&mut self, origin: &mut dyn Origin, has_report: bool) -> Result<(), End> {
+        let device = &self.subscription.device;
+        let outcome = origin.admit(device);
+        match outcome {
+            Ok(()) => self.admission = Admission::Member,
+            Err(End::NotAMember) if has_report && origin.has_granted(device) => self.admission = Admission::Revoked,
+            Err(_) => {}
+        }
+        outcome
+    }
+
+    pub(super) fn start(
         &mut self,
-        origin: &mut Origin<'_>,
+        origin: &mut dyn Origin,
         spaces: &mut Spaces,
         config: &Config,
         now: Now,
-    ) -> Result<Vec<ToDevice>, End> {
-        let mut started = Vec::new();
-        while let Some(&(token, barrier)) = self.barriers.front() {
-            match origin.standing(self.space, Some(barrier)) {
-                Standing::Waiting => break,
-                Standing::Ended(why) => return Err(why),
-                Standing::Ready => {}
-            }
-            if self.is_started() {
-                self.is_awaited = true;
-                self.hurry_round(origin, spaces.get(self.space).ok_or(End::Unavailable)?, token, now)?;
-            } else {
-                self.admit(origin).inspect_err(|why| self.note_denial(origin, why))?;
-                self.doubt = None;
-                started = self.start(origin, spaces, config, now)?;
-                if !self.is_started() {
-                    break;
-                }
-            }
-            if let Some(space) = spaces.get(self.space) {
-                origin.vouch(space, now);
-            }
-            self.barriers.pop_front();
-            self.token = token;
-            self.next_round = (now, false);
-        }
-        Ok(started)
-    }
-
-    fn hurry_round(&mut self, origin: &Origin<'_>, space: &mut Space, token: u64, now: Now) -> Result<(), End> {
-        let Some(round) = &mut self.round else { return Ok(()) };
-        round.hurry();
-        if now < round.young_until && (round.walk.aim == Aim::Content || self.behind) {
-            round.aim_at(origin.take_cut(space, now)?, Aim::Content);
-            round.token = token;
-            round.is_awaited = true;
-            round.is_untold = true;
-            round.is_resumed = false;
-            round.is_to_share = round.is_long;
-            round.resumes_at = now;
-        }
-        Ok(())
-    }
-
-    /// Checks that the device is a member.
-    pub fn admit(&self, origin: &mut Origin<'_>) -> Result<(), End> {
-        if origin.is_member(self.space, &self.device)? { Ok(()) } else { Err(End::NotAMember) }
-    }
-
-    /// Whether the device has lost its role since the session started.
-    pub fn is_revoked(&self, origin: &mut Origin<'_>, space: &Space) -> bool {
-        self.is_started()
-            && space.types.get(MEMBERS).is_some_and(|members| self.admitted_at != members.changed)
-            && self.admit(origin) == Err(End::NotAMember)
-    }
-
-    /// Gives `Started`, unless it has to wait for cursors or samples.
-    fn start(
-        &mut self,
-        origin: &mut Origin<'_>,
-        spaces: &mut Spaces,
-        config: &Config,
-        now: Now,
-    ) -> Result<Vec<ToDevice>, End> {
-        let space = spaces.follow(|space| origin.node.last_changes(space), self.space, now);
-        let groups = self.opening.as_mut().map(|(_, opening)| std::mem::take(&mut opening.groups));
-        if let Some(groups) = groups.filter(|groups| !groups.is_empty()) {
+    ) -> Result<Start, End> {
+        let channel = self.subscription.channel;
+        let space = spaces.follow(|_| origin.last_changes(), self.subscription.space, now);
+        let groups = std::mem::take(&mut self.subscription.opening.groups);
+        if !groups.is_empty() {
             let newest = origin.take_cut(space, now)?;
             let (agreed, groups) = Agreed::find(space, newest, &groups);
             if self.agreed.insert(agreed).awaits_cursors {
                 self.hold();
-                return Ok(vec![ToDevice::WantCursors { channel: self.channel, groups }]);
+                return Ok(Start::Asks(Box::new(ToDevice::WantCursors { channel, groups })));
             }
         }
-        let cursors = self.opening.iter().flat_map(|(cursors, _)| cursors);
+        let unplaced = self.unplaced_types(origin, space);
+        if !unplaced.is_empty() {
+            origin.refer_to_owner(self.subscription.device)?;
+        }
+        let is_large = |ty: &&TypeName| origin.has_trees(ty, config.sampled_trees);
+        let types: Vec<_> = unplaced.into_iter().filter(is_large).take(Sample::TYPES).cloned().collect();
+        if self.sampling == Sampling::NotAsked && !types.is_empty() {
+            self.sampling = Sampling::Asked;
+            self.hold();
+            return Ok(Start::Asks(Box::new(ToDevice::WantSamples { channel, types })));
+        }
+        let newest = origin.take_cut(space, now)?;
+        let mut following = Box::new(Following::new(&self.subscription, config));
+        following.pause = self.pause.take();
+        self.place_tracks(&mut following, origin, space, &newest);
+        let goal = self.subscription.opening.goal.as_ref();
+        following.round = goal.and_then(|goal| following.resumed_round(space, goal, now));
+        let mut messages = vec![ToDevice::Started { channel, types: self.listed_types(space, &newest) }];
+        if self.sampling == Sampling::Answered {
+            messages.extend(following.found_cursors(space));
+        }
+        Ok(Start::Begins(following, messages))
+    }
+
+    /// The types whose cursors are of no use here.
+    fn unplaced_types(&self, origin: &dyn Origin, space: &Space) -> Vec<&TypeName> {
         let mut unplaced = Vec::new();
-        for (ty, cursor) in cursors {
+        for (ty, cursor) in &self.subscription.cursors {
             let Some(history) = space.place(ty).map(|place| &space.types[place]) else { continue };
             // What a relay's copy no longer has, it can ask for only by a place in its present owner's log.
             let is_out_of_reach = |offset| {
@@ -141,42 +179,53 @@ impl Session {
                     && !history.reaches(offset, Detail::Heads)
                     && space.log.place_of_reader(offset, &cursor.heads).is_none()
             };
-            if origin.locate_oldest(space, cursor, self.selection.contains(ty)).is_none()
-                || origin.locate(space, &cursor.heads).is_some_and(is_out_of_reach)
+            if origin.locate_oldest(cursor, self.subscription.selection.contains(ty)).is_none()
+                || origin.locate(&cursor.heads).is_some_and(is_out_of_reach)
             {
                 unplaced.push(ty);
             }
         }
-        // Only an owner can place a device by its samples.
-        if let Some(why) = origin.relays.get(self.space).map(Mirror::to_owner)
-            && !unplaced.is_empty()
-        {
-            origin.relays.send_back(self.space, self.device);
-            return Err(why);
-        }
-        let is_large = |ty: &&TypeName| origin.is_worth_sampling(self.space, ty, config);
-        let types: Vec<_> = unplaced.into_iter().filter(is_large).take(Sample::TYPES).cloned().collect();
-        if self.sampling == Sampling::NotAsked && !types.is_empty() {
-            self.sampling = Sampling::Asked;
-            self.hold();
-            return Ok(vec![ToDevice::WantSamples { channel: self.channel, types }]);
-        }
-        let newest = origin.take_cut(space, now)?;
-        let goal = self.place_tracks(origin, space);
-        self.round = goal.and_then(|goal| self.resumed_round(space, &goal, now));
-        let trees = |history: &History| Some((history.ty.clone(), history.state_at(newest.offset)?.trees));
-        let agreed = self.agreed.take();
-        let types = space.types.iter().enumerate().filter(|(place, _)| !space.is_vacant(*place));
-        let listed =
-            types.map(|(_, history)| history).filter(|history| !agreed.as_ref().is_some_and(|it| it.has(&history.ty)));
-        let started = ToDevice::Started { channel: self.channel, types: listed.filter_map(trees).collect() };
-        Ok(std::iter::once(started).chain(self.found_cursors(space)).collect())
+        unplaced
     }
 
+    /// The types that get a state in the first round, each with its number of trees.
+    fn listed_types(&self, space: &Space, newest: &Mark) -> Vec<(TypeName, u64)> {
+        let is_agreed = |history: &History| self.agreed.as_ref().is_some_and(|agreed| agreed.has(&history.ty));
+        let listed = space.types.iter().enumerate().filter(|(place, it)| !space.is_vacant(*place) && !is_agreed(it));
+        listed.filter_map(|(_, history)| Some((history.ty.clone(), history.state_at(newest.offset)?.trees))).collect()
+    }
+
+    /// Starts each type at the device's cursor, or without one at either end.
+    fn place_tracks(&mut self, following: &mut Following, origin: &dyn Origin, space: &Space, newest: &Mark) {
+        let cursors = std::mem::take(&mut self.subscription.cursors);
+        let is_replica = self.subscription.opening.is_replica;
+        following.add_tracks(space, |history| if is_replica { 0 } else { history.changed.min(newest.offset) });
+        let tracks = &mut following.tracks;
+        for track in tracks.iter_mut() {
+            track.is_joining = cursors.is_empty();
+        }
+        for (ty, cursor) in cursors {
+            let Some(place) = space.place(&ty) else { continue };
+            let end = space.types[place].changed.min(newest.offset);
+            tracks[place].heads = end;
+            tracks[place].resume(cursor, |cut| Some(origin.locate(cut)?.min(end)));
+        }
+        for (track, history) in tracks.iter_mut().zip(&space.types) {
+            if let Some(agreed) = self.agreed.as_ref().and_then(|agreed| agreed.track(history, track.selected)) {
+                *track = agreed;
+            }
+        }
+        if tracks.iter().any(|track| track.trailing.is_some()) {
+            following.content_owed_since = Some(newest.taken_at);
+        }
+    }
+}
+
+impl Following {
     /// Frames that give a device the cursors which its samples have led to, so that the next node need not ask again.
     fn found_cursors(&self, space: &Space) -> impl Iterator<Item = ToDevice> {
         let found = self.tracks.iter().zip(&space.types).skip(MEMBERS + 1);
-        let is_found = |track: &Track| track.shared && !track.is_at_rest() && self.sampling == Sampling::Answered;
+        let is_found = |track: &Track| track.shared && !track.is_at_rest();
         found.filter(move |(track, _)| is_found(track)).map(|(track, history)| {
             let (channel, ty, cursor) = (self.channel, history.ty.clone(), track.cursor.clone());
             ToDevice::Feed {
@@ -190,31 +239,6 @@ impl Session {
                 is_for_goal: true,
             }
         })
-    }
-
-    /// Starts each type at the device's cursor, or without one at either end. Gives the goal that the device came with.
-    fn place_tracks(&mut self, origin: &Origin<'_>, space: &Space) -> Option<Goal> {
-        let newest = space.cuts.newest()?.offset;
-        let (cursors, opening) = self.opening.take()?;
-        self.add_tracks(space, |history| if opening.is_replica { 0 } else { history.changed.min(newest) });
-        for track in &mut self.tracks {
-            track.is_joining = cursors.is_empty();
-        }
-        for (ty, cursor) in cursors {
-            let Some(place) = space.place(&ty) else { continue };
-            let end = space.types[place].changed.min(newest);
-            self.tracks[place].heads = end;
-            self.tracks[place].resume(cursor, |cut| Some(origin.locate(space, cut)?.min(end)));
-        }
-        for (track, history) in self.tracks.iter_mut().zip(&space.types) {
-            if let Some(agreed) = self.agreed.as_ref().and_then(|agreed| agreed.track(history, track.selected)) {
-                *track = agreed;
-            }
-        }
-        if self.tracks.iter().any(|track| track.trailing.is_some()) {
-            self.content_owed_since = Some(space.cuts.newest()?.taken_at);
-        }
-        opening.goal
     }
 
     /// The rest of the round that the device was in, if a cut here holds all that its `goal` did, and fits its cursors.

@@ -1,47 +1,36 @@
-//! A session's state, and what is due in it.
+//! A session: its phase, and what outlasts the change from one to the other.
 
-use std::{collections::VecDeque, sync::Weak, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use instep_model::{DeviceId, NodeIndex, Selection, SpaceId, TypeName};
-use instep_store::Offset;
-use instep_wire::{
-    Channel, ConnId, Cursor, Now, Opening, Withheld,
-    limits::{FAILED_RELAYS, SHORTEST_BEAT},
-};
+use instep_wire::{Channel, ConnId, Cursor, DeviceReport, End, Now, Opening, ToDevice, limits::FAILED_RELAYS};
 
-use super::{comparing::Compared, doubt::Doubt, grouping::Agreed, sighting::Sighted};
+use super::{
+    doubt::Doubt,
+    following::Following,
+    pausing::Pause,
+    sighting::Sighted,
+    starting::{Start, Starting},
+};
 use crate::{
     config::Config,
-    history::History,
+    origin::Origin,
     relay::Guest,
-    ring::RingId,
-    runs::{Key, Run},
-    space::{Layout, Space, Spaces},
-    stream::{Aim, Round, Track, Walk},
+    seam::Standing,
+    space::{Space, Spaces},
 };
 
-/// After a round that a `sync` waited for, a save on the same connection within this time gets a round at once. The
-/// `sync` is probably waiting to see it.
-pub(super) const ECHO: Duration = Duration::from_secs(1);
-
-/// A round of few changes stops counting as short once it has sent this much.
-const SHORT_ROUND_BYTES: usize = 1 << 20;
-
-/// Once a space has not changed for this long, its writes count as stopped.
-pub(super) const QUIET: Duration = Duration::from_secs(2);
-
-/// When a space's writes count as stopped for a device whose `sync` waits. New heads give that more content to wait for,
-/// so a lull between bursts must not count. It still leaves half of the minute in which digests are promised to agree.
-pub(super) fn stopped_at(space: &Space, config: &Config) -> Now {
-    space.changed_at + QUIET.max(config.content_patience * 3 / 2)
-}
-
-/// A device is asked for samples once, unless it has said that they follow.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Sampling {
-    NotAsked,
-    Asked,
-    Answered,
+/// A device's request for a stream.
+#[derive(Debug)]
+pub(crate) struct Subscription {
+    pub conn: ConnId,
+    pub device: DeviceId,
+    pub channel: Channel,
+    pub space: SpaceId,
+    pub selection: Selection,
+    pub beat: Duration,
+    pub cursors: Vec<(TypeName, Cursor)>,
+    pub opening: Box<Opening>,
 }
 
 /// What a move to another node would cost a device.
@@ -55,97 +44,104 @@ pub(crate) enum Distance {
 }
 
 #[derive(Debug)]
+pub(super) enum Phase {
+    /// It waits for its first barrier, and for whatever it takes to place the device's cursors.
+    Starting(Box<Starting>),
+    Following(Box<Following>),
+}
+
+/// A read barrier that a device has asked for.
+#[derive(Debug, Clone, Copy)]
+struct Barrier {
+    /// The device's name for it, and the origin's.
+    token: u64,
+    number: u64,
+}
+
+#[derive(Debug)]
 pub(crate) struct Session {
-    pub(super) conn: ConnId,
-    pub(super) device: DeviceId,
-    pub(super) channel: Channel,
-    pub space: SpaceId,
-    pub selection: Selection,
-    pub(super) beat: Duration,
-    pub(super) long_round_changes: u64,
-    /// What the device came with, until the stream starts.
-    pub(super) opening: Option<(Vec<(TypeName, Cursor)>, Opening)>,
+    pub(super) phase: Phase,
+    /// Those that have not passed, oldest first. At most two.
+    barriers: VecDeque<Barrier>,
     failed_relays: Vec<NodeIndex>,
     pub distance: Distance,
-    pub(super) agreed: Option<Agreed>,
-    /// Set until a barrier has shown the device to be a member, unless it was known for one.
-    pub doubt: Option<Doubt>,
-    /// For how many answers and jobs it is waiting before it can start.
-    pub(super) preparing: usize,
-    pub(super) sampling: Sampling,
-    /// Barriers that have not passed, oldest first, with their tokens. At most two.
-    pub(super) barriers: VecDeque<(u64, u64)>,
-    /// The token of the last barrier passed.
-    pub(super) token: u64,
-    /// That of the last round that ended.
-    pub(super) told_token: Option<u64>,
-    /// Whether a `sync` waits for a round with that token, and for its content.
-    pub(super) is_awaited: bool,
-    /// Until when a save gets a round of its own, and the last token after which one could.
-    pub(super) echo_until: Option<Now>,
-    pub(super) echoed: u64,
-    /// Since when the device has wanted no rounds but those that it asks for.
-    pub(super) paused_at: Option<Now>,
-    /// What the pause keeps back, if the device is to be told, and when that is next counted.
-    pub(super) withheld: (Option<Withheld>, Now),
-    /// One for each place of the space, as of this layout.
-    pub(super) tracks: Vec<Track>,
-    pub(super) layout: Layout,
-    /// For how many of those the first stored run has been asked for.
-    pub(super) foreseen_types: usize,
-    /// Since when the selected content has failed to reach a round's goal.
-    pub(super) content_owed_since: Option<Now>,
-    /// The membership's `changed` when the device's role was last checked.
-    pub(super) admitted_at: Offset,
-    /// The selected types on their way to a cut, outside a round; and the last cut that they set out for.
-    pub(super) flushing: Option<Walk>,
-    pub(super) flushed: Offset,
-    /// The latest cut that a frame has been made for, in any type but the membership.
-    pub(super) furthest: Offset,
-    pub(super) round: Option<Round>,
-    pub(super) compared: Option<Compared>,
-    /// When the next round is due, and whether it is a regular beat after a round that ended in time.
-    pub(super) next_round: (Now, bool),
-    /// Whether the last round that a `sync` waited for was overtaken, so that the next must not be.
-    pub(super) owes_level_round: bool,
-    /// Whether the link takes only frames that are shorter than usual.
-    pub is_thin: bool,
-    /// Whether its frames are shorter even than those of a device that has yet to measure its link.
-    pub is_known_thin: bool,
-    /// The goal of the last round that ended.
-    pub(super) rounded: Offset,
-    /// The ring that it has a seat in, and until when it takes none.
-    pub(super) ring: Option<RingId>,
-    pub(super) rests_until: Option<Now>,
-    /// The type whose next frame waits for a job.
-    pub(super) waiting: Option<usize>,
-    /// Whether the device is catching up, rather than being kept in step.
-    pub behind: bool,
-    /// The time of the last cut that a round has taken all its types to.
-    pub(super) in_step_at: Option<Now>,
     pub(super) sighted: Option<Sighted>,
     /// What the device has last said of itself.
-    pub(super) report: Option<instep_wire::DeviceReport>,
-    /// Whether it is not let in, although its device has once been a member.
-    pub(super) is_former_member: bool,
-    /// What keeping it in step has taken since this was last read, and what catching up has.
-    pub live_bytes: usize,
-    pub late_bytes: usize,
+    pub(super) report: Option<DeviceReport>,
 }
 
-/// A device's request for a stream.
-pub(crate) struct Subscription {
-    pub conn: ConnId,
-    pub device: DeviceId,
-    pub channel: Channel,
-    pub space: SpaceId,
-    pub selection: Selection,
-    pub beat: Duration,
-    pub cursors: Vec<(TypeName, Cursor)>,
-    pub opening: Box<Opening>,
-}
-
+/// # What it is
 impl Session {
+    pub fn new(mut subscription: Subscription, barrier: u64, doubt: Option<Doubt>, distance: Distance) -> Self {
+        let opening = &mut subscription.opening;
+        Self {
+            barriers: VecDeque::from([Barrier { token: opening.token, number: barrier }]),
+            failed_relays: std::mem::take(&mut opening.failed_relays).iter().take(FAILED_RELAYS).copied().collect(),
+            distance,
+            sighted: None,
+            report: opening.report,
+            phase: Phase::Starting(Box::new(Starting::new(subscription, doubt))),
+        }
+    }
+
+    pub fn space(&self) -> SpaceId {
+        match &self.phase {
+            Phase::Starting(starting) => starting.subscription.space,
+            Phase::Following(following) => following.space,
+        }
+    }
+
+    pub(super) fn device(&self) -> DeviceId {
+        match &self.phase {
+            Phase::Starting(starting) => starting.subscription.device,
+            Phase::Following(following) => following.device,
+        }
+    }
+
+    pub fn selection(&self) -> &Selection {
+        match &self.phase {
+            Phase::Starting(starting) => &starting.subscription.selection,
+            Phase::Following(following) => &following.selection,
+        }
+    }
+
+    pub fn starting_mut(&mut self) -> Option<&mut Starting> {
+        if let Phase::Starting(starting) = &mut self.phase { Some(starting) } else { None }
+    }
+
+    pub fn following(&self) -> Option<&Following> {
+        if let Phase::Following(following) = &self.phase { Some(following) } else { None }
+    }
+
+    pub fn following_mut(&mut self) -> Option<&mut Following> {
+        if let Phase::Following(following) = &mut self.phase { Some(following) } else { None }
+    }
+
+    /// Its stream, if that has begun and has no seat in a ring.
+    pub fn unseated(&mut self) -> Option<&mut Following> {
+        self.following_mut().filter(|following| following.ring().is_none())
+    }
+
+    /// The same, unless a barrier is about to give it a round of its own.
+    pub fn free_to_ride(&mut self) -> Option<&mut Following> {
+        if self.barriers.is_empty() { self.unseated() } else { None }
+    }
+
+    /// Whether nothing has shown its device to be a member yet.
+    pub fn is_doubted(&self) -> bool {
+        matches!(&self.phase, Phase::Starting(starting) if starting.is_doubted())
+    }
+
+    /// Whether the device is catching up, or has yet to begin that.
+    pub fn is_behind(&self) -> bool {
+        self.following().is_none_or(|following| following.behind)
+    }
+
+    /// Whether it has no frame of its own to make, however much time passes.
+    pub fn is_at_rest(&self) -> bool {
+        self.following().is_none_or(Following::is_at_rest)
+    }
+
     /// Its device, as a pool sees it.
     pub fn guest(&self) -> Guest<'_> {
         let is_far = match self.distance {
@@ -153,229 +149,85 @@ impl Session {
             Distance::FarUnmatched => true,
             Distance::Far => !self.is_at_rest(),
         };
-        Guest { device: self.device, failed_relays: &self.failed_relays, is_far }
+        Guest { device: self.device(), failed_relays: &self.failed_relays, is_far }
     }
+}
 
-    pub fn new(subscription: Subscription, barrier: u64, config: &Config) -> Self {
-        let Subscription { conn, device, channel, space, selection, beat, cursors, mut opening } = subscription;
-        let failed_relays = std::mem::take(&mut opening.failed_relays).iter().take(FAILED_RELAYS).copied().collect();
-        Self {
-            conn,
-            device,
-            channel,
-            space,
-            selection,
-            beat: beat.max(SHORTEST_BEAT),
-            long_round_changes: config.long_round_changes,
-            preparing: opening.has_samples.into(),
-            sampling: if opening.has_samples { Sampling::Asked } else { Sampling::NotAsked },
-            barriers: VecDeque::from([(opening.token, barrier)]),
-            token: 0,
-            told_token: None,
-            is_awaited: opening.is_awaited,
-            report: opening.report,
-            is_former_member: false,
-            opening: Some((cursors, *opening)),
-            failed_relays,
-            distance: Distance::Near,
-            agreed: None,
-            doubt: None,
-            echo_until: None,
-            echoed: 0,
-            paused_at: None,
-            withheld: (None, Now::ZERO),
-            tracks: Vec::new(),
-            layout: Layout::default(),
-            foreseen_types: 0,
-            content_owed_since: None,
-            admitted_at: Offset::MAX,
-            flushing: None,
-            flushed: 0,
-            furthest: 0,
-            round: None,
-            compared: None,
-            next_round: (Now::ZERO, false),
-            owes_level_round: false,
-            is_thin: false,
-            is_known_thin: false,
-            rounded: 0,
-            ring: None,
-            rests_until: None,
-            waiting: None,
-            behind: true,
-            in_step_at: None,
-            sighted: None,
-            live_bytes: 0,
-            late_bytes: 0,
-        }
-    }
-
-    pub fn is_started(&self) -> bool {
-        self.opening.is_none()
-    }
-
-    /// Whether it has started, and is not waiting for a job.
-    pub fn is_flowing(&self) -> bool {
-        self.is_started() && self.waiting.is_none()
-    }
-
-    /// The job that it waited for has made this `run`.
-    pub fn run_made(&mut self, key: &Key, run: &Weak<Run>) {
-        if let Some(place) = self.waiting.take() {
-            self.tracks[place].run = Some((key.clone(), run.clone()));
-        }
-    }
-
-    /// Whether it waits for a run of a type at one of these places.
-    pub fn awaits_run_of(&self, places: &[usize]) -> bool {
-        self.waiting.is_some_and(|place| places.contains(&place))
-    }
-
-    /// That run will not be made.
-    pub fn stop_waiting(&mut self) {
-        self.waiting = None;
-    }
-
+/// # What its device asks for
+impl Session {
     pub fn select(&mut self, space: Option<&mut Space>, selection: Selection) {
-        assert!(self.ring.is_none(), "a seat is for one selection");
-        for (track, history) in self.tracks.iter_mut().zip(space.iter().flat_map(|space| &space.types)) {
-            track.select(selection.contains(&history.ty));
+        match &mut self.phase {
+            Phase::Starting(starting) => starting.subscription.selection = selection,
+            Phase::Following(following) => following.select(space, selection),
         }
-        self.selection = selection;
         self.sighted = None;
+    }
+
+    pub fn pause(&mut self, is_paused: bool, now: Now) {
+        let pause = is_paused.then(|| Pause::new(now));
+        match &mut self.phase {
+            Phase::Starting(starting) => starting.pause = pause,
+            Phase::Following(following) => following.set_pause(pause, now),
+        }
     }
 
     pub fn sync(&mut self, token: u64, barrier: u64) {
         // The oldest stays, so that a device that asks without pause still gets answers.
         self.barriers.truncate(1);
-        self.barriers.push_back((token, barrier));
+        self.barriers.push_back(Barrier { token, number: barrier });
+    }
+}
+
+/// # Its barriers
+impl Session {
+    pub fn awaits_barrier(&self) -> bool {
+        let is_held = matches!(&self.phase, Phase::Starting(starting) if starting.is_held());
+        !self.barriers.is_empty() && !is_held
     }
 
-    /// The device is being told what has become of changes of its own.
-    pub fn note_verdict(&mut self, now: Now) {
-        if self.echo_until.take().is_some_and(|until| now < until) && self.paused_at.is_none() {
-            self.is_awaited = true;
-            self.next_round = (now, false);
+    /// One of the things that its start waits for has come. After the last, gives the barrier that is to be looked at again.
+    pub fn preparation_ended(&mut self) -> Option<u64> {
+        let is_free = self.starting_mut()?.release();
+        self.barriers.front().filter(|_| is_free).map(|barrier| barrier.number)
+    }
+
+    /// Looks at the barriers, and gives what the device is to be told when the first has passed.
+    pub fn pass_barriers(
+        &mut self,
+        origin: &mut dyn Origin,
+        spaces: &mut Spaces,
+        config: &Config,
+        now: Now,
+    ) -> Result<Vec<ToDevice>, End> {
+        let (id, mut told) = (self.space(), Vec::new());
+        while let Some(&Barrier { token, number }) = self.barriers.front() {
+            match origin.standing(Some(number)) {
+                Standing::Waiting => break,
+                Standing::Ended(why) => return Err(why),
+                Standing::Ready => {}
+            }
+            match &mut self.phase {
+                Phase::Starting(starting) => {
+                    starting.admit(origin, self.report.is_some())?;
+                    match starting.start(origin, spaces, config, now)? {
+                        Start::Asks(question) => return Ok(vec![*question]),
+                        Start::Begins(mut following, first_messages) => {
+                            following.note_barrier(token, now);
+                            self.phase = Phase::Following(following);
+                            told = first_messages;
+                        }
+                    }
+                }
+                Phase::Following(following) => {
+                    following.hurry(origin, spaces.get(id).ok_or(End::Unavailable)?, token, now)?;
+                    following.note_barrier(token, now);
+                }
+            }
+            if let Some(space) = spaces.get(id) {
+                origin.vouch(space, now);
+            }
+            self.barriers.pop_front();
         }
-    }
-
-    /// Starts following the types that are new to the session, each from its `cursor`, and stops following those that are gone.
-    pub(super) fn add_tracks(&mut self, space: &Space, cursor: impl Fn(&History) -> Offset) {
-        self.tracks.resize_with(space.types.len(), Track::default);
-        for place in space.places_changed_since(std::mem::replace(&mut self.layout, space.layout())) {
-            let history = &space.types[place];
-            self.compared.take_if(|compared| compared.place == place);
-            self.tracks[place] = match space.is_vacant(place) {
-                true => Track::at(0, &Default::default(), false),
-                false => Track::new(cursor(history), self.selection.contains(&history.ty)),
-            };
-        }
-    }
-
-    /// The latest offset after which follows all that the device lacks, if another node could go on from its cursors.
-    pub fn reached(&self, space: &Space) -> Option<Offset> {
-        if self.ring.is_some() {
-            return space.cuts.newest().map(|newest| newest.offset);
-        }
-        let reached = |(track, history): (&Track, &History)| {
-            (track.shared || track.heads == 0).then(|| history.greatest(track.trailing.unwrap_or(track.heads)))
-        };
-        self.tracks.iter().zip(&space.types).map(reached).min()?
-    }
-
-    /// Whether the device's heads of a type stand for a start of the order in which answers come. It relies on that.
-    pub fn is_in_order(&self, space: &Space, ty: &TypeName) -> bool {
-        let track = space.place(ty).and_then(|place| Some((self.tracks.get(place)?, &space.types[place])));
-        track.is_none_or(|(track, history)| !history.has_changed(track.heads, space.reordered_at))
-    }
-
-    /// Lets out what has gathered in the selected types, and the next part of a paced round.
-    pub fn flush(&mut self, space: &mut Space, config: &Config, now: Now) {
-        assert!(self.ring.is_none(), "a ring flushes for its seats");
-        space.note_followed(now);
-        self.end_standstill_by(now);
-        let Some(newest) = space.cuts.newest().cloned() else { return };
-        let has_news = newest.offset > self.flushed;
-        if let Some(round) = &mut self.round {
-            round.flush(now);
-        }
-        if self.round.is_none() && !self.is_awaited {
-            self.flush_in_pause(space, &newest, config, now);
-        }
-        if self.round.is_none() && self.is_routine() && now >= self.next_round.0 {
-            self.round = Some(self.begin_round(space, newest.clone(), now));
-        }
-        let may_flush = match &self.round {
-            _ if self.paused_at.is_some() && self.content_owed_since.is_none() => false,
-            Some(round) if round.is_awaited || round.walk.aim == Aim::Content => false,
-            Some(round) => round.is_paced() || now >= round.began + config.content_patience,
-            None => now < self.next_round.0,
-        };
-        // A burst must not hold up a round's start or end. The next round takes it up, and shares the link.
-        let is_round_waiting = self.round.is_some() || now >= self.next_round.0;
-        self.flushing.take_if(|_| !may_flush && is_round_waiting && self.content_owed_since.is_none());
-        if may_flush && self.flushing.is_none() && (has_news || self.content_owed_since.is_some()) {
-            self.flushed = newest.offset;
-            self.flushing = Some(Walk::new(newest, Aim::Content));
-        }
-    }
-
-    /// Whether any cut will do for the next round. It then begins at a flush, and shares that cut with other sessions.
-    pub(super) fn is_routine(&self) -> bool {
-        !self.is_awaited && self.told_token == Some(self.token)
-    }
-
-    /// Whether its frames are as urgent as live changes: it is in step, or a `sync` waits for a round that is soon over. A
-    /// returning crowd's syncs wait too, so a long round does not count. Nor is any soon over on a thin link.
-    pub fn is_live(&self) -> bool {
-        let is_short = |round: &Round| !round.is_long && round.sent_bytes < SHORT_ROUND_BYTES;
-        !self.behind || self.is_awaited && !self.is_known_thin && self.round.as_ref().is_none_or(is_short)
-    }
-
-    /// Whether it is in a round that goes on as fast as it gets turns, whatever the time.
-    pub fn is_under_way(&self, now: Now) -> bool {
-        !self.stands_still() && self.round.as_ref().is_some_and(|round| !round.is_paced() && round.is_due(now))
-    }
-
-    /// When a flush is next needed if nothing changes.
-    pub fn next_flush(&self, now: Now) -> Now {
-        if self.round.is_some() || self.stands_still() || self.content_owed_since.or(self.paused_at).is_some() {
-            now
-        } else {
-            self.next_round.0
-        }
-    }
-
-    /// Whether the selected types have changes that go ahead of all else.
-    pub fn has_selected_due(&self) -> bool {
-        self.has_content_due() && !self.behind && self.content_owed_since.is_none()
-    }
-
-    /// Whether they have changes that share the link with the round.
-    pub fn has_content_due(&self) -> bool {
-        self.flushing.is_some() && self.is_flowing() && !self.stands_still()
-    }
-
-    /// Whether its heads have waited long, in a space whose writes have stopped. Digests are then promised to agree, and the
-    /// heads are few enough to go ahead of all else on the link.
-    pub fn has_heads_overdue(&self, spaces: &Spaces, config: &Config, now: Now) -> bool {
-        let since = self.content_owed_since.or(self.round.as_ref().map(|round| round.began));
-        // Until its writes count as stopped, such a round would spend its precedence on content.
-        let keeps_to_content = self.round.as_ref().is_some_and(|it| it.is_awaited && it.walk.aim == Aim::Content);
-        let quiet_at = |space| if keeps_to_content { stopped_at(space, config) } else { space.changed_at + QUIET };
-        since.is_some_and(|since| now >= since + self.content_patience(config))
-            && self.has_round_due(now)
-            && spaces.peek(self.space).is_some_and(|space| now >= quiet_at(space))
-    }
-
-    /// How long content goes ahead of the heads. On a thin link, dialling and subscribing take more of the minute in which
-    /// digests are promised to agree.
-    pub(super) fn content_patience(&self, config: &Config) -> Duration {
-        if self.is_thin { config.content_patience / 2 } else { config.content_patience }
-    }
-
-    pub fn has_round_due(&self, now: Now) -> bool {
-        let is_next_due = self.withheld.0.is_some() || now >= self.next_round.0 && !self.is_routine();
-        self.is_flowing() && !self.stands_still() && self.round.as_ref().map_or(is_next_due, |round| round.is_due(now))
+        Ok(told)
     }
 }

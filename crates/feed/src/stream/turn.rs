@@ -1,5 +1,7 @@
 //! What it takes to make a frame, in a session or in a ring.
 
+use std::sync::Arc;
+
 use instep_model::DeviceId;
 use instep_wire::{Cut, Now};
 
@@ -9,7 +11,7 @@ use crate::{
     origin::Visit,
     runs::{Piece, Runs},
     seam::Standing,
-    space::{FLUSH, Space},
+    space::{FLUSH, Mark, Space},
 };
 
 pub(crate) struct Turn<'a, 'o> {
@@ -28,16 +30,21 @@ impl Turn<'_, '_> {
         if let Some(cut) = piece.cut.get() {
             return Ok(cut.clone());
         }
-        let cut = self.visit.origin()?.cut_between(self.space, piece.through);
+        let cut = self.visit.origin(self.space.id)?.cut_between(self.space, piece.through);
         Ok(piece.cut.get_or_init(|| cut).clone())
+    }
+
+    /// A cut that has all the changes shown so far.
+    pub fn take_cut(&mut self) -> Result<Arc<Mark>, Failure> {
+        Ok(self.visit.origin(self.space.id)?.take_cut(self.space, self.now)?)
     }
 
     /// Whether the space may be served. A yes holds for one flush.
     pub fn is_ready(&mut self) -> Result<bool, Failure> {
         if self.now >= self.space.ready_until {
-            let origin = self.visit.origin()?;
+            let mut origin = self.visit.origin(self.space.id)?;
             origin.vouch(self.space, self.now);
-            match origin.standing(self.space.id, None) {
+            match origin.standing(None) {
                 Standing::Ended(why) => return Err(why.into()),
                 Standing::Waiting => return Ok(false),
                 Standing::Ready => self.space.ready_until = self.now + FLUSH,

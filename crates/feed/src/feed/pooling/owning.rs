@@ -94,7 +94,7 @@ impl Feed {
         let Some(space) = self.spaces.peek(id) else { return Offset::MAX };
         let waiting = self.relays.pools.get(&id).into_iter().flat_map(|pool| pool.line.reached());
         let mut places: Vec<_> =
-            self.device_sessions(id).filter_map(|it| it.session.reached(space)).chain(waiting).collect();
+            self.device_sessions(id).filter_map(|it| it.session.following()?.reached(space)).chain(waiting).collect();
         places.sort_unstable();
         places.get(places.len() / 8).copied().unwrap_or(Offset::MAX)
     }

@@ -37,8 +37,10 @@ impl Feed {
             self.relays.mirrors.insert(space, Mirror::new(space, Members::new(space, self.map.admin), now));
         }
         let copy = self.spaces.follow_copy(space, now);
-        self.relays.carry(space, selected);
-        self.relays.mirrors.entry(space).and_modify(|it| it.note_roster(copy, owner, &mut self.relays.outbox, now));
+        if let Some(mirror) = self.relays.mirrors.get_mut(&space) {
+            mirror.carry(selected, &mut self.relays.outbox);
+            mirror.note_roster(copy, owner, &mut self.relays.outbox, now);
+        }
         if self.relays.get(space).is_some_and(|mirror| mirror.is_held_up(owner)) {
             return;
         }
@@ -111,7 +113,7 @@ impl Feed {
             Some((*id, u64::try_from(changes).unwrap_or(0)))
         });
         for (id, changes) in Vec::from_iter(lacked) {
-            let started = self.device_sessions(id).filter(|it| it.session.is_started());
+            let started = self.device_sessions(id).filter(|it| it.session.following().is_some());
             for (conn, channel) in Vec::from_iter(started.map(|it| (it.conn, it.channel))) {
                 self.send(conn, &ToDevice::Lacked { channel, changes });
             }

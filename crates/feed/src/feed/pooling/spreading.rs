@@ -9,11 +9,11 @@ use instep_wire::{Channel, ConnId, Cursor, End, Now};
 use crate::{
     connection::Connection,
     feed::Feed,
-    origin::Origin,
+    origin::origin_of,
     port::THIN_FRAME_BYTES,
     relay::{Duty, Guest, Load, Meter, Mirror, Note, Pool, Waiter, has_time, nodes_needed, widen},
     seam::Source,
-    session::{Distance, Session},
+    session::{Distance, Following, Session},
 };
 
 /// How often the nodes of a pool report, and hand on the devices that they have too many.
@@ -37,7 +37,7 @@ impl DeviceSession<'_> {
     /// Whether a move would interrupt nothing but its being kept in step, or it `must` move.
     fn may_move(&self, must: bool, now: Now) -> bool {
         let is_comparing = self.connection.compared_at.is_some_and(|at| now < at + COMPARING);
-        !is_comparing && (must || self.connection.open_requests() == 0 && !self.session.behind)
+        !is_comparing && (must || self.connection.open_requests() == 0 && !self.session.is_behind())
     }
 }
 
@@ -45,7 +45,7 @@ impl Feed {
     /// The devices' sessions with `space`, those of the newest connections first. They are the likeliest to be catching up.
     pub(super) fn device_sessions(&self, space: SpaceId) -> impl Iterator<Item = DeviceSession<'_>> {
         self.connections.iter().rev().flat_map(move |(&conn, connection)| {
-            let sessions = connection.sessions.iter().filter(move |(_, session)| session.space == space);
+            let sessions = connection.sessions.iter().filter(move |(_, session)| session.space() == space);
             sessions.map(move |(&channel, session)| DeviceSession { conn, channel, session, connection })
         })
     }
@@ -80,8 +80,9 @@ impl Feed {
         let mut meters: BTreeMap<_, _> = self.relays.pools.keys().map(|space| (*space, Meter::default())).collect();
         for connection in self.connections.values_mut() {
             connection.sessions.edit_each(|_, session| {
-                let [live, late] = [&mut session.live_bytes, &mut session.late_bytes].map(std::mem::take);
-                meters.entry(session.space).or_default().add(session.behind, live, late);
+                let is_behind = session.is_behind();
+                let (live, late) = session.following_mut().map_or((0, 0), Following::take_bytes);
+                meters.entry(session.space()).or_default().add(is_behind, live, late);
             });
         }
         for (space, bytes) in std::mem::take(&mut self.rings.sent_bytes) {
@@ -112,7 +113,7 @@ impl Feed {
     /// The types that this node's devices select. A few that select all are left out: they widen their own relay alone.
     fn selected(&self, space: SpaceId) -> Selection {
         let (mut selected, mut full, mut all) = (Selection::from_iter([]), 0, 0);
-        for selection in self.device_sessions(space).map(|it| &it.session.selection) {
+        for selection in self.device_sessions(space).map(|it| it.session.selection()) {
             all += 1;
             if *selection == Selection::All { full += 1 } else { _ = widen(&mut selected, selection) }
         }
@@ -194,7 +195,7 @@ impl Feed {
         // A thin link takes longer than a stay to replace all the cursors that a relay could not serve, and costs little.
         let slow = self
             .device_sessions(id)
-            .filter(|it| it.session.behind && it.connection.gauge.frame_bytes < THIN_FRAME_BYTES);
+            .filter(|it| it.session.is_behind() && it.connection.gauge.frame_bytes < THIN_FRAME_BYTES);
         pool.keep_longer(slow.map(|it| it.connection.device), now);
         let mut handed = Vec::new();
         if let Some(space) = self.spaces.peek(id).filter(|_| pool.spare() > 0 && !pool.wanted().is_empty()) {
@@ -205,11 +206,11 @@ impl Feed {
             // A catch-up would be the newest on the next relay too, and so be passed round a busy pool. Only a relay that lacks a
             // processor is slow enough for the move to pay.
             if pool.own().duty != Duty::Owner && !pool.lacks_a_processor() {
-                movable.sort_by_key(|it| it.session.behind);
+                movable.sort_by_key(|it| it.session.is_behind());
             }
             let movable = movable.into_iter().filter_map(|it| {
                 // Only a device that holds its cursors can go on elsewhere.
-                it.session.reached(space)?;
+                it.session.following()?.reached(space)?;
                 Some((it.conn, it.channel, pool.hand(it.session.guest(), is_swamped, now)?))
             });
             handed.extend(movable.take(spare));
@@ -300,13 +301,14 @@ impl Feed {
             return Welcome::Serve;
         }
         let (is_swamped, space) = (self.is_swamped(id), self.spaces.peek(id));
-        let origin = Origin { node: source, relays: &mut self.relays };
+        let origin = origin_of(id, source, &mut self.relays);
         let reached = |(ty, cursor): &(TypeName, Cursor)| {
-            let offset = origin.locate_oldest(space?, cursor, true)?;
-            space.map(|space| space.place(ty).map_or(Offset::MAX, |place| space.types[place].greatest(offset)))
+            let (space, offset) = (space?, origin.locate_oldest(cursor, true)?);
+            Some(space.place(ty).map_or(Offset::MAX, |place| space.types[place].greatest(offset)))
         };
         // A replica with no cursors is new.
         let reached = cursors.iter().map(reached).min().unwrap_or(is_replica.then_some(0));
+        drop(origin);
         let Some(pool) = self.relays.pools.get_mut(&id) else { return Welcome::Serve };
         if let Some(relay) = reached.and_then(|_| pool.hand(guest, is_swamped, self.now)) {
             return Welcome::Redirect(relay);

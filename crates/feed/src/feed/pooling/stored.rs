@@ -5,7 +5,7 @@ use instep_wire::{Malformed, RequestId};
 
 use crate::{
     feed::Feed,
-    origin::Origin,
+    origin::origin_of,
     relay::{Note, RunKind, RunName},
     runs::{self, Form, Key, Owed, Slice},
     seam::Source,
@@ -77,12 +77,13 @@ impl Feed {
     /// On an owner, sends the runs that relays have waited for. A relay cannot tell the cursors of their pieces by itself.
     pub(crate) fn answer_run_requests(&mut self, source: &mut impl Source) {
         while let Some(Owed { relay, request, key, run }) = self.runs.owed.pop_front() {
-            let origin = Origin { node: source, relays: &mut self.relays };
+            let origin = origin_of(key.space, source, &mut self.relays);
             if let (Some(run), Some(space), Form::Stored(..)) = (&run, self.spaces.peek(key.space), key.form) {
                 for piece in &run.pieces {
                     piece.cut.get_or_init(|| origin.cut_between(space, piece.through));
                 }
             }
+            drop(origin);
             self.relays.outbox.push_back((relay, key.space, Note::Run(request, run.as_deref().map(runs::pack))));
         }
     }
