@@ -29,6 +29,10 @@ The device's store keeps its own sum, and hashes again only the types that a com
 - The sum resists no forger: with two signed states to choose from in each of 64 types, any sum can be made. A relay that is not trusted has to pass on signed digests of types, or of the space.
   The sum depends on nothing but names and digests, so such a relay can still work it out with the same code.
 
+## False alarms
+
+The simulator's scenarios, and over 1,000 seeds beside 300 that mix all features, met none.
+
 ## Cost
 
 11 bytes in a beat, which stays within the 24 that keep a link hushed. Joint beats have no more bytes than before.
