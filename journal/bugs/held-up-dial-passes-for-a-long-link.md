@@ -1,6 +1,6 @@
 # A dial that an outage has held up passes for a long link
 
-**Found by** the simulator, in one of 1,200 seeds. It is **open**, and no test repeats it yet.
+**Found by** the simulator, in one of 1,200 or so seeds. It is **open**, and no test repeats it yet.
 
 **Symptom.** A tablet neither saves nor gets in step for 48 s, although its nodes and its link are sound. It then goes on by itself.
 
