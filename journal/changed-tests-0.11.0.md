@@ -40,3 +40,5 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `retention::a_retry_renews_the_object…` and `so_it_does_after_a_restart…` in the simulator | A plain retry no longer renews after a restart, since the app can ask for that. Both now expect that a plain retry leaves the object, and that one as new renews it. The second was an expected failure | |
 | `field_cases::a_damaged_change_on_a_device_is_never_read…` in the simulator | Its first case needs a change that is not flushed yet, and had that only by the timing of its seed, which one more message from the writer changed. That case now has the usual overlay, which 21 small changes cannot fill. The seed and all assertions are the same | |
 | `runs_of_heads::heads_pass_by_the_commit_log…` in the simulator | **Its limit rose from 25,000 to 26,000 bytes, so it is not as strict in bytes.** The old one lay within the spread between seeds: with reports switched off, seeds 1 to 9 give 24,500 to 25,458, and 7 of them fail. One more message from the writer took seed 1 from 24,770 to 25,315. It now plays all nine. A frame that goes through the log would add over 6,000 | |
+| every seed's check that erased bytes leave all files | It now allows what the guarantees state as a limit, and no more: a tablet's own refused write to an object that has expired, while an owner does not remember the erasure. About one mixed seed in a hundred failed by that. The scenarios of an erasure and an expiry still demand that the write goes if the owners have kept their disks | |
+| the simulated operator, after a restore | It opens the cluster only once its lost revocations and demotions are saved again, as `cluster open` does. It used to open at once, so that a revoked tablet was rightly served. No check has changed | |

@@ -6,14 +6,22 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use instep_disk::{Disk, SimDisk};
-use instep_model::TreeId;
-use instep_replica::Error;
+use instep_model::{ChangeId, TreeId};
+use instep_replica::{Error, Replica, SaveState};
 use memchr::memmem;
 
-use crate::{Host, Tablet, World, deletions::FREED_WITHIN, secs};
+use crate::{Host, Tablet, World, deletions::FREED_WITHIN, record::Written, secs};
 
 /// So many bytes of a payload are its own, since all are made of random numbers.
 const MARKER_BYTES: usize = 24;
+
+fn files_with_markers(disk: &SimDisk, markers: &[Bytes]) -> Vec<String> {
+    let has_marker = |path: &String| {
+        let bytes = disk.read(path).ok().flatten().unwrap_or_default();
+        markers.iter().any(|marker| memmem::find(&bytes, marker).is_some())
+    };
+    disk.files().into_iter().map(|(path, _)| path).filter(has_marker).collect()
+}
 
 impl World {
     pub(crate) fn check_answers_erased(&self, tablet: Tablet, object: TreeId) {
@@ -31,14 +39,14 @@ impl World {
         }
     }
 
-    fn markers_of(&self, objects: &[TreeId]) -> Vec<Bytes> {
+    fn markers_of(&self, objects: &[TreeId], may_stay: impl Fn(ChangeId) -> bool) -> Vec<Bytes> {
         let changes = objects.iter().flat_map(|object| &self.record.trees[object].changes);
         // A refused repeat of a keyed write is an object of its own, with the payload of its original.
         let is_also_of_another = |payload: &Bytes| {
             self.record.second_objects.iter().any(|id| self.record.changes[id].payload.as_ref() == Some(payload))
         };
         let mut markers = Vec::new();
-        for written in changes.map(|id| &self.record.changes[id]) {
+        for written in changes.filter(|id| !may_stay(**id)).map(|id| &self.record.changes[id]) {
             let Some(payload) = &written.payload else { continue };
             markers.extend(written.signature.map(|signature| Bytes::copy_from_slice(&signature.0)));
             let is_its_own = payload.len() >= MARKER_BYTES && !is_also_of_another(payload);
@@ -49,12 +57,20 @@ impl World {
 
     /// The files of a disk that have a record, or the beginning of a payload, of one of these objects.
     pub fn files_with(&self, disk: &SimDisk, objects: &[TreeId]) -> Vec<String> {
-        let (markers, disk) = (self.markers_of(objects), disk.snapshot());
-        let has_marker = |path: &String| {
-            let bytes = disk.read(path).ok().flatten().unwrap_or_default();
-            markers.iter().any(|marker| memmem::find(&bytes, marker).is_some())
-        };
-        disk.files().into_iter().map(|(path, _)| path).filter(has_marker).collect()
+        files_with_markers(&disk.snapshot(), &self.markers_of(objects, |_| false))
+    }
+
+    /// Whether a tablet has its own write to an expired object on its refused list, and an owner no longer knows of the erasure.
+    /// The guarantees let such a write stay until it is discarded.
+    fn may_stay_refused(&self, host: Host, change: ChangeId) -> bool {
+        let Written { author, tree, .. } = self.record.changes[&change];
+        let has_forgotten =
+            |owner: &Host| self.try_node(*owner).is_some_and(|it| !it.store().has_purge(author.space, tree));
+        let is_refused = |it: &Replica| matches!(it.save_state(author.space, change), Ok(SaveState::Refused(_)));
+        author.host == host
+            && self.has_expired(tree)
+            && self.try_replica(host).is_some_and(is_refused)
+            && self.owners(author.space).iter().any(has_forgotten)
     }
 
     /// A file of a machine with something of an erased object that it can know of.
@@ -71,8 +87,9 @@ impl World {
                 && (self.nodes.contains(&host) || self.readers(space).contains(&Tablet { host, space }))
         };
         let objects = Vec::from_iter(self.record.erased.iter().copied().filter(can_know));
-        let (markers, disk) = (self.markers_of(&objects), self.disk(host).snapshot());
-        self.files_with(&disk, &objects).into_iter().find(|path| {
+        let markers = self.markers_of(&objects, |change| self.may_stay_refused(host, change));
+        let disk = self.disk(host).snapshot();
+        files_with_markers(&disk, &markers).into_iter().find(|path| {
             let Some(copied) = self.record.copied_into_caches.get(&(host, path.clone())) else { return true };
             let bytes = disk.read(path).ok().flatten().unwrap_or_default();
             markers.iter().any(|it| memmem::find(&bytes, it).is_some() && memmem::find(copied, it).is_none())

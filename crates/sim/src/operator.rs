@@ -124,6 +124,14 @@ impl World {
         matches!(&self.machines[OPERATOR.0].process, Some(Process::Operator(it)) if !it.unsaved.is_empty())
     }
 
+    /// Whether it awaits one on an edit that takes a role away. `cluster open` repeats those before it opens.
+    fn is_operator_revoking(&self) -> bool {
+        let Some(Process::Operator(operator)) = &self.machines[OPERATOR.0].process else { return false };
+        let steps = self.record.roles.values().flat_map(|roles| roles.windows(2));
+        let mut revocations = steps.filter(|step| step[1].1 < step[0].1).map(|step| step[1].0);
+        revocations.any(|revocation| operator.unsaved.iter().any(|(_, record)| record.change.id() == revocation))
+    }
+
     fn instruct_operator(&mut self, instruct: impl FnOnce(&mut Operator)) {
         let nodes = self.map().nodes.iter().map(|node| node.index).collect();
         let Some(Process::Operator(operator)) = &mut self.machines[OPERATOR.0].process else {
@@ -287,8 +295,9 @@ impl World {
         let statuses = self.map().nodes.iter().map(|node| self.try_node(self.nodes[usize::from(node.index)]));
         let is_settled =
             statuses.map(|node| node.map(|node| node.status())).all(|it| it.is_some_and(|it| !it.has_loss));
+        let may_open = is_settled && !self.is_operator_revoking();
         // Until the lost cutoffs are saved again, a tablet that brings one back can close its space a second time.
-        if !is_settled || self.open_closures() || self.is_operator_offering() && !self.record.cutoffs.is_empty() {
+        if !may_open || self.open_closures() || self.is_operator_offering() && !self.record.cutoffs.is_empty() {
             self.schedule(self.now + ms(100), Event::Call(Self::open_cluster));
         }
     }

@@ -639,6 +639,8 @@ fn return_after_an_erasure_and_an_expiry(are_nodes_refilled: bool) {
         world.sync(tablet);
         if are_nodes_refilled {
             assert!(matches!(world.replica(tablet).save_state(space, late[0].change), Ok(SaveState::Refused(_))));
+            assert!(!world.files_with(world.disk(tablet), &[erased]).is_empty());
+            world.wait_until_erased();
             world.call(tablet, |replica, _| replica.discard_refused(space, late[0].change)).unwrap();
         }
         world.wait_until("the erased write leaves the list", secs(60), |world| world.status(tablet).refused == 1);
