@@ -10,3 +10,22 @@ Six of 5,000 new seeds failed at ad5eec24.
 |---|---|---|
 | 12301280, 12302895, and the earlier 10014141 | a node "has set apart a log that nobody harmed" | **[The simulator's](bugs/simulator-forgets-the-damage-in-a-copy.md).** It put back a damaged copy of a disk, and took that for sound |
 | 12304056 | a tablet keeps erased content | **[The same as 10021326](bugs/dropped-content-file-comes-back-after-a-power-cut.md).** The tablet lost power just after it had dropped a type. With only the flush's bound changed, the seed passes |
+
+## A sweep at fa2e68e1
+
+Seeds from 13000000 on, in a release build.
+
+| family | ran | failed |
+|---|---|---|
+| plain | 630 | none |
+| `--mixed` | 620 | 5, none by a fault of the product |
+| `--logs`, `--zones`, `--maps` | 160, 32, 32 | none |
+
+| mixed seed | symptom | cause |
+|---|---|---|
+| 13020307, 13020485, 13020567, and 17 | a tablet's outbox keeps an erased write | **A stated limit, which the simulator did not know.** The write is on the refused list, its object was erased and then expired, and the node that the tablet asks does not remember the erasure. That node was down from before the erasure until the expiry, or had been refilled or restored. The check now allows just that |
+| 13020349, 13021125 | a revoked tablet is sent a later change | **The simulator's.** Its operator opened a restored cluster before it had repeated the lost revocation. `cluster open` repeats the journal first, and now the simulated operator waits for revocations too |
+
+Having the simulator discard such writes was the other option for the first. But a discard also gives up the rest of the batch, which other checks follow.
+
+Taking away a damaged device's excuse for going backwards made seed 40 fail, by [a bug of the product](bugs/heads-go-back-after-damage-to-the-index.md). It was the only one of the first 400.
