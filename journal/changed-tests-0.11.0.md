@@ -42,3 +42,4 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `runs_of_heads::heads_pass_by_the_commit_log…` in the simulator | **Its limit rose from 25,000 to 26,000 bytes, so it is not as strict in bytes.** The old one lay within the spread between seeds: with reports switched off, seeds 1 to 9 give 24,500 to 25,458, and 7 of them fail. One more message from the writer took seed 1 from 24,770 to 25,315. It now plays all nine. A frame that goes through the log would add over 6,000 | |
 | every seed's check that erased bytes leave all files | It now allows what the guarantees state as a limit, and no more: a tablet's own refused write to an object that has expired, while an owner does not remember the erasure. About one mixed seed in a hundred failed by that. The scenarios of an erasure and an expiry still demand that the write goes if the owners have kept their disks | |
 | the simulated operator, after a restore | It opens the cluster only once its lost revocations and demotions are saved again, as `cluster open` does. It used to open at once, so that a revoked tablet was rightly served. No check has changed | |
+| the expected failures for a photo that no backup has, a repeat that makes a second object, and an expired object that is back for good | They are stated limits now. Each is replaced by a test that the limit shows with an older backup, and not with one that has followed | |

@@ -16,4 +16,4 @@ Devices of 0.9.0 could never save those edits, so they still make a second objec
 
 **Why a restored cluster cannot avoid it.** The original is saved and lost, and its holder is away. The repeat then comes to nodes that have no trace of the original, just as if it were the first write. They must save it, since that holder may not exist.
 When the original returns, both are saved work, each may have edits, and an id cannot change. Refusing the original would lose its edits. Having keyed writes wait after an opening, as names do, would only move the limit, and stop every sensor meanwhile.
-The cause is the period in the id, which the repeat cannot know. A key that ends in `@time` fixes it. `retention::a_repeat_that_is_saved_before_its_original…` in `crates/cli` is expected to fail.
+The cause is the period in the id, which the repeat cannot know. A key that ends in `@time` fixes it. It is a stated limit, which [a backup that follows](../a-backup-that-follows.md) narrows to two seconds. `retention::a_repeat_makes_a_second_object_only_if…` in `crates/cli` plays both.

@@ -23,6 +23,6 @@ Now the device asks the node where the edit and its parents lie, whenever those 
 
 **What is left.** Nothing is kept on a short disk, beyond 8 GiB, by a device of 0.9.0, or for copies of nodes' folders alone.
 
-On a short disk the copies would take the room of unsaved writes, which have no other copy at all. Without any run, nothing would ever free them, and on-demand types would fill every tablet. `a_photo_that_no_backup_has_comes_back_although…` is expected to fail.
+On a short disk the copies would take the room of unsaved writes, which have no other copy at all. Without any run, nothing would ever free them, and on-demand types would fill every tablet. That is a stated limit, which [a backup that follows](../a-backup-that-follows.md) narrows to two seconds. `a_photo_whose_author_was_short_of_disk_space…` plays both.
 
 **Test.** `on_demand::a_photo_that_no_backup_has…` and `such_a_photo_leaves_the_disk…` in the simulator, and the case `a_restore_loses_a_saved_photo…`.

@@ -18,8 +18,8 @@ Waiting only for the digests would not do. An edit whose lost parent is on anoth
 A verdict now names its node's epoch, in about 5 more bytes, and its runs count only in that one.
 The same model then emptied all nodes of a cluster's first map, which begins no epoch, and backed that up to a new folder. So a run also counts only while all digests match on a standing connection, by when a lost photo is back in the outbox. A tablet that never catches up keeps its photos until their room is needed.
 
-That has a regression, which a model testing it found, and which is **open**. A device that is opened only for `put --wait` ends before its digests match, and never frees them for a backup: 10 of 10 stayed after six. The limits on their room are unchanged. The fix stays, since the loss was worse.
-Storing the news of the last run would let a later `sync` free them, but would not help a device that never syncs. That is not built. The case in `unfreed_photos` is expected to fail.
+That has a regression, which a model testing it found, and which 0.11.0 has [fixed](device-that-only-saves-keeps-photos.md). A device that is opened only for `put --wait` ends before its digests match, and never frees them for a backup: 10 of 10 stayed after six. The limits on their room are unchanged. The fix stays, since the loss was worse.
+
 
 **Cost.** After any `cluster open`, photos stay for one more run. One that others had edited before then, and whose heads stay, is kept until its room is needed. A node whose clock is fast keeps photos for longer.
 

@@ -1,7 +1,9 @@
 //! Backing up a running cluster, rebuilding it, and restoring into it.
 
 use std::fs;
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use instep_net::{generate_key, read_cluster};
 use instep_server::testing::{reserve_port, wait_for};
@@ -45,6 +47,22 @@ pub fn rebuild_with(
     shell.run(&format!("cluster rebuild c {option} {}", addresses.join(" ")));
     let map = read_cluster(&shell.path("c/cluster.toml")).unwrap();
     map.nodes.iter().map(|node| start(node.index.into())).collect()
+}
+
+/// Starts a backup that follows into `b`, and returns once it has all that was saved before.
+pub fn follow(shell: &Shell) -> Running {
+    let child = shell.command("cluster backup c b --follow").stderr(Stdio::null()).spawn().unwrap();
+    let following = Running { child, nodes: Vec::new() };
+    wait_for_the_backup(shell);
+    following
+}
+
+pub fn wait_for_the_backup(shell: &Shell) {
+    let began = Instant::now();
+    wait_for("the backup to have all that is saved", || {
+        let waited_s = began.elapsed().as_secs_f64();
+        shell.json("cluster status c")["backup"]["lag_seconds"].as_f64().filter(|lag_s| *lag_s < waited_s)
+    });
 }
 
 pub fn addresses(shell: &Shell) -> Vec<String> {
@@ -378,10 +396,7 @@ fn a_backup_that_follows_can_be_verified_as_it_runs_and_restores_changes_payload
     let (start, _ports) = three_nodes(&shell);
     let nodes = [0, 1, 2].map(&start);
     shell.run(&format!("space create north {ACCESS}"));
-    let following = shell.command("cluster backup c b --follow").stderr(std::process::Stdio::null()).spawn().unwrap();
-    let following = Running { child: following, nodes: Vec::new() };
-    let lag_s = || shell.json("cluster status c")["backup"]["lag_seconds"].as_f64();
-    wait_for("the backup to be complete", lag_s);
+    let following = follow(&shell);
     shell.fails(1, "cluster backup c b", "another backup is using it");
 
     shell.run(&format!("space create south {ACCESS}"));
@@ -390,11 +405,8 @@ fn a_backup_that_follows_can_be_verified_as_it_runs_and_restores_changes_payload
     let object = put(&shell, "stolen", &photo);
     sync(&shell, "stolen");
     shell.run(&format!("space revoke south {stolen} {ACCESS}"));
-    let saved = std::time::Instant::now();
-    wait_for("the backup to have all that", || {
-        let waited_s = saved.elapsed().as_secs_f64();
-        (lag_s()? < waited_s && shell.path("b/journal-copies").exists()).then_some(())
-    });
+    wait_for_the_backup(&shell);
+    wait_for("a copy of the journal", || shell.path("b/journal-copies").exists().then_some(()));
     let verified = shell.json("verify b");
     assert_eq!((&verified["sound"], &verified["objects"]), (&json!(true), &json!(1)));
     assert!(shell.run("cluster status c").contains("backup: at most "));

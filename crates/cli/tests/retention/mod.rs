@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::{
     ACCESS, Shell,
-    backups::{addresses, enrol, put, rebuild, rebuild_with, sync},
+    backups::{addresses, enrol, follow, put, rebuild, rebuild_with, sync, wait_for_the_backup},
     restoring::in_shell,
     three_nodes,
 };
@@ -237,8 +237,11 @@ fn a_restored_folders_repeat_in_another_period_makes_no_second_object_and_a_retr
 }
 
 #[test]
-#[should_panic(expected = "one key has made two objects")]
-fn a_repeat_that_is_saved_before_its_original_is_brought_back_makes_no_second_object() {
+fn a_repeat_makes_a_second_object_only_if_the_restored_cluster_lacks_its_original() {
+    assert_eq!([false, true].map(objects_after_a_restore_and_a_repeat), [2, 1]);
+}
+
+fn objects_after_a_restore_and_a_repeat(has_followed: bool) -> usize {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);
     let nodes = [0, 1, 2].map(&start);
@@ -249,20 +252,25 @@ fn a_repeat_that_is_saved_before_its_original_is_brought_back_makes_no_second_ob
     shell.run("pace paused --device copy");
     shell.run(&format!("space retain north --type note --keep 31536007s --yes {ACCESS}"));
     shell.run("cluster backup c b");
+    let following = has_followed.then(|| follow(&shell));
     let repeat = write(&shell, "--type note --key form-17 --device copy", r#"{"litres": 40}"#);
     sync(&shell, "ada");
     let original = write(&shell, "--type note --key form-17 --wait --device ada", r#"{"litres": 40}"#);
     assert_ne!(repeat, original, "the copy has heard of the new rule");
-    drop(nodes);
+    if has_followed {
+        wait_for_the_backup(&shell);
+    }
+    drop((following, nodes));
 
     let _nodes = rebuild(&shell, &addresses(&shell), &start);
     shell.run("cluster restore c b --yes");
     shell.run("cluster open c");
     shell.run("pace live --device copy");
-    sync(&shell, "copy");
+    // It fails if the repeat is refused.
+    _ = shell.command("sync --timeout 60 --device copy").output();
     let listed = wait_for("the original to come back", || {
         sync(&shell, "ada");
         Some(notes(&shell, "copy")).filter(|listed| listed.contains(&original))
     });
-    assert_eq!(listed, [original], "one key has made two objects");
+    listed.len()
 }

@@ -73,6 +73,8 @@ pub(crate) const DISK_PAUSE: Duration = Duration::from_millis(1);
 const DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// How long closing waits for erased content to be wiped.
 const WIPING_PATIENCE: Duration = Duration::from_secs(5);
+/// The same for photos that a backup has. That takes the network, and the next opening goes on from where this one ends.
+const FREEING_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stop {
@@ -371,6 +373,15 @@ impl Driver {
         })
     }
 
+    /// A device that is opened only to save would otherwise keep the photos that a backup has until its disk runs short.
+    fn wait_until_payloads_are_freed(&self) {
+        let began = Instant::now();
+        let is_about_to = || self.read(|replica| Ok(replica.is_about_to_free_payloads())).unwrap_or(false);
+        while began.elapsed() < FREEING_PATIENCE && is_about_to() {
+            thread::sleep(10 * DISK_PAUSE);
+        }
+    }
+
     /// Returns once the folder is unlocked.
     pub(crate) fn stop(&self, how: Stop) -> Result<()> {
         self.ensure_unforked()?;
@@ -378,6 +389,9 @@ impl Driver {
         let may_wait = thread::current().id() != self.thread_id;
         if may_wait {
             self.derivations.close();
+            if how == Stop::Cleanly {
+                self.wait_until_payloads_are_freed();
+            }
         }
         self.shared.signal.stop(how);
         if !may_wait {

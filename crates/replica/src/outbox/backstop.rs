@@ -71,6 +71,8 @@ pub(super) struct Backstop {
     is_backed_up: bool,
     /// What came with the last verdict.
     runs: Option<(NodeIndex, BackupNews)>,
+    /// The same as it was last stored, perhaps by an earlier opening. That can free writes, but is too old to date any.
+    stored_runs: Option<(NodeIndex, BackupNews)>,
     /// By number, so parents first.
     kept: BTreeMap<u64, Kept>,
     by_tree: BTreeSet<(TreeId, u64)>,
@@ -112,9 +114,18 @@ impl Backstop {
 
     /// The first of those that a run of this `era` has.
     fn backed_up(&self, era: u64) -> impl Iterator<Item = u64> {
-        let completed_ms = self.runs_of(era).map_or(0, |(_, news)| news.runs.completed_ms);
+        let last_news = self.runs.or(self.stored_runs).filter(|(_, news)| news.era == era);
+        let completed_ms = last_news.map_or(0, |(_, news)| news.runs.completed_ms);
         let numbers = self.by_era.range((era, 0)..=(era, u64::MAX)).map(|(_, number)| *number);
         numbers.take_while(move |number| self.kept[number].date.is_some_and(|date| date.run_ms < completed_ms))
+    }
+
+    /// Adds a second node's word to the dates that only one has given.
+    fn confirm_dates(&mut self, today: Date) {
+        let dates = self.kept.values_mut().filter_map(|kept| kept.date.as_mut());
+        for date in dates.filter(|date| date.only_by.is_some() && date.only_by != today.only_by) {
+            *date = Date { run_ms: date.run_ms.max(today.run_ms), only_by: None };
+        }
     }
 
     fn insert(&mut self, number: u64, stored: &Stored, record: &Record, large: Option<PayloadKey>) {
@@ -160,13 +171,18 @@ fn has_room(core: &Core) -> bool {
 
 impl Local {
     pub(super) fn load_backstop(&mut self, core: &Core) -> Result<()> {
-        let is_backed_up = undamaged(Table::BackedUp.get(&core.store, self.id, &[]))?.is_some();
-        self.backstop = Backstop { is_backed_up, ..Backstop::default() };
+        let stored = undamaged(Table::BackedUp.get(&core.store, self.id, &[]))?;
+        // Earlier releases stored no value.
+        let stored_runs = stored.as_ref().and_then(|value| meta::decode(value).ok());
+        self.backstop = Backstop { is_backed_up: stored.is_some(), stored_runs, ..Backstop::default() };
         for entry in Table::Backstop.scan(&core.store, self.id) {
             let (name, value) = entry?;
             if let (Ok(name), Ok((stored, record))) = (name.try_into(), self.decode_kept(&value)) {
                 self.backstop.insert(u64::from_be_bytes(name), &stored, &record, record.large_payload(self.id));
             }
+        }
+        if let Some(told) = stored_runs {
+            self.backstop.confirm_dates(Date::by(told));
         }
         Ok(())
     }
@@ -190,21 +206,33 @@ impl Local {
     pub fn hear_of_backups(&mut self, core: &mut Core, runs: Option<(NodeIndex, BackupNews)>) -> Result<()> {
         let backstop = &mut self.backstop;
         let last_node = std::mem::replace(&mut backstop.runs, runs).map(|(node, _)| node);
-        let Some(today) = runs.map(Date::by) else { return Ok(()) };
+        let Some(told) = runs else {
+            backstop.stored_runs = None;
+            return Ok(());
+        };
+        let today = Date::by(told);
         for kept in backstop.kept.values_mut().rev().take_while(|kept| kept.date.is_none()) {
             kept.date = Some(today);
         }
         if last_node != today.only_by {
-            let dates = backstop.kept.values_mut().filter_map(|kept| kept.date.as_mut());
-            for date in dates.filter(|date| date.only_by.is_some() && date.only_by != today.only_by) {
-                *date = Date { run_ms: date.run_ms.max(today.run_ms), only_by: None };
-            }
+            backstop.confirm_dates(today);
         }
-        if backstop.is_backed_up || !has_room(core) {
+        let last_run = |(_, news): (NodeIndex, BackupNews)| (news.era, news.runs.completed_ms);
+        let is_news = backstop.stored_runs.map(last_run) != Some(last_run(told));
+        let is_worth_storing = !backstop.is_backed_up || is_news && !backstop.kept.is_empty();
+        if !is_worth_storing || !has_room(core) {
             return Ok(());
         }
         backstop.is_backed_up = true;
-        Table::BackedUp.put(&mut core.store, self.id, &[], &())
+        backstop.stored_runs = Some(told);
+        Table::BackedUp.put(&mut core.store, self.id, &[], &told)
+    }
+
+    /// Whether a large payload is kept although a run has it, or is about to be removed.
+    pub fn has_backed_up_payloads(&self, core: &Core) -> bool {
+        let mut backed_up = self.backstop.backed_up(core.config.map.era());
+        backed_up.any(|number| self.backstop.kept[&number].large.is_some())
+            || self.backstop.is_backed_up && self.reclaim.has_payloads()
     }
 
     /// Leaves those of earlier eras to the next run, if the restored cluster has them. Call it after [`Local::hear_of_backups`],

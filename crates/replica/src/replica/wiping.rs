@@ -11,7 +11,7 @@ use instep_wire::Now;
 
 use super::Replica;
 use crate::{
-    Error, Output, Result,
+    Error, Output, Pace, Result,
     core::{DiskRoom, Level, Purpose},
 };
 
@@ -40,7 +40,16 @@ impl Replica {
             && (self.core.store.is_wiping() && self.wiping.failure.is_none() || has_payloads())
     }
 
-    /// Has that go on without pauses, since the device is about to be closed.
+    /// Whether large payloads that a backup has would leave the disk if the device stayed open for a moment. They go only once
+    /// all digests have matched, which shows that the cluster has not lost them, and a save alone ends sooner.
+    pub fn is_about_to_free_payloads(&self) -> bool {
+        let is_online = self.core.pace != Pace::Paused && !self.core.links.open.is_empty();
+        is_online
+            && self.core.check_disk().is_ok()
+            && self.spaces.values().any(|space| space.local().has_backed_up_payloads(&self.core))
+    }
+
+    /// Has wiping go on without pauses, since the device is about to be closed.
     pub fn hurry_wiping(&mut self, now: Now) {
         self.stir(now);
         self.core.is_closing = true;

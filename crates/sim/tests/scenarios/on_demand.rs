@@ -239,6 +239,32 @@ fn such_a_photo_leaves_the_disk_once_it_is_backed_up_erased_narrowed_away_or_in_
     }
 }
 
+#[test]
+fn the_news_of_a_run_outlasts_a_restart_and_frees_the_photo_once_the_tablet_has_caught_up() {
+    let (mut world, tablet, _, _) = photographer(10);
+    let office = world.join(tablet.space, &["note"]);
+    let home = world.owners(tablet.space)[0];
+    // A second node's word can put the photo's date off by one run.
+    for _ in 0..2 {
+        world.isolate(tablet);
+        fill(&mut world, office, "note", 2000, None);
+        run_backup(&mut world);
+        world.set_link(tablet, crate::link(0.2, 100));
+        let order = world.create(tablet, "order");
+        world.reconnect(tablet);
+        world.reach_only(tablet, home);
+        world.wait_until("the order is saved", secs(60), |world| world.status(tablet).unsaved == 0);
+        assert!(world.has_two_copies(order.change) && !world.status(tablet).in_step);
+    }
+    world.isolate(tablet);
+    world.run_for(secs(10));
+    assert!(has_payloads(&world, tablet));
+    world.crash(tablet, Crash::Kill);
+    world.start(tablet);
+    world.reconnect(tablet);
+    world.wait_until("the photo's disk is free", secs(60), |world| !has_payloads(world, tablet));
+}
+
 fn run_backup(world: &mut World) {
     world.run_for(secs(1));
     let run_ms = begin_run(world);
@@ -369,12 +395,24 @@ fn a_kept_edit_comes_back_beside_the_edits_of_others_and_after_its_lost_parent()
 }
 
 #[test]
-#[should_panic(expected = "a saved photo is lost")]
-fn a_photo_that_no_backup_has_comes_back_although_its_author_was_short_of_disk_space() {
-    let (mut world, tablet, backups, photo) = photographer(14);
-    world.set_free_bytes(tablet, Some(30 << 20));
-    world.run_for(secs(30));
-    world.restore_cluster(&backups);
-    world.run_for(secs(60));
-    assert!(world.has_two_copies(photo.change), "a saved photo is lost");
+fn a_photo_whose_author_was_short_of_disk_space_comes_back_only_from_a_backup_that_followed() {
+    for has_followed in [false, true] {
+        let (mut world, tablet, _, _) = photographer(14);
+        let dest = SimDisk::new(0);
+        instep_sim::back_up(&mut world, &dest, &instep_backup::BackupOptions::at(0)).unwrap();
+        world.set_free_bytes(tablet, Some(30 << 20));
+        world.run_for(secs(30));
+        let photo = world.try_create(tablet, "photo", Some(PHOTO_BYTES)).unwrap();
+        world.wait_saved(photo.change);
+        if has_followed {
+            let (time_ms, until) = (world.true_time_ms(), world.now() + instep_sim::LOSS_WINDOW);
+            let stage = &mut instep_sim::During(&mut world, |world: &mut World| world.now() < until);
+            instep_sim::follow(stage, &dest, time_ms, &instep_sim::brisk_following(secs(3600)));
+        }
+        world.run_for(secs(30));
+        assert!(!has_payloads(&world, tablet));
+        restore_in_a_new_era(&mut world, &[dest]);
+        world.run_for(secs(60));
+        assert_eq!(world.has_two_copies(photo.change), has_followed);
+    }
 }

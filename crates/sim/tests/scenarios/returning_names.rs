@@ -42,6 +42,40 @@ fn a_reader_brings_back_a_signoff_whose_author_is_away() {
 }
 
 #[test]
+fn a_rival_can_take_a_saved_name_after_a_restore_unless_the_backup_has_followed() {
+    for has_followed in [false, true] {
+        let (mut world, space, _) = cluster(Options::small(2));
+        let [author, rival] = [(); 2].map(|()| world.add_device(space));
+        for tablet in [author, rival] {
+            let grant = world.grant_types(tablet, &[], &["signoff"]);
+            world.wait_saved(grant);
+            world.select(tablet, &["signoff"]);
+        }
+        world.settle();
+        let dest = SimDisk::new(0);
+        instep_sim::back_up(&mut world, &dest, &instep_backup::BackupOptions::at(0)).unwrap();
+        world.isolate(rival);
+        let [first, second] = [(author, r#"{"by":"ada"}"#), (rival, r#"{"by":"ben"}"#)]
+            .map(|(tablet, row)| world.put_named(tablet, "signoff", "WO-1", row).unwrap().unwrap().change);
+        world.wait_saved(first);
+        world.run_for(secs(2));
+        if has_followed {
+            let until = world.now() + instep_sim::LOSS_WINDOW;
+            let stage = &mut instep_sim::During(&mut world, |world: &mut World| world.now() < until);
+            instep_sim::follow(stage, &dest, 0, &instep_sim::brisk_following(secs(3600)));
+        }
+        world.crash(author, Crash::Kill);
+        world.rebuild(3);
+        instep_sim::restore(&mut world, &[&dest]).unwrap();
+        world.open_cluster();
+        world.reconnect(rival);
+        world.wait_until("the rival has its verdict", secs(300), |world| world.status(rival).unsaved == 0);
+        assert_eq!(world.has_two_copies(second), !has_followed);
+        assert_brings_back(&mut world, author, first);
+    }
+}
+
+#[test]
 fn so_does_its_author_who_has_become_a_reader() {
     let (mut world, backups, [author, _], put) = sign_after_a_backup();
     world.restore_cluster(&backups);
