@@ -7,7 +7,7 @@
 **Cause.** A photo goes once a verdict has told of a later run, and all digests have matched. The news was only in memory, and such an
 opening ends at its verdict, before the match.
 
-**Fix.** The news is stored, in the record that already said that the cluster is backed up, so any later opening that catches up frees the photos.
+**Fix.** The news is stored with the last write that it covers, in the record that already said that the cluster is backed up, so any later opening that catches up frees the photos.
 That alone does nothing for a device that never syncs. So closing an online device also waits up to 2 s, if only the match stands between a
 large payload and its removal.
 

@@ -31,6 +31,9 @@ pub enum BackupRequest {
     },
     /// Says how far a backup that follows has got, for the node's status. It has no answer.
     Progress(Progress),
+    /// [`Self::Begin`] for a backup that follows, answered by [`BackupReply::RoundBegun`]. It leaves out the spaces whose barriers
+    /// hold up the others. `None` stands for the spaces and cuts with which the last round on this connection has ended.
+    BeginRound(Option<Vec<(SpaceId, Cut)>>),
 }
 
 /// How far a backup that follows has got.
@@ -72,6 +75,53 @@ pub enum BackupReply {
     Failed(String),
     /// In place of a chunk that the node can neither read nor call lacking. A command that does not know this answer turns to another owner.
     ChunkInDoubt,
+    /// [`Self::Begun`] for a round.
+    RoundBegun(RoundBegun),
+}
+
+/// How a round has begun.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundBegun {
+    /// What it will have of each space that was asked for.
+    pub coverage: BySpace<Coverage>,
+    /// The place of its [`Horizon`].
+    pub horizon: Position,
+    /// The spaces of that, unless they are those of the last round on this connection.
+    pub spaces: Option<BTreeSet<SpaceId>>,
+}
+
+/// A value for each of some spaces that both ends know, in the order of their ids. Most have the same one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BySpace<T> {
+    values: Vec<T>,
+    places: Vec<u32>,
+}
+
+impl<T: Clone + PartialEq> BySpace<T> {
+    /// Only so many values are searched for an equal one, to bound the work. The common ones are among the first.
+    const SEARCHED: usize = 64;
+
+    pub(crate) fn new(mut all: Vec<(SpaceId, T)>) -> Self {
+        all.sort_unstable_by_key(|(space, _)| *space);
+        let (mut values, mut places) = (Vec::new(), Vec::new());
+        for (_, value) in all {
+            let place = values.iter().take(Self::SEARCHED).position(|it| *it == value).unwrap_or(values.len());
+            if place == values.len() {
+                values.push(value);
+            }
+            places.push(place as u32);
+        }
+        Self { values, places }
+    }
+
+    /// Each of those `spaces` with its value. `None` if there is not one for each.
+    pub fn pair_with(self, spaces: Vec<SpaceId>) -> Option<Vec<(SpaceId, T)>> {
+        if spaces.len() != self.places.len() {
+            return None;
+        }
+        let pair = |(space, place): (SpaceId, u32)| Some((space, self.values.get(place as usize)?.clone()));
+        spaces.into_iter().zip(self.places.iter().copied()).map(pair).collect()
+    }
 }
 
 /// A place in a log, before which it has only some spaces. Without this, each new space would have all of the log read.
@@ -92,7 +142,7 @@ pub enum Coverage {
     UnknownCut,
     /// Nothing, since the space is closed, and may lack what a restore has yet to bring.
     Closed,
-    /// Nothing, since the node does not serve it now, or its barrier takes far longer than those of other spaces.
+    /// Nothing, since the node does not serve it now, or will not have a round wait for its barrier.
     Unavailable,
 }
 
@@ -109,6 +159,9 @@ pub struct Parcel {
     pub read_to: Option<Position>,
     /// In the last parcel of a pass: where the next backup of each space goes on.
     pub cuts: Option<Vec<(SpaceId, Cut)>>,
+    /// What a round has in place of those, for the spaces that it covers.
+    #[serde(with = "instep_wire::added")]
+    pub cuts_of_a_round: Option<BySpace<Cut>>,
 }
 
 /// Changes of one space and tier, in the order of a log.

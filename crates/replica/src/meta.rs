@@ -86,7 +86,7 @@ pub(crate) enum Table {
     SaveProofs = b'S',
     /// No name; the last restore epoch in which the device has offered the work that no comparison finds to be lost.
     OfferedEra = b'B',
-    /// No name; a node, and its last news of the backups. The record shows that the space's cluster is backed up.
+    /// No name; the last news of the backups. The record shows that the space's cluster is backed up.
     BackedUp = b'K',
     /// A big-endian number; a saved write to an on-demand type that no backup is known to have.
     Backstop = b'~',

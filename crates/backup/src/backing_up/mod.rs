@@ -4,6 +4,7 @@ mod deletions_only;
 mod following;
 mod passes;
 mod payloads;
+mod rounds;
 mod tasks;
 mod with_pruning;
 

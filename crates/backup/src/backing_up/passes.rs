@@ -15,7 +15,7 @@ use instep_node::{
 };
 use instep_wire::{Cut, Now, PayloadKey, Position, ToDevice};
 
-use super::{BackedUp, BackupOptions, deletions_only::DeletionsOnly, payloads::Payloads, tasks::Task};
+use super::{BackedUp, BackupOptions, deletions_only::DeletionsOnly, payloads::Payloads, rounds::Rounds, tasks::Task};
 use crate::{
     Network, Result,
     archive::additions::Additions,
@@ -83,6 +83,7 @@ pub(super) struct Passes<'a> {
     patience: Duration,
     waiting: BTreeMap<SpaceId, Task>,
     passes: BTreeMap<Link, Pass>,
+    rounds: BTreeMap<Link, Rounds>,
     last_tick: Option<Now>,
     /// Answers may wait unread while this end is busy with its disk, so no silence counts from before this.
     listening_since: Now,
@@ -111,6 +112,7 @@ impl<'a> Passes<'a> {
             patience: options.patience,
             waiting: BTreeMap::new(),
             passes: BTreeMap::new(),
+            rounds: BTreeMap::new(),
             last_tick: None,
             listening_since: began,
         }
@@ -197,6 +199,10 @@ impl<'a> Passes<'a> {
             Some((Link { lane: Lane::Reports, .. }, Ok(_))) | None => {}
             Some((link, Ok(ToDevice::Admin(reply)))) => match AdminReply::read(&reply) {
                 Ok(AdminReply::Backup(reply)) => self.hear(link, reply)?,
+                Ok(AdminReply::Refused(_)) if self.rounds.get_mut(&link).is_some_and(Rounds::fall_back) => {
+                    let pass = self.passes.remove(&link).unwrap_or_default();
+                    self.ask_again_at_once(pass);
+                }
                 Ok(AdminReply::Refused(why)) => self.leave(link, &why),
                 _ => self.leave(link, "it has answered another question"),
             },
@@ -249,7 +255,12 @@ impl<'a> Passes<'a> {
             let tasks = cuts.iter().filter_map(|(space, _)| self.waiting.remove_entry(space));
             let spaces = tasks.map(|(space, task)| (space, (task, 0..0))).collect();
             self.passes.insert(link, Pass { spaces, asked_at: now, time_ms, heard: now, ..Pass::default() });
-            link.ask(self.network, &AdminRequest::Backup(BackupRequest::Begin(cuts)));
+            let request = if is_following && link.lane == Lane::Main {
+                self.rounds.entry(link).or_default().begin(link.node, cuts)
+            } else {
+                BackupRequest::Begin(cuts)
+            };
+            link.ask(self.network, &AdminRequest::Backup(request));
         }
     }
 
@@ -276,6 +287,12 @@ impl<'a> Passes<'a> {
                 self.payloads.note_doubt(link);
                 self.payloads.hear(self.network, &self.additions, link, None)?;
             }
+            (BackupReply::RoundBegun(begun), _) => {
+                match self.rounds.get_mut(&link).and_then(|rounds| rounds.read_beginning(begun)) {
+                    Some((coverage, horizon)) => self.hear(link, BackupReply::Begun { coverage, horizon })?,
+                    None => self.leave(link, "it has answered out of turn"),
+                }
+            }
             (BackupReply::Begun { coverage, horizon }, Some(pass))
                 if !pass.has_begun && (pass.is_abandoned || coverage.len() == pass.spaces.len()) =>
             {
@@ -290,9 +307,13 @@ impl<'a> Passes<'a> {
                 pass.heard = self.network.now();
                 pass.parcel.extend_from_slice(&bytes);
                 if is_last {
-                    match instep_wire::read(&std::mem::take(&mut pass.parcel)) {
-                        Ok(Some(parcel)) => self.take_parcel(link, parcel)?,
-                        _ => self.leave(link, "its answer does not parse"),
+                    let mut parcel = instep_wire::read(&std::mem::take(&mut pass.parcel)).ok().flatten();
+                    if let Some(rounds) = self.rounds.get_mut(&link) {
+                        parcel = parcel.and_then(|parcel| rounds.read_parcel(parcel));
+                    }
+                    match parcel {
+                        Some(parcel) => self.take_parcel(link, parcel)?,
+                        None => self.leave(link, "its answer does not parse"),
                     }
                 }
                 if self.passes.get(&link).is_some_and(|pass| pass.is_abandoned && pass.asked_pieces == 0) {
@@ -359,7 +380,7 @@ impl<'a> Passes<'a> {
             }
         }
         if has_unwanted_ranges || pass.spaces.is_empty() {
-            self.waiting.extend(pass.spaces.into_iter().map(|(space, (task, _))| (space, task)));
+            self.ask_again_at_once(pass);
             return Ok(());
         }
         let is_taken_again = |space: &SpaceId| pass.spaces[space].1.start == 0 && self.additions.has_space(space);
@@ -374,6 +395,10 @@ impl<'a> Passes<'a> {
         }
         self.passes.insert(link, pass);
         Ok(())
+    }
+
+    fn ask_again_at_once(&mut self, pass: Pass) {
+        self.waiting.extend(pass.spaces.into_iter().map(|(space, (task, _))| (space, task)));
     }
 
     fn is_too_long(&self, link: Link, range: &Range<u64>) -> bool {
@@ -470,6 +495,7 @@ impl<'a> Passes<'a> {
     /// Turns to other owners for all that was asked for on a link.
     fn leave(&mut self, link: Link, why: &str) {
         self.network.close_link(link);
+        self.rounds.remove(&link);
         self.payloads.leave(self.network, link);
         self.end_pass(link, why);
     }

@@ -10,6 +10,9 @@ use crate::network::{Lane, Link, TICK};
 /// A backup that follows waits so long for an owner that knows a space's cut, before it takes all of the space again.
 const WAIT_FOR_THE_CUT: Now = Now::from_secs(10);
 
+/// After so many failures it asks for a space apart from the others, where the node waits for its barrier however long that takes.
+const PROMPT_TRIES: usize = 2;
+
 /// A space that is not done. While a backup follows, none ever is.
 #[derive(Default)]
 pub(super) struct Task {
@@ -45,7 +48,7 @@ impl Task {
             let knows_cut = |node: &NodeIndex| cut.0.is_empty() || cut.position(*node).is_some();
             let others = in_turn[1..].iter().copied().filter(knows_cut);
             std::iter::once(in_turn[0]).chain(others).map(|node| link(node, Lane::Backlog)).collect()
-        } else if self.failures >= OWNERS {
+        } else if self.failures >= PROMPT_TRIES {
             vec![link(in_turn[0], Lane::Backlog), link(in_turn[0], Lane::Main)]
         } else {
             vec![link(in_turn[0], Lane::Main)]

@@ -1,7 +1,7 @@
 //! Answering `cluster backup`. Jobs read and encode the log, one at a time for each command, so the saving thread only passes bytes on.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -18,7 +18,9 @@ use instep_wire::{ConnId, Cut, Now, PayloadKey, PayloadPart, Position};
 
 use super::parcels::ParcelBuilder;
 use crate::{
-    backup_protocol::{BackupReply, BackupRequest, Coverage, Horizon, OPEN_CHUNKS, OPEN_PIECES, Parcel, Progress},
+    backup_protocol::{
+        BackupReply, BackupRequest, BySpace, Coverage, Horizon, OPEN_CHUNKS, OPEN_PIECES, Parcel, Progress, RoundBegun,
+    },
     ledger::Ledger,
     log::{Log, record_of},
     protocol::Round,
@@ -30,7 +32,7 @@ use crate::{
 /// The most of the log that one job reads, if little of it is wanted.
 const JOB_BYTES: u64 = 16 << 20;
 const PIECE_BYTES: usize = 1 << 20;
-/// For how long spaces that have passed their barriers wait for the others.
+/// For how long the spaces of a round that have passed their barriers wait for the others.
 const WAIT_FOR_STRAGGLERS: Duration = Duration::from_millis(300);
 
 /// The part of the log that is to be read for each space.
@@ -55,19 +57,31 @@ struct Command {
     chunks: VecDeque<(SpaceId, Ticket<BackupReply>)>,
     /// The version of the last map that it was sent.
     map_version: u64,
+    /// The cuts with which its last round has ended, and the spaces that a round has last listed.
+    last_cuts: Vec<(SpaceId, Cut)>,
+    last_listed: Option<BTreeSet<SpaceId>>,
+}
+
+#[derive(Default, Clone, Copy, PartialEq)]
+enum Kind {
+    #[default]
+    Plain,
+    /// One of the many of a backup that follows.
+    Round,
 }
 
 #[derive(Default)]
 enum Stage {
     #[default]
     Idle,
-    Asked(Vec<(SpaceId, Cut)>),
+    Asked(Kind, Vec<(SpaceId, Cut)>),
     AwaitingBarriers(Awaiting),
     Reading(Pass),
 }
 
 #[derive(Default)]
 struct Awaiting {
+    kind: Kind,
     /// Each space's round, and where its range will start.
     barriers: BTreeMap<SpaceId, (Round, Offset)>,
     coverage: Vec<(SpaceId, Coverage)>,
@@ -76,6 +90,7 @@ struct Awaiting {
 }
 
 struct Pass {
+    kind: Kind,
     /// A space may be dropped at any later stage of the map.
     map_stage: (u64, u8),
     ranges: Arc<Ranges>,
@@ -100,7 +115,11 @@ impl Backups {
     pub fn hear(&mut self, ready: &mut Ready, files: &Files, conn: ConnId, request: BackupRequest, now: Now) -> bool {
         let command = self.commands.entry(conn).or_default();
         match (request, &mut command.stage) {
-            (BackupRequest::Begin(spaces), stage) => *stage = Stage::Asked(spaces),
+            (BackupRequest::Begin(spaces), stage) => *stage = Stage::Asked(Kind::Plain, spaces),
+            (BackupRequest::BeginRound(spaces), stage) => {
+                let last_cuts = std::mem::take(&mut command.last_cuts);
+                *stage = Stage::Asked(Kind::Round, spaces.unwrap_or(last_cuts));
+            }
             (BackupRequest::Piece, Stage::Reading(pass)) => {
                 pass.wanted_pieces += 1;
                 return pass.wanted_pieces <= OPEN_PIECES;
@@ -171,7 +190,7 @@ impl Backups {
         now: Now,
     ) -> Vec<(ConnId, BackupReply)> {
         let mut replies = Vec::new();
-        for (&conn, Command { stage, chunks, .. }) in &mut self.commands {
+        for (&conn, Command { stage, chunks, last_cuts, last_listed, .. }) in &mut self.commands {
             while let Some((space, ticket)) = chunks.front()
                 && let Some(mut reply) = ticket.take()
             {
@@ -181,22 +200,29 @@ impl Backups {
                 chunks.pop_front();
                 replies.push((conn, reply));
             }
-            if let Stage::Asked(spaces) = stage {
-                *stage = Stage::AwaitingBarriers(Awaiting::new(log, ledger, replication, barriers, spaces, now));
+            if let Stage::Asked(kind, spaces) = stage {
+                let awaiting = Awaiting::new(log, ledger, replication, barriers, spaces, now);
+                *stage = Stage::AwaitingBarriers(Awaiting { kind: *kind, ..awaiting });
                 ready.busy = true;
             }
             if let Stage::AwaitingBarriers(awaiting) = stage
                 && awaiting.advance(log, ledger, replication, barriers, now)
             {
-                let pass = Pass::new(ledger, replication, awaiting.map_stage, awaiting.ranges(ledger));
+                let pass = Pass::new(ledger, replication, awaiting.kind, awaiting.map_stage, awaiting.ranges(ledger));
                 let horizon = Horizon { position: ledger.position(log.synced()), spaces: log.spaces() };
-                replies.push((conn, BackupReply::Begun { coverage: std::mem::take(&mut awaiting.coverage), horizon }));
+                let coverage = std::mem::take(&mut awaiting.coverage);
+                let reply = match awaiting.kind {
+                    Kind::Plain => BackupReply::Begun { coverage, horizon },
+                    Kind::Round => BackupReply::RoundBegun(begun_round(coverage, horizon, last_listed)),
+                };
+                replies.push((conn, reply));
                 *stage = Stage::Reading(pass);
             }
             while let Stage::Reading(pass) = stage
                 && let Some(reply) = pass.next_reply(log, ledger, ready, replication)
             {
                 if matches!(reply, BackupReply::Failed(_)) || pass.has_ended && pass.unsent.is_empty() {
+                    *last_cuts = std::mem::take(&mut pass.cuts);
                     *stage = Stage::Idle;
                 }
                 replies.push((conn, reply));
@@ -204,6 +230,16 @@ impl Backups {
         }
         replies
     }
+}
+
+fn begun_round(
+    coverage: Vec<(SpaceId, Coverage)>,
+    Horizon { position, spaces }: Horizon,
+    last_listed: &mut Option<BTreeSet<SpaceId>>,
+) -> RoundBegun {
+    let has_changed = last_listed.as_ref() != Some(&spaces);
+    let spaces = has_changed.then(|| last_listed.insert(spaces).clone());
+    RoundBegun { coverage: BySpace::new(coverage), horizon: position, spaces }
 }
 
 fn read_chunk(files: &Files, key: &PayloadKey, chunk: u32) -> BackupReply {
@@ -253,7 +289,7 @@ impl Awaiting {
         awaiting
     }
 
-    /// Returns whether the pass can begin. It leaves out the spaces whose barriers hold up the others.
+    /// Returns whether the pass can begin. A round leaves out the spaces whose barriers hold up the others.
     fn advance(
         &mut self,
         log: &Log,
@@ -277,7 +313,7 @@ impl Awaiting {
         {
             self.coverage.push((first.remove_entry().0, coverage));
         }
-        if self.barriers.is_empty() || now < self.waits_for_all_until {
+        if self.barriers.is_empty() || self.kind == Kind::Plain || now < self.waits_for_all_until {
             return self.barriers.is_empty();
         }
         self.waits_for_all_until = now + WAIT_FOR_STRAGGLERS;
@@ -313,13 +349,14 @@ fn cut_at(ledger: &Ledger, replication: &Replication, space: SpaceId, end: Offse
 }
 
 impl Pass {
-    fn new(ledger: &Ledger, replication: &Replication, map_stage: (u64, u8), ranges: Ranges) -> Self {
+    fn new(ledger: &Ledger, replication: &Replication, kind: Kind, map_stage: (u64, u8), ranges: Ranges) -> Self {
         let unread = ranges.values().filter(|range| !range.is_empty()).cloned();
         let unread = unread.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
         let mut cuts =
             Vec::from_iter(ranges.iter().map(|(space, it)| (*space, cut_at(ledger, replication, *space, it.end))));
         cuts.sort_unstable_by_key(|(space, _)| *space);
         Self {
+            kind,
             map_stage,
             ranges: ranges.into(),
             cuts,
@@ -375,7 +412,10 @@ impl Pass {
         }
         if self.unread.is_empty() {
             self.has_ended = true;
-            let last = Parcel { cuts: Some(std::mem::take(&mut self.cuts)), ..Parcel::default() };
+            let last = match self.kind {
+                Kind::Plain => Parcel { cuts: Some(std::mem::take(&mut self.cuts)), ..Parcel::default() },
+                Kind::Round => Parcel { cuts_of_a_round: Some(BySpace::new(self.cuts.clone())), ..Parcel::default() },
+            };
             return Ok(Some(instep_wire::encode(&last)));
         }
         // Each job looks the files up afresh, so that a slow backup keeps no erased bytes on the disk.
@@ -399,7 +439,10 @@ impl Pass {
         };
         let ranges = self.ranges.iter().map(further).collect::<Option<_>>();
         let ranges = ranges.ok_or(Error::Invalid("the node no longer serves all those spaces"))?;
-        *self = Self { wanted_pieces: self.wanted_pieces, ..Self::new(ledger, replication, self.map_stage, ranges) };
+        *self = Self {
+            wanted_pieces: self.wanted_pieces,
+            ..Self::new(ledger, replication, self.kind, self.map_stage, ranges)
+        };
         Ok(())
     }
 }

@@ -44,6 +44,14 @@ struct Stored {
     record: Bytes,
 }
 
+/// What the last verdict with news of the backups has shown, for later openings.
+#[derive(Serialize, Deserialize)]
+struct StoredNews {
+    told: (NodeIndex, BackupNews),
+    /// A run of that era has the writes of that era up to this one.
+    last_backed_up: Option<ChangeId>,
+}
+
 #[derive(Debug)]
 struct Kept {
     id: ChangeId,
@@ -56,6 +64,8 @@ struct Kept {
     era: u64,
     /// `None` until a node has named a run.
     date: Option<Date>,
+    /// Whether an earlier opening has heard that a run of its era has it.
+    was_backed_up: bool,
     /// An era in which a node has been asked about it, and whether that has it.
     found: Option<(u64, bool)>,
 }
@@ -71,8 +81,8 @@ pub(super) struct Backstop {
     is_backed_up: bool,
     /// What came with the last verdict.
     runs: Option<(NodeIndex, BackupNews)>,
-    /// The same as it was last stored, perhaps by an earlier opening. That can free writes, but is too old to date any.
-    stored_runs: Option<(NodeIndex, BackupNews)>,
+    /// The era and the last complete run in the [`StoredNews`].
+    stored_run: Option<(u64, u64)>,
     /// By number, so parents first.
     kept: BTreeMap<u64, Kept>,
     by_tree: BTreeSet<(TreeId, u64)>,
@@ -114,10 +124,22 @@ impl Backstop {
 
     /// The first of those that a run of this `era` has.
     fn backed_up(&self, era: u64) -> impl Iterator<Item = u64> {
-        let last_news = self.runs.or(self.stored_runs).filter(|(_, news)| news.era == era);
-        let completed_ms = last_news.map_or(0, |(_, news)| news.runs.completed_ms);
+        let completed_ms = self.runs_of(era).map_or(0, |(_, news)| news.runs.completed_ms);
         let numbers = self.by_era.range((era, 0)..=(era, u64::MAX)).map(|(_, number)| *number);
-        numbers.take_while(move |number| self.kept[number].date.is_some_and(|date| date.run_ms < completed_ms))
+        numbers.take_while(move |number| {
+            let kept = &self.kept[number];
+            kept.was_backed_up || kept.date.is_some_and(|date| date.run_ms < completed_ms)
+        })
+    }
+
+    /// Old news dates no write, since it may be from before that was saved.
+    fn recall(&mut self, StoredNews { told: told @ (_, news), last_backed_up }: StoredNews) {
+        self.stored_run = Some((news.era, news.runs.completed_ms));
+        self.confirm_dates(Date::by(told));
+        let of_that_era = self.kept.values_mut().rev().filter(|kept| kept.era == news.era);
+        for kept in of_that_era.skip_while(|kept| Some(kept.id) != last_backed_up) {
+            kept.was_backed_up = true;
+        }
     }
 
     /// Adds a second node's word to the dates that only one has given.
@@ -147,6 +169,7 @@ impl Backstop {
                 bytes,
                 era,
                 date,
+                was_backed_up: false,
                 found: None,
             },
         );
@@ -172,17 +195,16 @@ fn has_room(core: &Core) -> bool {
 impl Local {
     pub(super) fn load_backstop(&mut self, core: &Core) -> Result<()> {
         let stored = undamaged(Table::BackedUp.get(&core.store, self.id, &[]))?;
-        // Earlier releases stored no value.
-        let stored_runs = stored.as_ref().and_then(|value| meta::decode(value).ok());
-        self.backstop = Backstop { is_backed_up: stored.is_some(), stored_runs, ..Backstop::default() };
+        self.backstop = Backstop { is_backed_up: stored.is_some(), ..Backstop::default() };
         for entry in Table::Backstop.scan(&core.store, self.id) {
             let (name, value) = entry?;
             if let (Ok(name), Ok((stored, record))) = (name.try_into(), self.decode_kept(&value)) {
                 self.backstop.insert(u64::from_be_bytes(name), &stored, &record, record.large_payload(self.id));
             }
         }
-        if let Some(told) = stored_runs {
-            self.backstop.confirm_dates(Date::by(told));
+        // Earlier releases stored no value.
+        if let Some(news) = stored.and_then(|value| meta::decode(&value).ok()) {
+            self.backstop.recall(news);
         }
         Ok(())
     }
@@ -206,10 +228,7 @@ impl Local {
     pub fn hear_of_backups(&mut self, core: &mut Core, runs: Option<(NodeIndex, BackupNews)>) -> Result<()> {
         let backstop = &mut self.backstop;
         let last_node = std::mem::replace(&mut backstop.runs, runs).map(|(node, _)| node);
-        let Some(told) = runs else {
-            backstop.stored_runs = None;
-            return Ok(());
-        };
+        let Some(told @ (_, news)) = runs else { return Ok(()) };
         let today = Date::by(told);
         for kept in backstop.kept.values_mut().rev().take_while(|kept| kept.date.is_none()) {
             kept.date = Some(today);
@@ -217,15 +236,16 @@ impl Local {
         if last_node != today.only_by {
             backstop.confirm_dates(today);
         }
-        let last_run = |(_, news): (NodeIndex, BackupNews)| (news.era, news.runs.completed_ms);
-        let is_news = backstop.stored_runs.map(last_run) != Some(last_run(told));
+        let last_run = Some((news.era, news.runs.completed_ms));
+        let is_news = backstop.stored_run != last_run;
         let is_worth_storing = !backstop.is_backed_up || is_news && !backstop.kept.is_empty();
         if !is_worth_storing || !has_room(core) {
             return Ok(());
         }
         backstop.is_backed_up = true;
-        backstop.stored_runs = Some(told);
-        Table::BackedUp.put(&mut core.store, self.id, &[], &told)
+        backstop.stored_run = last_run;
+        let last_backed_up = backstop.backed_up(news.era).last().map(|number| backstop.kept[&number].id);
+        Table::BackedUp.put(&mut core.store, self.id, &[], &StoredNews { told, last_backed_up })
     }
 
     /// Whether a large payload is kept although a run has it, or is about to be removed.
@@ -255,6 +275,7 @@ impl Local {
             {
                 ancestors.extend(kept.parents.iter().copied());
                 kept.era = era;
+                kept.was_backed_up = false;
                 kept.date = Some(Date::by(told));
                 backstop.by_era.remove(&(its_era, number));
                 backstop.by_era.insert((era, number));

@@ -246,13 +246,13 @@ fn the_news_of_a_run_outlasts_a_restart_and_frees_the_photo_once_the_tablet_has_
     let home = world.owners(tablet.space)[0];
     // A second node's word can put the photo's date off by one run.
     for _ in 0..2 {
-        world.isolate(tablet);
+        world.crash(tablet, Crash::Kill);
         fill(&mut world, office, "note", 2000, None);
         run_backup(&mut world);
         world.set_link(tablet, crate::link(0.2, 100));
-        let order = world.create(tablet, "order");
-        world.reconnect(tablet);
         world.reach_only(tablet, home);
+        world.start(tablet);
+        let order = world.create(tablet, "order");
         world.wait_until("the order is saved", secs(60), |world| world.status(tablet).unsaved == 0);
         assert!(world.has_two_copies(order.change) && !world.status(tablet).in_step);
     }

@@ -54,9 +54,8 @@ fn a_rival_can_take_a_saved_name_after_a_restore_unless_the_backup_has_followed(
         world.settle();
         let dest = SimDisk::new(0);
         instep_sim::back_up(&mut world, &dest, &instep_backup::BackupOptions::at(0)).unwrap();
-        world.isolate(rival);
-        let [first, second] = [(author, r#"{"by":"ada"}"#), (rival, r#"{"by":"ben"}"#)]
-            .map(|(tablet, row)| world.put_named(tablet, "signoff", "WO-1", row).unwrap().unwrap().change);
+        world.crash(rival, Crash::Kill);
+        let first = world.put_named(author, "signoff", "WO-1", r#"{"by":"ada"}"#).unwrap().unwrap().change;
         world.wait_saved(first);
         world.run_for(secs(2));
         if has_followed {
@@ -68,7 +67,8 @@ fn a_rival_can_take_a_saved_name_after_a_restore_unless_the_backup_has_followed(
         world.rebuild(3);
         instep_sim::restore(&mut world, &[&dest]).unwrap();
         world.open_cluster();
-        world.reconnect(rival);
+        world.start(rival);
+        let second = world.put_named(rival, "signoff", "WO-1", r#"{"by":"ben"}"#).unwrap().unwrap().change;
         world.wait_until("the rival has its verdict", secs(300), |world| world.status(rival).unsaved == 0);
         assert_eq!(world.has_two_copies(second), !has_followed);
         assert_brings_back(&mut world, author, first);
