@@ -15,7 +15,7 @@ from waits import need
 @case(30)
 def expired_object_is_back_for_good_if_a_device_was_revoked_before_the_restore(rig: Rig) -> Seen:
     """The backup lacks its last edit, and only a tablet has the cutoff. In the control it is revoked afterwards."""
-    tablet, lost = _edit_and_expire_after_a_backup(rig), rig.enrol("lost")
+    tablet, lost = _edit_and_expire_after_a_backup(rig)[0], rig.enrol("lost")
     need(_retain(rig, "forever").code == 0, "the rule is lifted")
     tablet.sync()
     need(not tablet.held("reading"), "the reading has expired")

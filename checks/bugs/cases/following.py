@@ -1,4 +1,4 @@
-"""`cluster backup --follow` loses saved work, or cannot go on from the backups and beside the nodes of earlier releases."""
+"""`cluster backup --follow` loses saved work, or fails with the backups and nodes of earlier releases."""
 
 import json
 import os
@@ -61,8 +61,9 @@ def _go_on_from(rig: Rig, release: str) -> Seen:
     for process in (*rig.nodes, tablet):
         process.stop()
         process.program = new
-    for process in (*rig.nodes, tablet):
-        process.start()
+    for node in rig.nodes:
+        node.start()
+    tablet.start()
     need(rig.is_healthy(60), "the cluster is upgraded")
     written += _write(tablet)
     run = rig.attempt("cluster", "backup", rig.cluster, _folder(rig), "--undo-days", 0, "--json")

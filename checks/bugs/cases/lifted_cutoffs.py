@@ -79,5 +79,5 @@ def expired_object_that_an_older_backup_brings_back_cannot_be_erased(rig: Rig) -
     need(is_back != rig.is_control, "the reading is back only if its rule was lifted")
     if is_back:
         rig.instep("space", "erase", rig.space, reading, "--yes", *rig.admin)
-    held = rig.device("checker").held("reading")
-    return held > 0, f"expired readings that are left: {held}"
+    is_left = rig.device("checker").has(reading)
+    return is_left, f"a new device can still read it: {is_left}"
