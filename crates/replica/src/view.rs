@@ -104,6 +104,11 @@ pub struct Conflict {
     pub values: Vec<Side>,
 }
 
+/// What a field's name adds to a JSON pointer.
+pub(crate) fn pointer_step(name: &str) -> String {
+    format!("/{}", name.replace('~', "~0").replace('/', "~1"))
+}
+
 /// One side of a [`Conflict`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Side {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use instep_model::{Json, Kind, merge_patch, parse_patch, patch_between};
 
 use super::named::{Puts, row_of};
-use crate::{ChangeInfo, Error};
+use crate::{ChangeInfo, Error, view::pointer_step};
 
 /// Each pointer repeats the names above it. So below one of this length, no further field is named by itself.
 const POINTER_BYTES: usize = 256;
@@ -68,7 +68,7 @@ fn list_fields(patch: &Json, value: &Json, pointer: String, fields: &mut Vec<Str
     match patch {
         Json::Object(parts) if value.is_object() && pointer.len() < POINTER_BYTES => {
             for (name, part) in parts {
-                list_fields(part, &value[name.as_str()], pointer.clone() + &crate::value::pointer_step(name), fields);
+                list_fields(part, &value[name.as_str()], pointer.clone() + &pointer_step(name), fields);
             }
         }
         _ => fields.push(pointer),

@@ -17,7 +17,7 @@ use self::{
     rival_puts::RivalPuts,
 };
 use super::history::Item;
-use crate::{Conflict, Side};
+use crate::{Conflict, Side, view::pointer_step};
 
 /// Who made a change, and when.
 #[derive(Clone, Copy)]
@@ -206,11 +206,6 @@ impl Open {
     pub fn to_conflict(&self) -> Conflict {
         Conflict { path: self.path.iter().map(|name| pointer_step(name)).collect(), values: self.sides.clone() }
     }
-}
-
-/// What a field's name adds to a JSON pointer.
-pub(crate) fn pointer_step(name: &str) -> String {
-    format!("/{}", name.replace('~', "~0").replace('/', "~1"))
 }
 
 #[derive(Default)]

@@ -16,7 +16,6 @@ use std::collections::VecDeque;
 use checkpoints::Checkpoints;
 use checkpoints::{Amount, Kept, Prefix};
 use conflicts::Waists;
-pub(crate) use fields::pointer_step;
 use foldhash::HashSet;
 use history::{AT_HAND_BYTES, History, Item, Step};
 pub(crate) use history::{Lend, Lender, Memos};
