@@ -65,6 +65,15 @@ build_earlier_releases() {
   done
 }
 
+# Plays a run of checks/record with these options, and judges it. Its record and logs stay in $target/steps/record/NAME.
+play_and_check() {
+  local out=$target/steps/record/$1
+  need ip:iproute2 nft:nftables
+  rm -rf "$out"
+  python3 -B checks/record play "$out" --instep "$programs/instep" "${@:2}"
+  python3 -B checks/record check "$out"
+}
+
 # Runs a command while no other step installs packages.
 installing() {
   flock "$target/installing" "$@"

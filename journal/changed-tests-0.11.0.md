@@ -43,3 +43,4 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | every seed's check that erased bytes leave all files | It now allows what the guarantees state as a limit, and no more: a tablet's own refused write to an object that has expired, while an owner does not remember the erasure. About one mixed seed in a hundred failed by that. The scenarios of an erasure and an expiry still demand that the write goes if the owners have kept their disks | |
 | the simulated operator, after a restore | It opens the cluster only once its lost revocations and demotions are saved again, as `cluster open` does. It used to open at once, so that a revoked tablet was rightly served. No check has changed | |
 | the expected failures for a photo that no backup has, a repeat that makes a second object, and an expired object that is back for good | They are stated limits now. Each is replaced by a test that the limit shows with an older backup, and not with one that has followed | |
+| `checks/promises` and `checks/reshaping` | They are now drills of `checks/record`. [The journal](one-checker.md) has the new home of each rule and fault, and what is not as it was | |

@@ -16,6 +16,8 @@ from load import options, run
 
 # For the set-up, and for all that follows the load.
 SPARE_SECONDS = 420
+# Each wait of a drill has a limit of its own, so this only ends a run whose own code hangs.
+DRILL_SECONDS = 3000
 
 
 def parse() -> argparse.Namespace:
@@ -46,7 +48,9 @@ def play_in_namespaces(seconds: int) -> int:
 def main() -> int:
     given = parse()
     if given.command == "play":
-        return run.play(options.Options.of(given)) if given.inside else play_in_namespaces(given.seconds)
+        if given.inside:
+            return run.play(options.Options.of(given))
+        return play_in_namespaces(given.seconds + DRILL_SECONDS * bool(given.drills))
     if given.command == "check":
         return rules.report(given.out, given.examples)
     if given.command == "tamper":

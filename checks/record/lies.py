@@ -1,82 +1,48 @@
-"""Ways to falsify a record. Each names the start of the rule that has to catch it."""
+"""Ways to falsify the record of the apps. Each names the start of the rule that has to catch it."""
 
-import copy
-from collections.abc import Callable, Iterable
-from typing import TypeVar
-
-from record import ARCHIVE, FRESH, TYPES, Json
+from lying import again, breaks, during, middle, of_fresh
+from record import ARCHIVE, TYPES, Json
 from rules.facts import Facts
-
-T = TypeVar("T")
-Lie = Callable[[Facts], None]
-LIES: dict[str, tuple[str, Lie]] = {}
-
-
-def breaks(*starts: str) -> Callable[[Lie], Lie]:
-    def register(lie: Lie) -> Lie:
-        LIES.update({f"{start}: {lie.__name__}": (start, lie) for start in starts})
-        return lie
-
-    return register
-
-
-def _middle(items: Iterable[T]) -> T:
-    listed = list(items)
-    return listed[len(listed) // 2]
-
-
-def _during(facts: Facts, kind: str) -> list[Json]:
-    return [entry for entry in facts.log.ok(kind) if entry["t0"] < facts.log.final]
-
-
-def _of_fresh(facts: Facts, kind: str) -> list[Json]:
-    return [entry for entry in facts.log.ok(kind) if entry["d"] == FRESH]
-
-
-def _again(facts: Facts, entry: Json, **fields: object) -> None:
-    """Repeats an entry at the very end."""
-    time = facts.log.entries[-1]["t0"]
-    facts.log.entries.append(copy.deepcopy(entry) | {"t0": time, "t1": time} | fields)
 
 
 def _reads(facts: Facts, kind: str = "get") -> list[Json]:
     lasting = [
-        it for it in _during(facts, kind) if not facts.may_be_gone(it["q"]["o"]) and it["r"]["state"] == "present"
+        it for it in during(facts, kind) if not facts.may_be_gone(it["q"]["o"]) and it["r"]["state"] == "present"
     ]
     return [it for it in lasting if it["r"]["value"] and facts.replay(it["q"]["o"], it["r"]["heads"])]
 
 
 def _edits(facts: Facts) -> list[Json]:
     sure = facts.kept - facts.shaky
-    edits = [it for it in _during(facts, "edit") if it["r"]["change"] in sure and "patch" in it["q"]["items"][0]]
+    edits = [it for it in during(facts, "edit") if it["r"]["change"] in sure and "patch" in it["q"]["items"][0]]
     return [it for it in edits if not facts.may_be_gone(it["r"]["id"])]
 
 
 def _keyed(facts: Facts) -> Json:
-    keyed = [it for it in _during(facts, "create") if "key" in it["q"] and not it["q"]["reuse"]]
+    keyed = [it for it in during(facts, "create") if "key" in it["q"] and not it["q"]["reuse"]]
     spoilt = {it["q"].get("key") for it in facts.log.of("create", "batch") if it["q"]["reuse"] and it["st"] < 400}
-    return _middle(it for it in keyed if it["q"]["type"] == "form" and it["q"]["key"] not in spoilt)
+    return middle(it for it in keyed if it["q"]["type"] == "form" and it["q"]["key"] not in spoilt)
 
 
 def _last_rows(facts: Facts) -> list[list[object]]:
     queries = [it for it in facts.log.ok("query") if it["t0"] > facts.log.final and it["q"]["t"] == "order"]
-    rows: list[list[object]] = _middle(it["r"]["rows"] for it in queries if it["r"]["rows"])
+    rows: list[list[object]] = middle(it["r"]["rows"] for it in queries if it["r"]["rows"])
     return rows
 
 
 def _expired_reads(facts: Facts) -> list[Json]:
     expired = {sight.object_id for sight in facts.absences}
-    return [it for it in _during(facts, "get") if it["q"]["o"] in expired]
+    return [it for it in during(facts, "get") if it["q"]["o"] in expired]
 
 
 def _forget(facts: Facts, change: str) -> None:
-    for entry in _of_fresh(facts, "hist"):
+    for entry in of_fresh(facts, "hist"):
         entry["r"]["changes"] = [item for item in entry["r"]["changes"] if item["id"] != change]
 
 
 def _rewind(facts: Facts, kind: str) -> None:
     busy = [it for it in _reads(facts, kind) if facts.saved_before(it["q"]["o"], facts.synced(it)).bit_count() > 20]
-    item = _middle(it["r"] for it in busy if not it["r"].get("unchecked"))
+    item = middle(it["r"] for it in busy if not it["r"].get("unchecked"))
     item["heads"] = item["held_heads"] = [facts.changes.of[item["id"]][1]]
 
 
@@ -87,68 +53,68 @@ def _hide_some(facts: Facts, kind: str) -> None:
 
 @breaks("B1 S2 D8")
 def saved_edit_is_lost(facts: Facts) -> None:
-    _forget(facts, _middle(it["r"]["change"] for it in _edits(facts) if it["r"]["saved"]))
+    _forget(facts, middle(it["r"]["change"] for it in _edits(facts) if it["r"]["saved"]))
 
 
 @breaks("S1 S3")
 def unsaved_edit_vanishes(facts: Facts) -> None:
-    _middle(it for it in _edits(facts) if not it["r"]["saved"] and it["d"] == ARCHIVE)["r"]["change"] = "e" * 12
+    middle(it for it in _edits(facts) if not it["r"]["saved"] and it["d"] == ARCHIVE)["r"]["change"] = "e" * 12
 
 
 @breaks("W1 a batch")
 def half_a_batch_is_kept(facts: Facts) -> None:
-    firsts = [it["r"]["writes"][0]["change"] for it in _during(facts, "batch") if it["q"]["items"][0]["t"] == "pa"]
-    _forget(facts, _middle(it for it in firsts if it in facts.kept and it not in facts.shaky))
+    firsts = [it["r"]["writes"][0]["change"] for it in during(facts, "batch") if it["q"]["items"][0]["t"] == "pa"]
+    _forget(facts, middle(it for it in firsts if it in facts.kept and it not in facts.shaky))
 
 
 @breaks("W1 a sync")
 def sync_ends_on_half_a_batch(facts: Facts) -> None:
-    syncs = [] if facts.log.of("disaster") else _during(facts, "sync")
-    _middle(it["r"]["by_type"] for it in syncs if "pa" in it["r"]["by_type"])["pa"]["skipped"] = 999
+    syncs = [] if facts.log.of("disaster") else during(facts, "sync")
+    middle(it["r"]["by_type"] for it in syncs if "pa" in it["r"]["by_type"])["pa"]["skipped"] = 999
 
 
 @breaks("W3")
 def failed_edit_is_kept(facts: Facts) -> None:
-    _middle(_edits(facts)).update(st=409, r={"error": "not_held"})
+    middle(_edits(facts)).update(st=409, r={"error": "not_held"})
 
 
 @breaks("W4 W5 a repeat")
 def repeat_makes_another_object(facts: Facts) -> None:
-    _again(facts, entry := _keyed(facts), r=entry["r"] | {"id": "d" * 12})
+    again(facts, entry := _keyed(facts), r=entry["r"] | {"id": "d" * 12})
 
 
 @breaks("W4 key_reused")
 def repeat_is_called_a_reuse(facts: Facts) -> None:
-    _again(facts, _keyed(facts), st=409, r={"error": "key_reused"})
+    again(facts, _keyed(facts), st=409, r={"error": "key_reused"})
 
 
 @breaks("W7")
 def name_gets_another_id(facts: Facts) -> None:
-    _middle(it for it in _during(facts, "put") if it["q"]["items"][0]["name"] == "c0")["r"]["id"] = "c" * 12
+    middle(it for it in during(facts, "put") if it["q"]["items"][0]["name"] == "c0")["r"]["id"] = "c" * 12
 
 
 @breaks("W8")
 def puts_drop_a_field(facts: Facts) -> None:
-    for entry in _during(facts, "put")[20:60]:
+    for entry in during(facts, "put")[20:60]:
         entry["q"]["items"][0]["patch"]["z"] = 1
 
 
 @breaks("W12", "W13", "S2 W11")
 def saved_edit_is_listed_as_refused(facts: Facts) -> None:
     told = [it for it in _edits(facts) if it["d"] == ARCHIVE and facts.told[ARCHIVE, it["r"]["change"]]]
-    entry = _middle(it for it in told if facts.era(it, it["t0"]) == facts.era(it, facts.log.final))
+    entry = middle(it for it in told if facts.era(it, it["t0"]) == facts.era(it, facts.log.final))
     item = {"id": entry["r"]["change"], "object": entry["r"]["id"], "in_doubt": False}
-    _again(facts, entry, k="refused", r={"changes": [item]})
+    again(facts, entry, k="refused", r={"changes": [item]})
 
 
 def _list_after_a_put_back(facts: Facts, *others: tuple[str, float]) -> None:
     """An edit is listed as refused 5 s after its folder is put back. The other requests come so long after that."""
-    entry = _middle(it for it in _edits(facts) if it["d"] == ARCHIVE)
+    entry = middle(it for it in _edits(facts) if it["d"] == ARCHIVE)
     item = {"id": entry["r"]["change"], "object": entry["r"]["id"], "in_doubt": False}
     end = facts.log.entries[-1]["t0"]
     for kind, seconds in (("put back", 0), ("refused", 5), *others):
         times = {"t0": entry["t0"], "t1": end} if seconds < 0 else dict.fromkeys(("t0", "t1"), end + 1 + seconds)
-        _again(facts, entry, k=kind, to=entry["t0"], r={"changes": [item]}, **times)
+        again(facts, entry, k=kind, to=entry["t0"], r={"changes": [item]}, **times)
 
 
 @breaks("W12")
@@ -164,19 +130,19 @@ def put_back_folder_lists_a_retried_edit_after_a_sync(facts: Facts) -> None:
 
 @breaks("B3 D41")
 def history_lacks_its_root(facts: Facts) -> None:
-    pages = [it["r"]["changes"] for it in _during(facts, "hist") if "since" not in it["q"] and not it["q"]["page"]]
-    _middle(page for page in pages if len(page) > 4).pop(0)
+    pages = [it["r"]["changes"] for it in during(facts, "hist") if "since" not in it["q"] and not it["q"]["page"]]
+    middle(page for page in pages if len(page) > 4).pop(0)
 
 
 @breaks("S14")
 def payload_is_damaged(facts: Facts) -> None:
-    earlier = {it["q"]["c"] for it in _during(facts, "pay") if isinstance(it["r"], str)}
-    _middle(it for it in _of_fresh(facts, "pay") if it["q"]["c"] in earlier)["r"] = "sha:0"
+    earlier = {it["q"]["c"] for it in during(facts, "pay") if isinstance(it["r"], str)}
+    middle(it for it in of_fresh(facts, "pay") if it["q"]["c"] in earlier)["r"] = "sha:0"
 
 
 @breaks("D13")
 def value_is_wrong(facts: Facts) -> None:
-    _middle(_reads(facts))["r"]["value"]["f1"] = "x"
+    middle(_reads(facts))["r"]["value"]["f1"] = "x"
 
 
 @breaks("D15")
@@ -185,7 +151,7 @@ def conflict_of_a_first_put_is_hidden(facts: Facts) -> None:
         sides = [side["change"] for conflict in item["conflicts"] for side in conflict["values"]]
         return {facts.changes.all[side].parents == (item["id"],) for side in sides} == {True, False}
 
-    _middle(it["r"] for it in _reads(facts) if it["r"]["type"] == "cust" and has_one(it["r"]))["conflicts"] = []
+    middle(it["r"] for it in _reads(facts) if it["r"]["type"] == "cust" and has_one(it["r"]))["conflicts"] = []
 
 
 @breaks("D15")
@@ -194,7 +160,7 @@ def conflict_of_a_field_that_a_put_left_unwritten_is_hidden(facts: Facts) -> Non
         sides = [(it["path"][1:], side["change"]) for it in item["conflicts"] for side in it["values"]]
         return any(field not in facts.changes.payload.get(side, {}) for field, side in sides)
 
-    _middle(it["r"] for it in _reads(facts) if it["r"]["type"] == "cust" and has_one(it["r"]))["conflicts"] = []
+    middle(it["r"] for it in _reads(facts) if it["r"]["type"] == "cust" and has_one(it["r"]))["conflicts"] = []
 
 
 @breaks("D9", "D10 after sync a")
@@ -209,7 +175,7 @@ def fetch_is_stale(facts: Facts) -> None:
 
 @breaks("D11 in step")
 def in_step_with_unsaved_writes(facts: Facts) -> None:
-    _middle(_during(facts, "status"))["r"].update(in_step=True, unsaved=1)
+    middle(during(facts, "status"))["r"].update(in_step=True, unsaved=1)
 
 
 @breaks("D11 D1")
@@ -234,10 +200,10 @@ def changed_leaves_objects_out(facts: Facts) -> None:
 def one_damage_expires_two_cursors(facts: Facts) -> None:
     page = [it for it in facts.log.ok("changed") if it["d"] == ARCHIVE][-1]
     facts.log.entries[:] = [it for it in facts.log.entries if it.get("what") != "device rot"]
-    _again(facts, page, k="fault", what="device rot", who=[ARCHIVE], t0=facts.log.zero + 1, t1=facts.log.zero + 2)
+    again(facts, page, k="fault", what="device rot", who=[ARCHIVE], t0=facts.log.zero + 1, t1=facts.log.zero + 2)
     end = max(entry["t1"] for entry in facts.log.entries)
     for seconds in (1, 2):
-        _again(facts, page, st=410, r={"error": "cursor_expired"}, t0=end + seconds, t1=end + seconds)
+        again(facts, page, st=410, r={"error": "cursor_expired"}, t0=end + seconds, t1=end + seconds)
 
 
 @breaks("D40 the feed of")
@@ -263,11 +229,11 @@ def search_misses_a_row(facts: Facts) -> None:
 @breaks("Q8 a live query ends")
 def live_query_sleeps_through_a_new_row(facts: Facts) -> None:
     end = max(entry["t1"] for entry in facts.log.entries)
-    status = _middle(it for it in facts.log.ok("sync") if it["d"] == ARCHIVE)
-    _again(facts, status, t0=end + 1, t1=end + 1, r=status["r"] | {"on_demand": []})
-    creation = _middle(it for it in _during(facts, "create") if it["q"]["type"] == "order" and it["r"]["saved"])
-    _again(facts, creation, d=ARCHIVE, s=status["s"], t0=end + 3, t1=end + 3)
-    _again(facts, facts.log.ok("watch")[0], d=ARCHIVE, s=status["s"], t0=end + 2, t1=end + 10)
+    status = middle(it for it in facts.log.ok("sync") if it["d"] == ARCHIVE)
+    again(facts, status, t0=end + 1, t1=end + 1, r=status["r"] | {"on_demand": []})
+    creation = middle(it for it in during(facts, "create") if it["q"]["type"] == "order" and it["r"]["saved"])
+    again(facts, creation, d=ARCHIVE, s=status["s"], t0=end + 3, t1=end + 3)
+    again(facts, facts.log.ok("watch")[0], d=ARCHIVE, s=status["s"], t0=end + 2, t1=end + 10)
 
 
 @breaks("R2 R7 R8")
@@ -282,24 +248,24 @@ def own_admins_revocation_is_ignored(facts: Facts) -> None:
 
 @breaks("R4")
 def valid_edit_is_not_permitted(facts: Facts) -> None:
-    _again(facts, _middle(it for it in _edits(facts) if it["d"] == ARCHIVE), st=403, r={"error": "not_permitted"})
+    again(facts, middle(it for it in _edits(facts) if it["d"] == ARCHIVE), st=403, r={"error": "not_permitted"})
 
 
 @breaks("R9")
 def two_puts_take_one_name(facts: Facts) -> None:
-    page = _middle(it["r"]["changes"] for it in _of_fresh(facts, "hist") if facts.type[it["q"]["o"]] == "sign")
+    page = middle(it["r"]["changes"] for it in of_fresh(facts, "hist") if facts.type[it["q"]["o"]] == "sign")
     page.append(page[1] | {"id": "f" * 12})
 
 
 @breaks("E8 S21")
 def erased_object_comes_back(facts: Facts) -> None:
     erased = {it["o"] for it in facts.log.of("erase") if facts.log.surely_holds(it)}
-    _again(facts, _middle(it for it in _during(facts, "get") if it["q"]["o"] in erased))
+    again(facts, middle(it for it in during(facts, "get") if it["q"]["o"] in erased))
 
 
 @breaks("E4")
 def expired_object_comes_back(facts: Facts) -> None:
-    _again(facts, _expired_reads(facts)[0])
+    again(facts, _expired_reads(facts)[0])
 
 
 @breaks("E1 E2 E6")
@@ -309,7 +275,7 @@ def object_goes_before_expires_ms(facts: Facts) -> None:
 
 @breaks("E1 E2 E6")
 def lifted_rule_goes_on_deleting(facts: Facts) -> None:
-    _middle(facts.absences)
+    middle(facts.absences)
     first, *later = facts.log.of("retain")
     facts.log.entries.append(first | {"t0": first["t1"], "keep": None})
     for entry in later:
@@ -318,7 +284,7 @@ def lifted_rule_goes_on_deleting(facts: Facts) -> None:
 
 @breaks("E3")
 def object_expires_just_after_its_edit(facts: Facts) -> None:
-    entry, object_id, _ = _middle(facts.absences)
+    entry, object_id, _ = middle(facts.absences)
     for rule in facts.log.of("retain"):
         rule["even_if_edited"] = False
     for page in facts.log.ok("hist"):
@@ -332,17 +298,17 @@ def expiry_succeeds_and_deletes_nothing(facts: Facts) -> None:
     later = facts.log.final + 1000
     for rule in facts.log.of("retain"):
         rule["keep"] = rule["keep"] or 100
-    _again(facts, facts.log.of("expire")[-1], t0=later, t1=later, code=0, out=report)
+    again(facts, facts.log.of("expire")[-1], t0=later, t1=later, code=0, out=report)
 
 
 @breaks("E1 a command")
 def expiry_goes_by_a_wrong_clock(facts: Facts) -> None:
-    _middle(facts.log.of("expire")).update(code=0, skew=3600)
+    middle(facts.log.of("expire")).update(code=0, skew=3600)
 
 
 @breaks("O18")
 def command_panics(facts: Facts) -> None:
-    _middle(facts.log.of("repair"))["code"] = 101
+    middle(facts.log.of("repair"))["code"] = 101
 
 
 @breaks("O9")
@@ -352,7 +318,7 @@ def timer_fails_for_good(facts: Facts) -> None:
 
 @breaks("K5", "K12")
 def restore_fails(facts: Facts) -> None:
-    _middle(it for it in facts.log.of("disaster") if it["how"] != "copies").update(is_restored=False, is_open=False)
+    middle(it for it in facts.log.of("disaster") if it["how"] != "copies").update(is_restored=False, is_open=False)
     for backup in facts.log.of("backup"):
         backup["code"] = 0
 
@@ -365,7 +331,7 @@ def closed_space_saves(facts: Facts) -> None:
 @breaks("S22")
 def held_change_does_not_come_back(facts: Facts) -> None:
     heads = [it["r"]["heads"][0] for it in _reads(facts) if it["d"] == ARCHIVE]
-    _forget(facts, _middle(it for it in heads if it in facts.shaky and it in facts.ever_saved))
+    _forget(facts, middle(it for it in heads if it in facts.shaky and it in facts.ever_saved))
 
 
 @breaks("B2 one")
@@ -375,4 +341,72 @@ def agreement_is_late(facts: Facts) -> None:
 
 @breaks("B2 B3")
 def device_ends_without_an_object(facts: Facts) -> None:
-    _middle(it["r"]["objects"] for it in facts.log.ok("list") if it["q"].get("last") and it["r"]["objects"]).pop()
+    middle(it["r"]["objects"] for it in facts.log.ok("list") if it["q"].get("last") and it["r"]["objects"]).pop()
+
+
+@breaks("S1 a write reads back", "R11")
+def payload_is_not_what_was_sent(facts: Facts) -> None:
+    middle(_edits(facts))["q"]["items"][0]["patch"]["w"] = "another"
+
+
+@breaks("S2 every payload")
+def payload_is_missing_at_the_end(facts: Facts) -> None:
+    middle(of_fresh(facts, "pay"))["st"] = 409
+
+
+@breaks("B9")
+def change_has_another_author(facts: Facts) -> None:
+    pages = [it["r"]["changes"] for it in during(facts, "hist") if it["q"]["o"] in facts.end]
+    middle(item for page in pages for item in page if item["parents"] and item["id"] in facts.kept)["author"] = "0" * 12
+
+
+@breaks("B5 an object has")
+def object_has_another_type(facts: Facts) -> None:
+    middle(it for it in _reads(facts) if it["r"]["type"] == "order")["r"]["type"] = "memo"
+
+
+@breaks("B3 a present", "B3 heads cover")
+def heads_do_not_cover_what_is_held(facts: Facts) -> None:
+    item = middle(_reads(facts))["r"]
+    item["heads"] = [item["id"]]
+
+
+@breaks("B4 D4", "D7 D35")
+def wanted_objects_are_skipped(facts: Facts) -> None:
+    for entry in facts.log.ok("list"):
+        for item in entry["r"]["objects"]:
+            item["state"] = "skipped"
+
+
+@breaks("B5 writes to")
+def unselected_type_is_written(facts: Facts) -> None:
+    for entry in facts.log.of("select"):
+        entry["q"] = {"types": []}
+
+
+@breaks("D31")
+def selected_type_is_called_unselected(facts: Facts) -> None:
+    for entry in _edits(facts):
+        entry.update(st=403, r={"error": "type_not_selected", "message": ""})
+
+
+@breaks("D16 named")
+def named_parents_are_ignored(facts: Facts) -> None:
+    entry = middle(it for it in _edits(facts) if "parents" in it["q"]["items"][0])
+    entry["q"]["items"][0]["parents"] = [entry["r"]["id"]]
+
+
+@breaks("W11 E5")
+def refused_payload_is_unreadable(facts: Facts) -> None:
+    asked = [it for it in facts.log.ok("pay") if it["q"]["refused"] and it["q"]["c"] not in facts.ever_saved]
+    middle(it for it in asked if not facts.may_be_erased(it["q"]["o"]))["st"] = 404
+
+
+@breaks("no internal error")
+def device_fails_a_read(facts: Facts) -> None:
+    middle(during(facts, "status")).update(st=500, r={"error": "internal", "message": ""})
+
+
+@breaks("a digest differs only")
+def digest_differs_for_no_cause(facts: Facts) -> None:
+    facts.log.ok("status")[0]["r"]["digest_mismatches"] = 1

@@ -18,10 +18,16 @@ Json = dict[str, Any]
 # `cust` has names, `sign` has names and is create-only, and `read` has retention.
 # A `pa` and a `pb` are always made in one batch.
 TYPES = ["order", "cust", "sign", "photo", "read", "form", "memo", "pa", "pb"]
+# The devices that the apps use.
+APPS = [f"d{number}" for number in range(6)]
 # Where there are disasters, this device selects all, and so has to bring back all that it has seen.
 ARCHIVE = "d4"
 # The device that joins at the end, and reads all that the cluster has kept.
 FRESH = "fresh"
+# What an owner logs when a comparison of digests has mended what its streams left out.
+MISSING_CHANGE = "a saved change was missing here"
+# What a node logs at each start while it has a log that it has given up.
+SET_APART = "is set apart; recovering from the peers"
 FILE = "record.jsonl"
 _LONG_ID = re.compile(r"(?<![0-9a-f])([0-9a-f]{12})[0-9a-f]{52}(?![0-9a-f])")
 
@@ -33,12 +39,14 @@ def sha(data: bytes) -> str:
 class Record:
     def __init__(self, folder: Path) -> None:
         self._file, self._lock = (folder / FILE).open("w", buffering=1), threading.Lock()
+        self._folder = str(folder)
 
     def add(self, kind: str, **entry: Any) -> None:
-        """Ids are cut to 12 digits."""
+        """Ids are cut to 12 digits, and paths begin with `OUT`."""
         entry.setdefault("t1", time.time())
         entry.setdefault("t0", entry["t1"])
         line = _LONG_ID.sub(r"\1", json.dumps({"k": kind, **entry}, separators=(",", ":")))
+        line = line.replace(self._folder, "OUT")
         with self._lock:
             self._file.write(line + "\n")
 

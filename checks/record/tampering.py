@@ -4,9 +4,11 @@ import multiprocessing
 from pathlib import Path
 from types import ModuleType
 
+import drill_lies  # noqa: F401
+import lies  # noqa: F401
 import record
 import rules
-from lies import LIES
+from lying import LIES
 from rules.facts import Facts
 from rules.verdict import Verdict
 

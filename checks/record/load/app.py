@@ -11,6 +11,8 @@ from record import ARCHIVE, TYPES, Json
 TABLES = ["order", "cust", "photo", "read", "sign", "form"]
 # The others never retry, so that their final refusals have to stay final.
 RETRYING = ("d1", "d3", "d5")
+# What a device of 0.8.0 is asked to do. It lacks the rest, or promises less of it.
+BASIC_STEPS = ("create", "edit", "delete", "batch", "pair", "long_batch", "read", "pin", "unpin", "select", "status")
 # The last column says, for some rows, whether both the search and the index find them.
 ROWS = """
 SELECT id, name, value, held_heads, conflicted, unsaved,
@@ -39,14 +41,18 @@ class App(Writer):
         mix |= {self.status: 1, self.leave: 0.05, self.remake_table: 0.1}
         if "churn" in parts:
             mix |= {self.select: 4, self.unpin: 14, self.fetch: 10, self.pin: 4, self.see_to_refusals: 6, self.sign: 1}
+        if "drills" in parts:
+            # Such a run may be short, and has no erasures or expiries that take objects away.
+            mix[self.delete] = 5
         if "long" in parts:
             mix[self.burst] = 2
         if "crowd" in parts:
             mix |= {self.select: 1.5, self.repeat: 6, self.leave: 0.15, self.long_batch: 0.15}
         if "old-edits" in parts:
             mix[self.edit_old] = 0.7
-        if "disaster" in parts:
+        if "disaster" in parts or "drills" in parts:
             # New create-only names wait for two minutes after `cluster open`, and every `sync` would wait for them.
+            # Drills judge every refusal, so they have no races for names.
             del mix[self.sign]
         return mix
 
@@ -58,7 +64,9 @@ class App(Writer):
         return other
 
     def step(self, dice: Random) -> None:
-        dice.choices(list(self._mix), list(self._mix.values()))[0]()
+        step = dice.choices(list(self._mix), list(self._mix.values()))[0]
+        if step.__name__ in BASIC_STEPS or not self.world.is_limited(self.device):
+            step()
 
     def read(self) -> None:
         if not (object_id := self.pick()[1]):
@@ -102,6 +110,8 @@ class App(Writer):
         else:
             count = self.dice.randint(0, 7)
             body = {"types": types[:count], "on_demand": [kind for kind in types[count:] if self.dice.random() < 0.8]}
+        if self.world.is_limited(self.device):
+            body.pop("on_demand", None)
         self.call("select", "PUT", "", body, q=body)
 
     def keep_tables(self) -> None:

@@ -18,18 +18,18 @@ NOT_SENT = -1
 BUSY_TYPES = ["order"] * 4 + ["cust", "cust", "photo", "photo", "read", "read", "memo", "form", "sign"]
 
 
-def _slim(part: Any) -> Any:
+def slim(part: Any) -> Any:
     """The padding of large patches is recorded by its hash, and objects of the type `bulk` are left out."""
     if isinstance(part, dict):
         if "objects" in part:
             objects = part["objects"]
             part = part | {"objects": [it for it in objects if it["type"] != "bulk"], "count": len(objects)}
         has_no_values = ("objects" in part and "left" not in part) or "changes" in part
-        return part if has_no_values else {name: _slim(value) for name, value in part.items()}
+        return part if has_no_values else {name: slim(value) for name, value in part.items()}
     if isinstance(part, list):
-        return [_slim(item) for item in part]
+        return [slim(item) for item in part]
     if isinstance(part, str) and len(part) > 3000:
-        return json.dumps(_slim(json.loads(part))) if part[0] == "{" else sha(part.encode())
+        return json.dumps(slim(json.loads(part))) if part[0] == "{" else sha(part.encode())
     return part
 
 
@@ -39,8 +39,8 @@ class Client:
     def __init__(self, world: World, device: Device, space: int) -> None:
         self.world, self.device, self.space = world, device, space
         self.dice, self.hearsay = Random(world.dice.random()), world.hearsay[space]
-        self.base = f"/v1/spaces/{world.spaces[space]}"
-        self._connection = http.client.HTTPConnection(HOST, device.http_port, timeout=100)
+        self.base = f"/v1/spaces/{world.all_spaces[space]}"
+        self._connection = http.client.HTTPConnection(HOST, device.http_port, timeout=150)
         self._learnt_heads: dict[str, list[str]] = {}
 
     def call(self, kind: str, method: str, path: str, body: Any = None, q: Json | None = None, **query: Any) -> Answer:
@@ -49,23 +49,26 @@ class Client:
         url = (path if path.startswith("/v1") else self.base + path) + ("?" + urlencode(query) if query else "")
         began = time.time()
         try:
-            status, reply = self._exchange(method, url, body)
+            status, reply = self.exchange(method, url, body)
         except NO_ANSWER as error:
             self._connection.close()
             if isinstance(error, ConnectionRefusedError):
                 time.sleep(0.1)
                 return NOT_SENT, None
             status, reply = 0, repr(error)
-        asked = _slim(query | (q or {}))
-        self.world.record.add(kind, d=self.device.name, s=self.space, t0=began, q=asked, st=status, r=_slim(reply))
+        asked = slim(query | (q or {}))
+        self.world.record.add(kind, d=self.device.name, s=self.space, t0=began, q=asked, st=status, r=slim(reply))
         return status, reply
 
-    def _exchange(self, method: str, url: str, body: Any) -> Answer:
+    def exchange(self, method: str, url: str, body: Any = None) -> Answer:
+        """Records nothing. A body that is a `str` is JSON already."""
         headers = dict(self.device.headers)
         if isinstance(body, bytes):
             headers["Content-Type"] = "application/octet-stream"
             if len(body) > 30_000 and "crowd" in self.world.parts:
                 body = Trickle(body).pieces()
+        elif isinstance(body, str):
+            headers["Content-Type"], body = "application/json", body.encode(errors="surrogateescape")
         elif body is not None:
             headers["Content-Type"], body = "application/json", json.dumps(body).encode()
         self._connection.request(method, url, body, headers)
@@ -122,6 +125,6 @@ class Client:
     def sync(self, timeout_ms: int) -> Answer:
         return self.call("sync", "POST", "/sync", timeout_ms=timeout_ms)
 
-    def refused(self) -> list[Json]:
-        status, reply = self.call("refused", "GET", "/refused", limit=10000)
+    def refused(self, **marks: bool) -> list[Json]:
+        status, reply = self.call("refused", "GET", "/refused", None, marks, limit=10000)
         return list(reply["changes"]) if status == 200 else []

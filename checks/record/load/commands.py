@@ -33,7 +33,7 @@ class Commands:
 
     def run(self, kind: str, words: Sequence[object], is_calm: bool = False, **facts: object) -> bool:
         """Nothing is done to a command that `is_calm`."""
-        limit, skew = 90.0, 0
+        limit, skew = 150.0 if "drills" in self._parts else 90.0, 0
         is_cut = "interrupts" in self._parts and not is_calm and self._dice.random() < 0.35
         if is_cut:
             limit = self._dice.uniform(0.2, 1) * self._took.get(kind, 0.2)

@@ -9,12 +9,14 @@ from load.client import Client
 from load.readers import Office
 from load.timers import Timers
 from load.world import World
-from record import FRESH, TYPES
+from record import FRESH, MISSING_CHANGE, SET_APART, TYPES
 from waits import side_by_side, waited
+
+LOGGED_SIGNS = ("panicked", " ERROR ", MISSING_CHANGE, SET_APART)
 
 
 def _read_all(client: Client) -> None:
-    client.sync(30000)
+    client.sync(120_000)
     client.hearsay.read.clear()
     for item in [item for kind in TYPES for item in client.objects(kind)[1]["objects"]]:
         if not item.get("erased"):
@@ -23,7 +25,7 @@ def _read_all(client: Client) -> None:
 
 
 def _look_a_last_time(app: App) -> None:
-    app.sync(10000)
+    app.sync(120_000)
     for change in app.refused()[:300]:
         app.payload(change["object"], change["id"], is_refused=True)
     app.unsaved()
@@ -58,7 +60,7 @@ def keep_logs(world: World) -> None:
         if process.log_file.exists():
             shutil.copy(process.log_file, world.options.out)
             for line in process.log_file.read_text(errors="replace").splitlines():
-                if "panicked" in line or " ERROR " in line:
+                if any(sign in line for sign in LOGGED_SIGNS):
                     world.record.add("log", who=process.name, line=line[:400])
 
 
@@ -66,17 +68,15 @@ def play(world: World, timers: Timers, apps: list[App], offices: list[Office]) -
     lulls.settle(world, timers, apps)
     # The status names an interrupted deletion until a repair has learnt what came of it.
     timers.repair(is_calm=True)
-    world.record.add("healthy", ok=world.is_healthy(60))
+    world.record.add("healthy", ok=world.is_healthy(120 if world.is_drilled else 60))
     if "timers" in world.parts:
         timers.run_all()
     lulls.await_agreement(world, timers)
-    fresh = world.rig.device(FRESH, spaces=world.spaces, role="reader", waits=False)
+    fresh = world.rig.device(FRESH, spaces=world.all_spaces, role="reader", waits=False)
     world.record.add("final")
-    for space in range(len(world.spaces)):
-        _read_all(Client(world, fresh, space))
+    side_by_side(_read_all, [Client(world, fresh, space) for space in range(len(world.all_spaces))], 4)
     side_by_side(_look_a_last_time, apps, 6)
     for office in offices:
-        waited(office.step, 20, 0)
+        waited(office.step, 120, 0)
     if "bytes" in world.parts:
         _search_for_erased_bytes(world)
-    world.record.add("end")

@@ -17,8 +17,9 @@ LIMIT_SECONDS = 65
 SHOWN = ("digest", "in_step", "problem", "pending", "unsaved")
 
 
-def _look(world: World, space_id: str) -> Json:
-    statuses = {device.name: device.at(space_id).status() for device in world.devices + world.bystanders}
+def _look(world: World, space: int) -> Json:
+    space_id = world.all_spaces[space]
+    statuses = {device.name: device.at(space_id).status() for device in world.members(space)}
     return {
         "devices": {name: {field: status[field] for field in SHOWN} for name, status in statuses.items()},
         "nodes": {node.name: digest for node in world.nodes if (digest := node.digest(space_id))},
@@ -26,7 +27,13 @@ def _look(world: World, space_id: str) -> Json:
 
 
 def _agree(space: Json) -> bool:
-    return len({*space["nodes"].values(), *(status["digest"] for status in space["devices"].values())}) == 1
+    statuses = space["devices"].values()
+    is_one_digest = len({*space["nodes"].values(), *(status["digest"] for status in statuses)}) == 1
+    return is_one_digest and len(space["nodes"]) >= 3 and all(status["in_step"] for status in statuses)
+
+
+def all_agree(world: World) -> bool:
+    return all(_agree(_look(world, space)) for space in range(len(world.all_spaces)))
 
 
 def _bytes_moved(world: World) -> int:
@@ -49,7 +56,7 @@ def _unblock(world: World, timers: Timers, spaces: list[Json]) -> None:
     if any("not saving" in (status["problem"] or "") for seen in spaces for status in seen["devices"].values()):
         timers.expire(is_calm=True)
     # A revocation that was interrupted, or that a restore has repeated, can outrank a later grant.
-    for space, seen in enumerate(spaces):
+    for space, seen in enumerate(spaces[: len(world.spaces)]):
         for device in world.devices:
             if "member" in (seen["devices"][device.name]["problem"] or ""):
                 world.grant(device, space, is_calm=True)
@@ -62,17 +69,17 @@ def await_agreement(world: World, timers: Timers) -> None:
     moved, took = _bytes_moved(world), None
     states: list[Json] = []
     while (now := time.time()) < quiet_since + LIMIT_SECONDS:
-        spaces = [_look(world, space) for space in world.spaces]
+        spaces = [_look(world, space) for space in range(len(world.all_spaces))]
         if not states or states[-1]["spaces"] != spaces:
             states.append({"from": now, "spaces": spaces})
         states[-1]["to"] = now
-        if all(_agree(space) and all(it["in_step"] for it in space["devices"].values()) for space in spaces):
+        if all(map(_agree, spaces)):
             took = now - quiet_since
             break
         # Uploads and content may take as long as a thin link needs, so long as they move.
         if "thin" in world.parts and (total := _bytes_moved(world)) > moved + 1_000_000:
             moved, quiet_since = total, now
-        if now > last_help + 4:
+        if now > last_help + 4 and not world.is_drilled:
             _unblock(world, timers, spaces)
             last_help = now
         time.sleep(0.3)

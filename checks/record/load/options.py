@@ -9,11 +9,11 @@ USUAL = frozenset(
 )
 FURTHER = frozenset(
     "refusals thin flicker storm full tight rot damage power disaster churn crowd long bulk "
-    "keeps clocks admins interrupts hectic lost-cutoffs".split()
+    "keeps clocks admins interrupts hectic lost-cutoffs relays slow-copies aftermath follow".split()
 )
 # A part, and those that it switches off, since together they would lose more than is promised to be survived.
 EXCLUDES = {"disaster": {"maps", "losses", "scratch"}, "power": {"maps", "losses"}}
-NUMBERS = {"seed": 1, "nodes": 3, "spaces": 1, "seconds": 90, "keep": 16, "lull": 25}
+NUMBERS = {"seed": 1, "nodes": 3, "spaces": 1, "seconds": 90, "keep": 16, "lull": 25, "depots": 1, "largest_mb": 0}
 
 
 def _parts(text: str) -> frozenset[str]:
@@ -26,7 +26,9 @@ def _parts(text: str) -> frozenset[str]:
 def declare(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--instep", type=Path, default=Path("target/release/instep"))
     for name, default in NUMBERS.items():
-        parser.add_argument(f"--{name}", type=int, default=default)
+        parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default)
+    parser.add_argument("--drills", nargs="+", default=[], help="play these in turn, in place of the usual parts")
+    parser.add_argument("--upgrade-from", type=Path, help="the earlier program that a run of drills begins with")
     parser.add_argument("--pause", type=float, default=0.02, help="seconds between an app's steps")
     parser.add_argument("--without", type=_parts, default="", help=", ".join(sorted(USUAL)))
     parser.add_argument("--with", dest="more", type=_parts, default="", help=", ".join(sorted(FURTHER)))
@@ -37,6 +39,8 @@ class Options:
     out: Path
     instep: Path
     parts: frozenset[str]
+    drills: list[str]
+    upgrade_from: Path | None
     pause: float
     seed: int
     nodes: int
@@ -45,10 +49,16 @@ class Options:
     keep: int
     # The mean number of seconds between two lulls.
     lull: int
+    # In a run of drills, the spaces that have no apps. The n-th is filled with an n-th of `largest_mb`.
+    depots: int
+    largest_mb: int
 
     @staticmethod
     def of(given: argparse.Namespace) -> "Options":
         excluded = {other for part in given.more for other in EXCLUDES.get(part, ())}
-        parts = (USUAL | given.more) - given.without - excluded
+        parts = ((frozenset({"drills"}) if given.drills else USUAL) | given.more) - given.without - excluded
         numbers = {name: getattr(given, name) for name in NUMBERS}
-        return Options(given.out.resolve(), given.instep.resolve(), parts, given.pause, **numbers)
+        earlier = given.upgrade_from and given.upgrade_from.resolve()
+        return Options(
+            given.out.resolve(), given.instep.resolve(), parts, given.drills, earlier, given.pause, **numbers
+        )

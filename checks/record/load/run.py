@@ -5,9 +5,10 @@ from collections.abc import Callable
 from functools import partial
 from random import Random
 
-from load import admin, disasters, disk_faults, ending, lulls, maps, node_faults
+from load import admin, disasters, disk_faults, drills, ending, lulls, maps, node_faults
 from load.app import App
 from load.device_faults import DeviceFaults
+from load.drills import wires
 from load.options import Options
 from load.readers import Listener, Office, Syncer, Watcher
 from load.timers import Timers
@@ -21,7 +22,7 @@ def _start_apps(world: World) -> tuple[list[App], list[Office]]:
     offices = [Office(world, device, 0) for device in world.devices[::3]]
     for app in apps:
         app.select()
-        app.sync(30000)
+        app.sync(120_000)
         app.keep_tables()
     for app in apps:
         repeat(app.step, pause * (1 + 4 * app.space) * dice.choice([0.5, 1, 3]))
@@ -85,19 +86,29 @@ def play(options: Options) -> int:
     shell("mount", "-t", "tmpfs", "-o", "mode=755", "run", options.out / "run")
     # libfaketime names its semaphores for process ids, which repeat from run to run.
     shell("mount", "-t", "tmpfs", "shm", "/dev/shm")
+    drills.check_names(options.drills)
+    if options.drills:
+        wires.mark_connections()
     world = World(options)
     try:
         world.start()
         timers = Timers(world)
+        script = drills.Drills(world) if world.is_drilled else None
         apps, offices = _start_apps(world)
         if "bulk" in world.parts:
             _start_bulk(world)
         _start_faults(world, timers)
         if "lulls" in world.parts:
             world.pacing.repeat(partial(lulls.hold, world, timers, apps), options.lull, rests_in_lulls=False)
-        time.sleep(options.seconds)
+        if script:
+            script.play()
+        else:
+            time.sleep(options.seconds)
         world.pacing.end()
         ending.play(world, timers, apps, offices)
+        if script:
+            script.end()
+        world.record.add("end")
     finally:
         ending.keep_logs(world)
     return 0

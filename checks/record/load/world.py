@@ -1,26 +1,42 @@
 """The cluster and the devices of a run, and what all its threads share."""
 
 import contextlib
+import functools
+import shutil
 import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
 from random import Random
 
 from disks import Disk, Ext4
-from load import clocks
+from load import clocks, hanging
 from load.commands import Commands
 from load.options import Options
 from load.pacing import Pacing
 from network import Link
 from processes import FIRST_NODE_PORT, HOST, Device, Node, Process
-from record import ARCHIVE, TYPES, Record
+from record import APPS, ARCHIVE, TYPES, Record
 from rig import Rig
+from waits import shell
 
-APP_DEVICES = 6
+ROOMY_MIB = 4096
 WRITABLE = [kind for kind in TYPES if kind != "sign"]
 # Bystanders never write or sync, since either could mend what has gone wrong unnoticed.
 BYSTANDERS_SELECT = [["read"], ["order", "read"], ["order"]]
+
+
+@functools.cache
+def _grant_flags(program: Path) -> list[str]:
+    """Earlier releases do without these what later ones need them for."""
+    known = shell(program, "space", "grant", "--help")
+    return [flag for flag in ("--reinstate", "--widen") if flag in known]
+
+
+@functools.cache
+def _version(program: Path) -> str:
+    return shell(program, "--version").split()[-1]
 
 
 class Hearsay:
@@ -43,13 +59,21 @@ class Hearsay:
 class World:
     def __init__(self, options: Options) -> None:
         self.options, self.parts, self.dice = options, options.parts, Random(options.seed)
-        self.rig, self.record = Rig(options.instep, options.out / "run", False), Record(options.out)
+        self.rig, self.record = (
+            Rig(options.upgrade_from or options.instep, options.out / "run", False),
+            Record(options.out),
+        )
         self.pacing, self.commands = Pacing(self.record, options.seed), Commands(options, self.rig, self.record)
         self.has_zones = options.nodes >= 6
+        self.is_drilled = "drills" in self.parts
+        # The spaces of the apps, and those followed by the depots.
         self.spaces: list[str] = []
-        self.hearsay = [Hearsay() for _ in range(options.spaces)]
+        self.all_spaces: list[str] = []
+        self.hearsay = [Hearsay() for _ in range(options.spaces + options.depots * self.is_drilled)]
         self.devices: list[Device] = []
         self.bystanders: list[Device] = []
+        # The devices of the drills that are in all spaces, and stay to the end.
+        self.crew: list[Device] = []
         self.links: dict[Process, Link] = {}
         self.disks: dict[Process, Disk] = {}
         # The nodes that ought to run, and those of them that may exit since they are being removed.
@@ -62,17 +86,21 @@ class World:
         self._busy: dict[Process, threading.Lock] = {}
 
     def start(self) -> None:
-        self.record.add("begin", parts=sorted(self.parts), seed=self.options.seed)
+        earlier = _version(self.options.upgrade_from) if self.options.upgrade_from else None
+        self.record.add("begin", parts=sorted(self.parts), seed=self.options.seed, earlier=earlier)
         self._start_nodes()
-        self.spaces = self.rig.spaces(self.options.spaces)
-        self.devices = [self._enrol(number) for number in range(APP_DEVICES)]
+        self.all_spaces = self.rig.spaces(len(self.hearsay))
+        self.spaces = self.all_spaces[: self.options.spaces]
+        self.devices = [self._enrol(number) for number in range(len(APPS))]
         if "admins" in self.parts:
             self.commands.own_admins_key = self.rig.enrol("boss", self.spaces, role="admin").data / "device.key"
-        for space, space_id in enumerate(self.spaces):
+        for space, space_id in enumerate(self.all_spaces):
             self.record.add("space", s=space, id=space_id)
-            self.retain(space, self.options.keep, "old-edits" not in self.parts, is_calm=True)
+        for space in range(len(self.spaces)):
+            if not self.is_drilled:
+                self.retain(space, self.options.keep, "old-edits" not in self.parts, is_calm=True)
             for device in self.devices:
-                self.grant(device, space, is_calm=True)
+                self.grant(device, space, write=TYPES if self.is_drilled else WRITABLE, is_calm=True)
         for device in self.devices:
             device.start()
         for number, types in enumerate(BYSTANDERS_SELECT):
@@ -80,7 +108,9 @@ class World:
 
     def _start_nodes(self) -> None:
         places = [self.place(index) for index in range(self.options.nodes)]
-        self.nodes = self.rig.init(len(places), ["--pledge-after", self.dice.choice([2, 5, 60])], places)
+        self.nodes = self.rig.init(len(places), self._node_flags(), places)
+        for node in self.nodes if self.is_drilled else []:
+            self.equip(node)
         if "power" in self.parts:
             self.disks |= {node: self.rig.disk(Ext4, 1500, node) for node in self.nodes[:3]}
         elif "tight" in self.parts:
@@ -91,11 +121,34 @@ class World:
             self.record.add("clock", who=node.name, skew=skew)
         self.rig.start()
 
+    def _node_flags(self) -> list[object]:
+        flags: list[object] = ["--serve-mbit-s=1"] if "relays" in self.parts else []
+        if "slow-copies" in self.parts:
+            return [*flags, "--copy-rate=1", "--pledge-after=5"]
+        return flags if self.is_drilled else [*flags, "--pledge-after", self.dice.choice([2, 5, 60])]
+
+    def equip(self, node: Node) -> None:
+        """For the drills, a node has a disk of its own that can fill or hang, and its own copy of the cluster file."""
+        self.disks[node] = self.rig.disk(Disk, ROOMY_MIB, node)
+        node.environment |= hanging.environment(node)
+        # With more than two, a large commit is indexed on several.
+        node.flags += ["--threads", 1 + node.index % 2 * 3]
+        node.map = node.log_file.with_suffix(".toml")
+        shutil.copy(self.rig.map, node.map)
+
+    def is_limited(self, device: Device) -> bool:
+        """Whether it runs 0.8.0, which has no names, tables or on-demand types."""
+        return _version(device.program) == "0.8.0"
+
+    def members(self, space: int) -> list[Device]:
+        """The devices that have to agree on a space in the end."""
+        return self.devices + self.bystanders + self.crew if space < len(self.spaces) else self.crew
+
     def place(self, index: int) -> str:
         return f"{HOST}:{FIRST_NODE_PORT + index}" + (f"@z{index % 3}" if self.has_zones else "")
 
     def _enrol(self, number: int) -> Device:
-        name, dice, link, disk = f"d{number}", self.dice, None, None
+        name, dice, link, disk = APPS[number], self.dice, None, None
         if "thin" in self.parts and name != ARCHIVE:
             link = Link(kbit=dice.choice([1000, 3000, 10000]), rtt=dice.choice([0.05, 0.15, 0.4]))
         elif "links" in self.parts and number % 3 == 2:
@@ -124,13 +177,13 @@ class World:
         is_calm: bool = False,
     ) -> bool:
         """The role `none` revokes."""
-        words = ["grant", self.spaces[space], device.id, "--reinstate", "--widen", "--role", role]
+        words = ["grant", self.all_spaces[space], device.id, *_grant_flags(self.rig.program), "--role", role]
         if role == "none":
-            words = ["revoke", self.spaces[space], device.id]
-        if role == "writer":
-            words += ["--types", ",".join(write), "--create-only", ",".join(create)]
-        else:
+            words = ["revoke", self.all_spaces[space], device.id]
+        if role != "writer":
             write, create = [], []
+        elif write != TYPES:
+            words += ["--types", ",".join(write), "--create-only", ",".join(create)]
         facts = {"d": device.name, "s": space, "role": role, "write": write, "create": create}
         return self.commands.in_space("grant", words, is_calm, **facts)
 

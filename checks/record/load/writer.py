@@ -17,6 +17,19 @@ FOLLOWED_UP = 12
 _tokens = itertools.count()
 
 
+def encoded(item: Json) -> Json:
+    """As a batch takes it."""
+    write = {name: value for name, value in item.items() if name not in ("t", "o")}
+    if "bytes" in item:
+        write["bytes"] = base64.b64encode(item["bytes"]).decode()
+    return write | ({"object": item["o"]} if "o" in item else {"type": item["t"]})
+
+
+def told(items: list[Json]) -> list[Json]:
+    """As the record has them."""
+    return [item | {"bytes": sha(item["bytes"])} if "bytes" in item else item for item in items]
+
+
 class Writer(Client):
     def __init__(self, world: World, device: Device, space: int) -> None:
         super().__init__(world, device, space)
@@ -78,8 +91,7 @@ class Writer(Client):
         if kind != "batch" and self.dice.random() < 0.15:
             query = query | {"wait": "saved", "timeout_ms": self.dice.choice([20, 20, 300])}
         method = {"put": "PUT", "delete": "DELETE"}.get(kind, "POST")
-        told = [item | {"bytes": sha(item["bytes"])} if "bytes" in item else item for item in items]
-        status, reply = self.call(kind, method, path, body, {"items": told, "reuse": reuses}, **query)
+        status, reply = self.call(kind, method, path, body, {"items": told(items), "reuse": reuses}, **query)
         if status in (200, 202):
             self._follow_up(items, reply.get("writes", [reply]))
         return status
@@ -97,12 +109,6 @@ class Writer(Client):
                 self.get(write["id"])
 
     def _batch(self, items: list[Json], key: str | None = None) -> int:
-        def encoded(item: Json) -> Json:
-            write = {name: value for name, value in item.items() if name not in ("t", "o")}
-            if "bytes" in item:
-                write["bytes"] = base64.b64encode(item["bytes"]).decode()
-            return write | ({"object": item["o"]} if "o" in item else {"type": item["t"]})
-
         return self._write("batch", "/batch", {"writes": [encoded(item) for item in items]}, items, {"key": key})
 
     def _edit(self, item: Json) -> None:

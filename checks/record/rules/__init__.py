@@ -8,14 +8,20 @@ from types import ModuleType
 import record
 from record import Json
 from rules import (
+    aftermath,
+    demands,
     followers,
     health,
     histories,
+    holdings,
     operations,
     outcomes,
+    reshaping,
     retention,
     rights,
     selections,
+    starts,
+    strictness,
     values,
     views,
     writes,
@@ -23,7 +29,20 @@ from rules import (
 from rules.facts import Facts
 from rules.verdict import Verdict
 
-PARTS = (histories, writes, outcomes, values, views, retention, rights, followers, selections, operations, health)
+PARTS: tuple[ModuleType, ...] = (
+    histories,
+    writes,
+    outcomes,
+    values,
+    views,
+    retention,
+    rights,
+    followers,
+    selections,
+    operations,
+    health,
+)
+PARTS += (demands, strictness, holdings, starts, reshaping, aftermath)
 
 
 def judge(facts: Facts, parts: Sequence[ModuleType] = PARTS) -> Verdict:
@@ -48,6 +67,8 @@ def report(folder: Path, examples: int) -> int:
         "rules": len(verdict.checked),
     }
     print(f"== {folder}:", ", ".join(f"{count} {name}" for name, count in summary.items()))
+    for line in demands.times_of_saves(log):
+        print(line)
     for rule, cases in verdict.broken.items():
         print(f"BROKEN {rule}: {len(cases)} of {verdict.checked[rule]}")
         for case in cases[:examples]:

@@ -73,6 +73,17 @@ class Changes:
             mask |= self.past[head]
         return mask
 
+    def followed_by(self, change: str) -> set[str]:
+        """Its parents. An edit follows more heads than it can name through empty patches, which are looked through."""
+        followed = set()
+        for parent in self.all[change].parents:
+            facts = self.all.get(parent)
+            is_join = (
+                facts and (facts.kind, facts.size, facts.operation) == ("patch", 0, None) and len(facts.parents) > 1
+            )
+            followed |= self.followed_by(parent) if is_join else {parent}
+        return followed
+
     def ids(self, object_id: str, mask: int) -> list[str]:
         return [change for change, digit in zip(self.of[object_id], f"{mask:b}"[::-1], strict=False) if digit == "1"]
 

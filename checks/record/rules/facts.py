@@ -4,7 +4,7 @@ import bisect
 from collections import defaultdict
 from operator import itemgetter
 
-from record import FRESH, Json
+from record import APPS, FRESH, Json
 from rules.changes import Changes
 from rules.lifetimes import Lifetimes
 from rules.log import NEVER, WRITES, Log, overlaps, writes_of
@@ -189,6 +189,12 @@ class Facts:
 
     def may_be_gone(self, object_id: str, by: float = NEVER) -> bool:
         return self.may_be_erased(object_id, by) or self.may_have_expired(object_id, by)
+
+    def runs(self, entry: Json, release: str) -> bool:
+        """Whether the entry is of an app's device that had yet to be upgraded from that release."""
+        if self.log.of("begin")[0].get("earlier") != release or entry["d"] not in APPS:
+            return False
+        return not any(it["d"] == entry["d"] and it["t0"] < entry["t0"] for it in self.log.of("upgraded"))
 
     def has_one_thread(self) -> bool:
         """Whether only one thread of each device writes, selects, pins and discards. Some rules need that."""

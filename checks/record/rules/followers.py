@@ -83,6 +83,9 @@ class _App:
 
         if second["t1"] + 5 > self._heard_until or first["t0"] < self._facts.log.zero + 8:
             return
+        if self._facts.log.is_drilled:
+            # How far a listener lags depends on the machine. The prober's unbroken stream is judged instead.
+            return
         old, new = _by_id(first), _by_id(second)
         for object_id in old.keys() | new.keys():
             before, after = old.get(object_id, {}), new.get(object_id, {})
@@ -152,9 +155,8 @@ def _check_live_queries(facts: Facts, rule: Verdict) -> None:
                 entry["r"]["next"] != after or end > start + 7.9,
                 entry,
             )
-        if end > start + 4 and not any(
-            entry["d"] in it["who"] and overlaps(it, start, end) for it in facts.log.of("fault")
-        ):
+        is_long = end > start + 4 and not facts.log.is_drilled
+        if is_long and not any(entry["d"] in it["who"] and overlaps(it, start, end) for it in facts.log.of("fault")):
             missed = [it for it in orders[entry["d"], entry["s"]] if start < it["t0"] and it["t1"] < end - 3]
             missed = [it for it in missed if not _may_be_let_go(facts, it, end)]
             rule("Q8 a live query ends when its result differs", not missed, entry)

@@ -22,10 +22,16 @@ class Log:
     def __init__(self, entries: list[Json]) -> None:
         self.entries = sorted(entries, key=itemgetter("t0"))
         self._by_kind: dict[str, list[Json]] = defaultdict(list)
+        aftermath = next((entry["t0"] for entry in self.entries if entry["k"] == "aftermath"), NEVER)
         for entry in self.entries:
-            self._by_kind[entry["k"]].append(entry)
+            # Most promises end at the disasters of the aftermath, which its witnesses are there to judge.
+            is_of_a_member = "st" in entry or entry["k"] == "grant"
+            if entry["t0"] < aftermath or not is_of_a_member:
+                self._by_kind[entry["k"]].append(entry)
         self.zero: float = self.entries[0]["t0"]
         self.parts: list[str] = self.of("begin")[0]["parts"]
+        # Drills are played on busy machines, so their runs are held to no limit of time but those of the guarantees.
+        self.is_drilled = "drills" in self.parts
         self.has_ended = bool(self.of("end"))
         # From then on nothing changes, and the entries show what is left.
         self.final: float = self.of("final")[0]["t0"] if self.has_ended else NEVER

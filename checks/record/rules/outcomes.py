@@ -6,9 +6,15 @@ from rules.log import NEVER, WRITES, overlaps, writes_of
 from rules.verdict import Verdict
 
 
+def _is_last(facts: Facts, entry: Json) -> bool:
+    """A guest of a drill leaves before the end."""
+    return bool(entry["t0"] > facts.log.final or entry["q"].get("last"))
+
+
 def _check_written(facts: Facts, rule: Verdict) -> None:
     log = facts.log
-    given_up = {item["id"] for entry in log.ok("refused") if entry["t0"] > log.final for item in entry["r"]["changes"]}
+    last_lists = [entry for entry in log.ok("refused") if _is_last(facts, entry)]
+    given_up = {item["id"] for entry in last_lists for item in entry["r"]["changes"]}
     given_up |= {entry["q"]["c"] for entry in log.of("discard")}
     for entry in log.ok(*WRITES):
         lasting = [it["change"] for it in writes_of(entry) if not facts.may_be_gone(it["id"])]
@@ -62,15 +68,17 @@ def _has_forgotten_its_retry(facts: Facts, change: str, entry: Json) -> bool:
 
 
 def _check_refusal(facts: Facts, rule: Verdict, change: str, entry: Json, item: Json, last_retry: float) -> None:
-    # An event may be read long after it has happened.
-    if not item["in_doubt"] and last_retry < entry["t0"] - (30 if entry["k"] == "event" else 0):
+    # An event may be read long after it has happened. Early releases have no mark, and all that they list is in doubt.
+    lag = 600 if facts.log.is_drilled else 30
+    if not item.get("in_doubt", True) and last_retry < entry["t0"] - (lag if entry["k"] == "event" else 0):
         is_sound = change not in facts.kept or change in facts.shaky or _has_forgotten_its_retry(facts, change, entry)
         rule("W12 a final refusal is never saved", is_sound, entry, item)
     if entry["k"] == "event":
         return
     told = [it for it in facts.told[entry["d"], change] if it["t1"] < entry["t0"] and facts.in_one_era(it, entry)]
     rule("S2 W11 what was called saved is not refused later", not told, entry, item)
-    if entry["t0"] > facts.log.final:
+    is_a_member = all(it["role"] != "none" for it in facts.grants[entry["d"], entry["s"]][-1:])
+    if entry["t0"] > facts.log.final or (_is_last(facts, entry) and is_a_member):
         rule("W13 a saved change leaves the refused list", change not in facts.kept, entry, item)
         is_erased = facts.end.get(item["object"], {}).get("erased")
         rule("E8 writes to an erased object leave the refused list", not is_erased, entry, item)

@@ -1,6 +1,5 @@
 """What grants and revocations allow, whichever admin has made them."""
 
-from record import FRESH
 from rules.facts import Facts
 from rules.log import NEVER
 from rules.verdict import Verdict
@@ -30,8 +29,9 @@ def check(facts: Facts, rule: Verdict) -> None:
             kind in it["write"] or (kind in it["create"] and _is_in_first_batch(facts, change_id)) for it in grants
         )
         rule("R2 R7 R8 K6 nothing is saved beyond a grant", is_allowed, None, change_id, kind, change, made - log.zero)
+    revoked = {grant["d"] for grant in log.of("grant") if grant["role"] == "none"}
     for entry, object_id, item in facts.sights:
-        if not item or entry["d"] == FRESH or entry["k"] == "list":
+        if not item or entry["d"] not in revoked:
             continue
         grants = log.in_force(facts.grants[entry["d"], entry["s"]], entry["t0"], entry["t1"])
         if grants and all(grant["role"] == "none" for grant in grants):

@@ -22,12 +22,23 @@ class Choice:
     # Empty while it is not known.
     selection: Json = field(default_factory=dict)
     pins: dict[str, Pinned] = field(default_factory=dict)
+    may_have_pinned_names: bool = False
 
     def skips(self, kind: str) -> bool:
         return bool(self.selection) and self.selection["types"] != "all" and kind not in self.selection["types"]
 
     def may_create(self, kind: str) -> bool:
         return not self.skips(kind) or kind in self.selection.get("on_demand", ())
+
+    def follow_write(self, facts: Facts, entry: Json) -> None:
+        """In 0.10.0, a put of a pending object of an on-demand type pins it."""
+        if facts.runs(entry, "0.10.0") and any("name" in item for item in entry["q"]["items"]):
+            self.may_have_pinned_names = True
+
+    def pinned(self, item: Json, otherwise: Pinned) -> Pinned:
+        pinned = self.pins.get(item["id"], otherwise)
+        is_in_doubt = pinned == Pinned.NO and self.may_have_pinned_names and item["type"] == "cust"
+        return Pinned.PERHAPS if is_in_doubt else pinned
 
     def follow(self, entry: Json) -> None:
         object_id, has_worked = entry["q"].get("o"), entry["st"] == 200
@@ -56,7 +67,7 @@ def _check_write(facts: Facts, rule: Verdict, choice: Choice, entry: Json) -> No
 def _check_list(facts: Facts, rule: Verdict, choice: Choice, entry: Json) -> None:
     unless_named = Pinned.PERHAPS if facts.era(entry, entry["t0"]) else Pinned.NO
     for item in entry["r"]["objects"]:
-        is_skipped, pinned = item["state"] == "skipped", choice.pins.get(item["id"], unless_named)
+        is_skipped, pinned = item["state"] == "skipped", choice.pinned(item, unless_named)
         if not choice.skips(entry["q"]["type"]):
             rule("B4 D4 a selected object is present or pending", not is_skipped, entry, item)
         elif pinned == Pinned.YES:
@@ -70,6 +81,8 @@ def check(facts: Facts, rule: Verdict) -> None:
     choices: dict[tuple[str, int, int], Choice] = {}
     for entry in facts.log.of("select", "pin", "unpin", "fetch", "list", *WRITES) if facts.has_one_thread() else []:
         choice = choices.setdefault((entry["d"], entry["s"], facts.era(entry, entry["t0"])), Choice())
+        if entry["k"] in WRITES:
+            choice.follow_write(facts, entry)
         if entry["k"] not in ("list", *WRITES):
             choice.follow(entry)
         elif entry["d"] == FRESH or not choice.selection or not entry["st"] or not facts.in_one_era(entry, entry):

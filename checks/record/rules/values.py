@@ -1,10 +1,16 @@
 """Values and conflicts, wherever they are shown, against the replay of their heads."""
 
 import json
+from decimal import Decimal
 
 from record import Json
 from rules.facts import Facts
 from rules.verdict import Verdict
+
+
+def _may_list_fewer_conflicts(facts: Facts, entry: Json, object_id: str) -> bool:
+    """0.10.0 does not work out the conflicts between puts."""
+    return facts.type.get(object_id) == "cust" and facts.runs(entry, "0.10.0")
 
 
 def _check_object(facts: Facts, rule: Verdict, entry: Json) -> None:
@@ -22,7 +28,8 @@ def _check_object(facts: Facts, rule: Verdict, entry: Json) -> None:
         rule("D13 D17 W5 W9 the value is the replay", is_right, *about, item["value"], state.value)
         plain = [conflict for conflict in item["conflicts"] if not conflict["path"].startswith("/n")]
         shown = {conflict["path"]: [side["change"] for side in conflict["values"]] for conflict in plain}
-        rule("D15 conflicts list each side", shown == state.conflicts, *about, shown, state.conflicts)
+        if not _may_list_fewer_conflicts(facts, entry, item["id"]):
+            rule("D15 conflicts list each side", shown == state.conflicts, *about, shown, state.conflicts)
 
 
 def _check_rows(facts: Facts, rule: Verdict, entry: Json) -> None:
@@ -34,7 +41,8 @@ def _check_rows(facts: Facts, rule: Verdict, entry: Json) -> None:
             rule("Q3 unsaved=1 ends", not unsaved, entry, object_id)
         if not (state := facts.replay(object_id, heads)):
             continue
-        is_right = json.loads(value) == state.value and not state.is_deleted and (conflicted or not state.conflicts)
+        is_marked = conflicted or not state.conflicts or _may_list_fewer_conflicts(facts, entry, object_id)
+        is_right = json.loads(value) == state.value and not state.is_deleted and is_marked
         rule("Q3 a row is the replay of its heads", is_right, entry, object_id, value, state)
         if not unsaved and facts.log.has_ended and not facts.may_be_gone(object_id):
             is_saved = all(head in facts.kept or head in facts.shaky for head in heads)
@@ -44,6 +52,8 @@ def _check_rows(facts: Facts, rule: Verdict, entry: Json) -> None:
 def check(facts: Facts, rule: Verdict) -> None:
     for entry in facts.log.ok("get", "fetch"):
         _check_object(facts, rule, entry)
+    for entry in facts.log.of("number"):
+        rule("no number is rounded", Decimal(entry["sent"]) == Decimal(entry["shown"]), entry, entry)
     for entry in facts.log.ok("query"):
         _check_rows(facts, rule, entry)
     for entry in facts.log.ok("all"):

@@ -16,14 +16,16 @@ class Shown(NamedTuple):
     mask: int | None
 
 
-def has_asked_a_node(sight: Sight) -> bool:
+def has_asked_a_node(facts: Facts, sight: Sight) -> bool:
     entry, _, item = sight
+    if facts.runs(entry, "0.8.0"):
+        return False
     return bool((entry["k"] == "fetch" and not item.get("unchecked")) or (entry["k"] == "pin" and not item))
 
 
 def current_as_of(facts: Facts, sight: Sight) -> float:
     """The sight has to show all that was saved before this time."""
-    return float(sight.entry["t0"]) if has_asked_a_node(sight) else facts.synced(sight.entry)
+    return float(sight.entry["t0"]) if has_asked_a_node(facts, sight) else facts.synced(sight.entry)
 
 
 def _last_before(facts: Facts, earlier: deque[Shown], entry: Json) -> Shown | None:
@@ -41,7 +43,7 @@ def _check_freshness(facts: Facts, rule: Verdict, sight: Sight, mask: int, since
         follows = any(changes.past[one] & changes.bit[other] for one in heads for other in heads if one != other)
         rule("B3 no head follows another", not follows, entry, object_id, heads, item.get("state"))
     if since:
-        name = "D33 fetch and pin have" if has_asked_a_node(sight) else "D10 after sync a device has"
+        name = "D33 fetch and pin have" if has_asked_a_node(facts, sight) else "D10 after sync a device has"
         lacked = changes.ids(object_id, facts.saved_before(object_id, since) & ~mask)
         about = (entry, object_id, facts.type.get(object_id), item.get("state"), lacked[:3], since - facts.log.zero)
         rule(f"{name} all that was saved before", not lacked, *about)
@@ -96,6 +98,8 @@ def _check_statuses(facts: Facts, rule: Verdict) -> None:
         is_whole = status["index_complete"] and (not status["pending"] or facts.may_have_widened(entry, entry["t0"]))
         rule("D10 a sync ends with nothing pending", is_whole, entry, status["pending"], status["index_complete"])
     for entry in facts.log.ok("sync", "status", "select"):
+        rots = [it for it in facts.log.of("rot") if it["d"] == entry["d"] and it["t0"] < entry["t1"]]
+        rule("a digest differs only after damage", rots or not entry["r"].get("digest_mismatches"), entry, entry["r"])
         if (status := entry["r"])["in_step"]:
             is_done = status["connected"] and not status["pending"] and not status["unsaved"]
             rule("D11 in step means connected and nothing open", is_done, entry, status)

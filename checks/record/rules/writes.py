@@ -46,7 +46,8 @@ def _check_error(facts: Facts, rule: Verdict, entry: Json) -> None:
     items, reply = entry["q"]["items"], entry["r"]
     if reply["error"] == "erased" and all("o" in item for item in items):
         rule("E8 only what was erased is erased", any(facts.may_be_erased(it["o"], entry["t1"]) for it in items), entry)
-    if reply["error"] == "not_permitted" and len(facts.grants[entry["d"], entry["s"]]) == 1 and "in_doubt" not in reply:
+    roles = [grant["role"] for grant in facts.grants[entry["d"], entry["s"]]]
+    if reply["error"] == "not_permitted" and roles == ["writer"] and "in_doubt" not in reply:
         rule("R4 valid work is not refused", any(item["t"] == "sign" for item in items), entry, reply)
 
 
@@ -131,7 +132,8 @@ def _check_change(facts: Facts, rule: Verdict, entry: Json, item: Json, write: J
         return
     if "parents" in item:
         if sum(other.get("o") == object_id for other in entry["q"]["items"]) == 1:
-            rule("D16 named parents are kept", set(parents) == set(item["parents"]), entry, change)
+            is_kept = set(item["parents"]) in (set(parents), changes.followed_by(change))
+            rule("D16 named parents are kept", is_kept, entry, change)
     elif (mask := changes.mask(parents)) is not None and not facts.may_be_gone(object_id, entry["t1"]):
         synced = facts.synced(entry)
         follows_all = not facts.saved_before(object_id, synced) & ~mask or facts.may_have_widened(entry, synced)

@@ -1,5 +1,5 @@
 //! Commands that change many nodes, move spaces or withdraw a change: what they refuse, and what they leave in the folder.
-//! `checks/reshaping` plays them under load.
+//! `checks/record` plays them under load.
 
 use std::{
     fs,
