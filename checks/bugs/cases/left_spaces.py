@@ -5,7 +5,7 @@ import time
 
 from catalogue import Seen, case
 from rig import Rig
-from waits import need
+from waits import aside, need
 
 
 @case(35)
@@ -23,3 +23,22 @@ def tablet_that_has_left_one_space_is_never_listed_as_in_step_again(rig: Rig) ->
     row = next(row for row in listed if row["id"] == tablet.id)
     lag = (row["last_seen_ms"] - (row["last_in_step_ms"] or 0)) / 1000
     return lag > 15, f"it is listed as last in step {lag:.0f} s before it was last seen"
+
+
+@case(20)
+def live_query_says_that_the_device_is_closed_when_its_space_is_left(rig: Rig) -> Seen:
+    """The device runs on, so the answer should name the space. In the control the space is not left."""
+    rig.start()
+    tablet = rig.device("tablet")
+    asked, statuses = {"sql": 'SELECT count(*) FROM "order"'}, []
+    for _ in range(10):
+        tablet.select("all")
+        tablet.sync()
+        tablet.ok("PUT", f"{tablet.base}/tables/order", {})
+        after = tablet.ok("POST", f"{tablet.base}/query", asked)["next"]
+        waiting = aside(tablet.call, "POST", f"{tablet.base}/query?timeout_ms=1500", asked | {"after": after})
+        time.sleep(0.5)
+        if not rig.is_control:
+            tablet.ok("DELETE", tablet.base)
+        statuses.append(waiting.result()[0])
+    return 503 in statuses, f"the waiting queries ended with {statuses}"
