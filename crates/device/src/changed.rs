@@ -5,10 +5,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use instep_calls::{Host, check_limit};
 use instep_model::{SpaceId, TreeId, TypeName};
 use instep_replica::{Passed, Replica};
 
-use crate::{Changed, ChangedCursor, Device, Error, Result, Space, State, space::check_limit};
+use crate::{Changed, ChangedCursor, Device, Error, Result, Space, State};
 
 /// A page ends early once its values take this much.
 const VALUE_BYTES: usize = 4 << 20;
@@ -69,7 +70,7 @@ impl Device {
         check_limit(query.limit)?;
         self.driver.ensure_unforked()?;
         let began = Instant::now();
-        let first = || self.driver.update(|core, now| Ok(core.replica.first_cursor_of_all_spaces(now)?));
+        let first = || self.driver.update(|access, now| Ok(access.replica.first_cursor_of_all_spaces(now)?));
         let next = query.after.clone().map_or_else(first, Ok)?;
         let mut page = ChangedPage { left: Vec::new(), objects: Vec::new(), more: false, next };
         loop {
@@ -126,7 +127,7 @@ impl Device {
     /// Adds to the log some of the expired objects that it lacks, and says whether it lacked any.
     fn tell_of_expiries(&self) -> Result<bool> {
         let Some(space) = self.driver.read(Replica::space_with_untold_expiries)? else { return Ok(false) };
-        match self.driver.update(|core, now| Ok(core.replica.tell_of_expiries(space, now)?)) {
+        match self.driver.update(|access, now| Ok(access.replica.tell_of_expiries(space, now)?)) {
             Ok(()) | Err(Error::NotJoined(_)) => Ok(true),
             Err(error) => Err(error),
         }

@@ -92,7 +92,7 @@ fn a_device_that_has_slept_is_not_in_step_until_it_has_a_new_link() {
     let cursor = space.event_cursor();
     device
         .driver
-        .inspect(|core, _| {
+        .inspect_core(|core, _| {
             core.clock.sleep(Duration::from_secs(20));
             Ok(())
         })

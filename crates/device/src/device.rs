@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use instep_calls::Host;
 use instep_disk::{Disk, ImpatientDisk};
 use instep_model::{ClusterMap, DeviceId, SecretKey, Selection, SpaceId};
 use instep_net::{Dialer, Endpoint, NetworkSettings, TcpDialer};
@@ -75,7 +76,8 @@ impl Device {
         cluster_file: impl AsRef<Path>,
         network: &NetworkSettings,
     ) -> Result<DeviceId> {
-        let (cluster, key) = (instep_net::read_cluster(cluster_file.as_ref())?, instep_net::generate_key());
+        let cluster = instep_net::read_cluster(cluster_file.as_ref()).map_err(folder::file_error)?;
+        let key = instep_net::generate_key();
         folder::create(dir.as_ref(), &cluster, &key, network)?;
         Ok(key.id())
     }
@@ -112,7 +114,7 @@ impl Device {
             Ok((endpoint, cluster_file, replica, disk))
         })?;
         let (endpoint, cluster_file, replica, disk) = opened;
-        let network = instep_net::read_network(&dir.as_ref().join(folder::NETWORK_FILE))?;
+        let network = instep_net::read_network(&dir.as_ref().join(folder::NETWORK_FILE)).map_err(folder::file_error)?;
         let dialer = network.dialer_over(options.dialer.unwrap_or_else(|| Arc::new(TcpDialer)));
         let options = Options { dialer: Some(dialer), ..options };
         (!options.read_only).then(|| key.mend());
@@ -191,7 +193,7 @@ impl Device {
     /// The network is back: reconnect now.
     pub fn wake(&self) {
         // This fails only once the device is closed, when there is nothing to wake.
-        let _ = self.driver.update(|core, now| {
+        let _ = self.driver.update_core(|core, now| {
             core.replica.wake(now);
             Ok(())
         });
@@ -199,7 +201,7 @@ impl Device {
 
     /// Has a device that was opened [offline](Options::offline) connect. One that is read-only stays offline.
     pub fn go_online(&self) {
-        let _ = self.driver.update(|core, now| {
+        let _ = self.driver.update_core(|core, now| {
             core.go_online(now);
             Ok(())
         });

@@ -1,4 +1,4 @@
-//! What a device tells its app, and the bounded log from which the app can resume.
+//! The bounded log of events, from which an app can resume.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -8,96 +8,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use instep_model::{ChangeId, SpaceId, TreeId, TypeName};
-use serde::Serialize;
+use instep_model::SpaceId;
 
-use crate::{Error, Progress, Refusal, Result, driver::locked};
+use crate::{Error, Event, Result, driver::locked};
 
 /// The most changed objects that kept events may name,
 const KEPT_IDS: usize = 32_768;
 /// and the most events. A lone write makes one that names it, and one when it is saved.
 const KEPT_EVENTS: usize = 2 * KEPT_IDS;
-
-/// Names one call of [`Space::start_sync`](crate::Space::start_sync).
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
-pub struct SyncId(pub u64);
-
-/// Something that has happened in a space.
-///
-/// What it tells of is durable, except that changes from the cluster are told as soon as they are readable. Their fsync
-/// follows within a second, and a power cut before it only means that they are fetched again.
-#[derive(Debug, Clone, PartialEq, Serialize)]
-#[serde(tag = "event", rename_all = "snake_case")]
-#[non_exhaustive]
-pub enum Event {
-    /// The heads or the held content of these objects changed. Skipped objects are reported too.
-    Changed {
-        /// Their type.
-        #[serde(rename = "type")]
-        ty: TypeName,
-        /// The objects.
-        objects: Vec<TreeId>,
-    },
-    /// A local change is now on two nodes.
-    Saved {
-        /// Its object.
-        object: TreeId,
-        /// The change.
-        change: ChangeId,
-    },
-    /// The cluster refused a local change, which is now on the refused list.
-    Refused {
-        /// Its object.
-        object: TreeId,
-        /// The change.
-        change: ChangeId,
-        /// Why, and whether it may be saved all the same.
-        #[serde(flatten)]
-        reason: Refusal,
-    },
-    /// A local change that was unsaved or refused has been dropped, since its object is erased.
-    Dropped {
-        /// Its object.
-        object: TreeId,
-        /// The change.
-        change: ChangeId,
-    },
-    /// Fetching has moved on. The last of a run has nothing pending.
-    Progress(Progress),
-    /// [`Status::connected`](crate::Status::connected) changed.
-    Connected {
-        /// Its new value.
-        connected: bool,
-    },
-    /// [`Status::in_step`](crate::Status::in_step) changed.
-    InStep {
-        /// Its new value.
-        in_step: bool,
-    },
-    /// A sync is half done: the selected types are current, and earlier local writes are saved.
-    SelectedSynced {
-        /// The sync.
-        sync: SyncId,
-    },
-    /// A sync is done: every type is current too, and the digests matched a node's.
-    Synced {
-        /// The sync.
-        sync: SyncId,
-    },
-    /// A sync cannot finish, because the cluster does not let this device read the space, or has lost a large payload that it needs.
-    SyncDenied {
-        /// The sync.
-        sync: SyncId,
-        /// Why.
-        reason: String,
-    },
-}
-
-impl Event {
-    fn changed_ids(&self) -> usize {
-        if let Self::Changed { objects, .. } = self { objects.len() } else { 0 }
-    }
-}
 
 /// A place in a space's events. It has a text form, and holds until the device is closed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -245,6 +163,8 @@ impl EventLog {
 
 #[cfg(test)]
 mod tests {
+    use instep_model::{ChangeId, TreeId};
+
     use super::*;
 
     const BUSY: SpaceId = SpaceId([1; 32]);

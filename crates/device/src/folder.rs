@@ -8,7 +8,7 @@ use std::{
 
 use instep_disk::{Disk, LOCK_FILE, RealDisk, ShadowDisk, durable};
 use instep_model::{ClusterMap, SecretKey};
-use instep_net::{NetworkSettings, read_cluster, write_cluster, write_key, write_network, write_token};
+use instep_net::{FileError, NetworkSettings, read_cluster, write_cluster, write_key, write_network, write_token};
 
 use crate::{
     Error, Result,
@@ -64,13 +64,13 @@ fn ensure_unused(dir: &Path) -> Result<()> {
 
 fn fill(disk: &RealDisk, cluster: &ClusterMap, key: &SecretKey, network: &NetworkSettings) -> Result<()> {
     let dir = disk.root();
-    write_cluster(&dir.join(UNFINISHED_FILE), cluster)?;
+    write_cluster(&dir.join(UNFINISHED_FILE), cluster).map_err(file_error)?;
     OWN_FILES.iter().try_for_each(|name| disk.remove(name)).map_err(cannot_make(dir))?;
-    write_key(&dir.join(KEY_FILE), key)?;
+    write_key(&dir.join(KEY_FILE), key).map_err(file_error)?;
     key::write(dir, SPARE_KEY_FILE, key).map_err(cannot_make(dir))?;
-    write_token(&dir.join(TOKEN_FILE))?;
+    write_token(&dir.join(TOKEN_FILE)).map_err(file_error)?;
     if *network != NetworkSettings::default() {
-        write_network(&dir.join(NETWORK_FILE), network)?;
+        write_network(&dir.join(NETWORK_FILE), network).map_err(file_error)?;
     }
     disk.rename(UNFINISHED_FILE, CLUSTER_FILE).map_err(cannot_make(dir))?;
     Ok(durable::sync_name(&dir.join(CLUSTER_FILE)).map_err(cannot_make(dir))?)
@@ -78,6 +78,13 @@ fn fill(disk: &RealDisk, cluster: &ClusterMap, key: &SecretKey, network: &Networ
 
 fn is_unfinished(dir: &Path) -> bool {
     dir.join(UNFINISHED_FILE).exists() && !dir.join(CLUSTER_FILE).exists()
+}
+
+pub(crate) fn file_error(error: FileError) -> Error {
+    match &error {
+        FileError::Read(_, cause) | FileError::Write(_, cause) => io::Error::new(cause.kind(), error).into(),
+        _ => Error::Invalid(error.to_string()),
+    }
 }
 
 fn cannot_make(dir: &Path) -> impl Fn(io::Error) -> io::Error {
@@ -93,7 +100,7 @@ pub(crate) fn lacks_token(dir: &Path) -> bool {
 /// Nothing stored depends on the token, so a new one will do.
 pub(crate) fn replace_token(dir: &Path) -> Result<()> {
     RealDisk::open(dir)?.remove(TOKEN_FILE)?;
-    Ok(write_token(&dir.join(TOKEN_FILE))?)
+    write_token(&dir.join(TOKEN_FILE)).map_err(file_error)
 }
 
 /// Makes durable whatever another program has put in the folder, unless that has been done.
@@ -115,7 +122,7 @@ pub(crate) fn open<T>(
     if is_unfinished(dir) {
         return Err(Error::NotADevice(dir.into()));
     }
-    let (stored, cluster) = (StoredKey::read(dir)?, read_cluster(&dir.join(CLUSTER_FILE))?);
+    let (stored, cluster) = (StoredKey::read(dir)?, read_cluster(&dir.join(CLUSTER_FILE)).map_err(file_error)?);
     let disk: Arc<dyn Disk> = if read_only {
         Arc::new(ShadowDisk::over(dir)?)
     } else {

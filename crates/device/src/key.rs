@@ -12,7 +12,7 @@ use instep_disk::durable;
 use instep_model::{DeviceId, SecretKey};
 use instep_net::read_key;
 
-use crate::{Error, Result};
+use crate::{Error, Result, folder::file_error};
 
 pub(crate) const KEY_FILE: &str = "device.key";
 pub(crate) const SPARE_KEY_FILE: &str = "spare-device.key";
@@ -40,7 +40,7 @@ impl StoredKey {
             (Err(_), None) if fs::metadata(&path).is_err_and(|error| is_absence(&error)) => {
                 return Err(Error::NotADevice(dir.into()));
             }
-            (Err(error), None) => return Err(error.into()),
+            (Err(error), None) => return Err(file_error(error)),
         };
         Ok(Self { key, dir: dir.into(), wanting, is_damaged })
     }

@@ -29,38 +29,30 @@
 //! # }
 //! ```
 //!
-//! The protocol itself is in `instep-replica`. This crate gives it a disk, a clock, links and threads.
+//! The protocol itself is in `instep-replica`, and the logic of the calls in `instep-calls`. This crate gives them a disk, a clock, links and threads.
 
-mod batch;
-mod brought_back;
 mod changed;
 mod clock;
 mod derived;
 mod device;
 mod driver;
-mod error;
 mod events;
-mod fetch;
 mod folder;
 mod key;
 mod moments;
-mod named;
 #[doc(hidden)]
 pub mod output_file;
 mod space;
 mod views;
-mod write;
 
-#[doc(hidden)]
-pub use brought_back::Identity;
 pub use changed::{ChangedPage, ChangedQuery, HeldValue};
 #[doc(hidden)]
 pub use derived::Derived;
 pub use device::{Device, Observer, Options, repair, verify};
-pub use error::{Error, Result};
-pub use events::{Event, EventCursor, SyncId};
+pub use events::EventCursor;
 #[doc(hidden)]
-pub use fetch::Inquiry;
+pub use instep_calls::Identity;
+pub use instep_calls::{Content, Edits, Error, Event, Progress, PutRow, Result, SyncId, Write, Written};
 pub use instep_disk::close_inherited_locks;
 pub use instep_model::{
     ChangeId, ClusterMap, DeviceId, Digest, Heads, Json, Kind, PayloadHash, Role, SecretKey, Selection, SpaceId,
@@ -75,7 +67,7 @@ pub use instep_replica::{
 };
 #[doc(hidden)]
 pub use moments::Moment;
-pub use named::{Edits, PutRow};
+#[doc(hidden)]
+pub use space::Inquiry;
 pub use space::{Space, Synced, types};
-pub use views::{Progress, Query, Status, Verified};
-pub use write::{Content, Write, Written};
+pub use views::{Query, Status, Verified};

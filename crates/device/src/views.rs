@@ -1,5 +1,6 @@
 //! What an app asks for and is told about a space as a whole.
 
+use instep_calls::Progress;
 use instep_model::{Digest, NodeIndex, Role, Selection, TreeId, TypeName};
 use instep_net::Traffic;
 use instep_replica::{Counts, Filter, Link, Problem, Report, State};
@@ -133,33 +134,6 @@ fn problem_in_words(link: Link, problem: Option<Problem>, link_failure: Option<&
         (Link::Denied(reason), ..) => Some(reason),
         (Link::Connecting, None | Some(Problem::NoLink(_)), Some(failure)) => Some(failure.to_owned()),
         (_, problem, _) => problem.map(|problem| problem.to_string()),
-    }
-}
-
-/// How far the fetching of pending objects has come, since there last were none.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
-pub struct Progress {
-    /// Objects that have arrived.
-    pub done: u64,
-    /// Objects still pending.
-    pub pending: u64,
-    /// Content bytes received.
-    pub bytes: u64,
-    /// An estimate of the content bytes to come.
-    pub bytes_left: u64,
-    /// An estimate from the rate so far.
-    pub seconds_left: Option<f64>,
-}
-
-impl Progress {
-    pub(crate) fn of(status: &instep_replica::Status) -> Self {
-        Self {
-            done: status.progress.objects_done,
-            pending: status.counts.pending,
-            bytes: status.progress.bytes_done,
-            bytes_left: status.progress.bytes_left,
-            seconds_left: status.progress.time_left.map(|left| left.as_secs_f64()),
-        }
     }
 }
 

@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use instep_calls::Host;
 use instep_disk::durable;
 use instep_model::SpaceId;
 use instep_replica::Replica;

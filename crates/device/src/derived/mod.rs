@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use instep_calls::Host;
 use instep_disk::durable;
 use instep_model::{SpaceId, TreeId};
 
@@ -143,7 +144,7 @@ impl Space {
 
     /// A cursor from which [`Space::changed`] lists only what changes after this call.
     pub fn latest_changed_cursor(&self) -> Result<ChangedCursor> {
-        let first = self.driver.update(|core, now| Ok(core.replica.first_changed_cursor(self.id(), now)?))?;
+        let first = self.driver.update(|access, now| Ok(access.replica.first_changed_cursor(self.id(), now)?))?;
         self.driver.make_durable()?;
         Ok(first.without_listing())
     }

@@ -1,15 +1,14 @@
 //! What the driver's lock guards, and how the replica's inputs and outputs are passed on.
 
+use instep_calls::{Access, Waiters};
 use instep_disk::Job;
 use instep_model::SpaceId;
 use instep_net::LinkEvent;
-use instep_replica::{Commit, Now, Output, PREPARE_JOB, Replica};
+use instep_replica::{Now, Output, PREPARE_JOB, Replica};
 use tokio::sync::Notify;
 
 use super::{
-    ClusterFile, Waiters,
-    commits::{Effect, OnDurable},
-    is_fsync,
+    ClusterFile, is_fsync,
     jobs::Jobs,
     links::{Input, Links},
 };
@@ -48,22 +47,14 @@ impl Core {
         }
     }
 
-    pub(crate) fn is_offline(&self) -> bool {
-        self.links.is_offline()
+    pub(super) fn access(&mut self) -> Access<'_> {
+        Access { replica: &mut self.replica, waiters: &mut self.waiters, is_offline: self.links.is_offline() }
     }
 
     pub(crate) fn status(&self, space: SpaceId, now: Now) -> Result<Status> {
         let status = self.replica.status(space, now)?;
         let failure = self.links.failure(status.problem.as_ref());
         Ok(Status::new(status, self.links.traffic(), failure.as_deref()))
-    }
-
-    pub(crate) fn when_durable(&mut self, commit: Commit, effect: Effect, then: OnDurable) {
-        if commit <= self.replica.durable() {
-            self.waiters.end_commit((then, Ok(())))
-        } else {
-            self.waiters.await_commit(commit, effect, then)
-        }
     }
 
     /// Takes in what the links reported, does one slice of work, and says when to come back.
@@ -134,33 +125,16 @@ impl Core {
                 }
                 Output::Send { conn, frame } => self.links.send(conn, frame),
                 Output::Close { conn } => self.links.close(conn),
-                Output::Event(event) => {
-                    if let instep_replica::Event::SyncStuck { space, token, .. } = event {
-                        self.replica.cancel_sync(space, token);
-                    }
-                    self.waiters.tell(event, &self.replica, now);
-                }
+                Output::Event(event) => self.waiters.tell(event, &mut self.replica, now),
                 Output::Job(job) => return Some(job),
             }
         }
     }
 
-    /// Gives the calls that wait for an fsync a last one. If that fails, they end as unconfirmed.
-    pub(super) fn decide_writes(&mut self) {
-        self.tell_durable(self.replica.durable());
-        if self.waiters.awaits_commits() && self.replica.flush().is_ok() {
-            self.tell_durable(self.replica.durable());
-        }
-    }
-
-    fn tell_durable(&mut self, durable: Commit) {
-        self.waiters.tell(instep_replica::Event::Durable(durable), &self.replica, self.clock.read().0);
-    }
-
     /// Makes every commit durable, and tells those who wait for that. No other work is started.
     pub(super) fn flush(&mut self) -> Result<()> {
         let flushed = self.replica.flush();
-        self.decide_writes();
+        self.waiters.decide_writes(&mut self.replica);
         match flushed.inspect_err(|_| drop(self.replica.flush())) {
             // Each call has had its own answer. What else has not fitted can be fetched or worked out again.
             Err(instep_replica::Error::StorageFull) => return Ok(()),
@@ -169,7 +143,7 @@ impl Core {
         let ((now, _), waiters) = (self.clock.read(), &mut self.waiters);
         while let Some(output) = self.replica.poll(now) {
             if let Output::Event(event) = output {
-                waiters.tell(event, &self.replica, now);
+                waiters.tell(event, &mut self.replica, now);
             }
         }
         Ok(())

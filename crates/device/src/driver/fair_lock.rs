@@ -3,12 +3,9 @@
 //! It is made of the system's own. Locks that keep their waiters in a table for the whole process, as `parking_lot`'s do,
 //! crash a fork that opens a device: the table still lists the parent's threads.
 
-use std::sync::{Mutex, MutexGuard, PoisonError, TryLockError};
+use std::sync::{Mutex, MutexGuard, TryLockError};
 
-/// Locks a mutex even after a panic, which has stopped the device by then.
-pub(crate) fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}
+use instep_calls::locked;
 
 fn try_locked<T>(mutex: &Mutex<T>) -> Option<MutexGuard<'_, T>> {
     match mutex.try_lock() {

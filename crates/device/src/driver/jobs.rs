@@ -13,7 +13,7 @@ use std::{
 use instep_disk::Job;
 use instep_replica::PREPARE_JOB;
 
-use super::{Signal, fair_lock::locked};
+use super::{Signal, locked};
 
 /// Enough that an fsync never queues behind merges and payloads.
 const DISK_THREADS: usize = 8;

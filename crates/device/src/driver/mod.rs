@@ -4,36 +4,36 @@
 //! time; a slice ends early for a thread that waits. Nobody waits under it: a writer leaves a note in [`Waiters`], and
 //! outside either does the fsync or sleeps, so all who write during one fsync share the next.
 
+mod blocking;
 mod cluster_file;
-mod commits;
 mod core;
 mod fair_lock;
 mod handle;
+mod host;
 mod jobs;
 mod links;
-mod turns;
-mod waiters;
+#[cfg(test)]
+mod tests;
 mod whole_reads;
 
 use std::{
-    cell::Cell,
     io, mem,
     panic::{self, AssertUnwindSafe},
     process,
     sync::{
-        Arc, Mutex, MutexGuard, OnceLock, PoisonError, RwLock, RwLockReadGuard,
+        Arc, Mutex, MutexGuard, OnceLock, RwLock, RwLockReadGuard,
         atomic::{
             AtomicBool, AtomicU64, AtomicUsize,
             Ordering::{Relaxed, SeqCst},
         },
-        mpsc,
     },
     thread::{self, JoinHandle, ThreadId},
     time::{Duration, Instant},
 };
 
+use instep_calls::{DISK_PAUSE, Host, Turns, Waiters};
 use instep_disk::Job;
-use instep_model::{SpaceId, TreeId};
+use instep_model::SpaceId;
 use instep_net::Endpoint;
 use instep_replica::{Commit, Now, Replica, Stager};
 use tokio::{
@@ -41,19 +41,15 @@ use tokio::{
     sync::Notify,
 };
 
-pub(crate) use self::{
-    cluster_file::ClusterFile,
-    commits::Effect,
-    core::Core,
-    fair_lock::locked,
-    handle::Handle,
-    waiters::{Topic, Wait, Waiters},
-};
+pub(crate) use instep_calls::locked;
+
+pub(crate) use self::{blocking::block_on, cluster_file::ClusterFile, core::Core, handle::Handle};
 use crate::{
     Error, Options, Result,
     derived::Derivations,
     driver::{
         fair_lock::FairLock,
+        host::Audience,
         jobs::Jobs,
         links::{Inbox, Links},
     },
@@ -68,9 +64,6 @@ const IDLE: Duration = Duration::from_secs(3600);
 const THREAD_PAUSE: Duration = Duration::from_millis(100);
 /// An app that has made no call for this long is taken to be done with a run of calls.
 const CALL_GAP: Duration = Duration::from_micros(50);
-/// How long a write waits before it looks again at a disk that is behind, and how long in all.
-pub(crate) const DISK_PAUSE: Duration = Duration::from_millis(1);
-const DISK_PATIENCE: Duration = Duration::from_secs(10);
 /// How long closing waits for erased content to be wiped.
 const WIPING_PATIENCE: Duration = Duration::from_secs(5);
 /// The same for photos that a backup has. That takes the network, and the next opening goes on from where this one ends.
@@ -93,9 +86,10 @@ pub(crate) struct Driver {
     process: u32,
     read_only: bool,
     gates: whole_reads::Gates,
-    pub(crate) stager: Stager,
-    pub(crate) put_turns: turns::Turns,
-    pub(crate) moments: Arc<crate::moments::Moments>,
+    started: Instant,
+    stager: Stager,
+    put_turns: Turns,
+    pub(crate) moments: crate::moments::Moments,
     pub(crate) events: Arc<EventLog>,
     pub(crate) derivations: Arc<Derivations>,
 }
@@ -182,7 +176,8 @@ impl Driver {
         let (links, inbox) = Links::new(endpoint, &options, runtime.get().handle());
         let (stager, events) = (replica.stager(), Arc::new(EventLog::new()));
         let signal = Arc::new(Signal { waiting, derivations: derivations.clone(), ..Signal::default() });
-        let waiters = Waiters::new(options.observer, events.clone(), signal.clone());
+        let audience = Audience { observer: options.observer, log: events.clone(), signal: signal.clone() };
+        let waiters = Waiters::new(Box::new(audience));
         let core = Core::new(replica, links, cluster_file, waiters, Jobs::new(signal.clone()));
         let (core, (calls, is_overflowing, app_jobs)) = (FairLock::new(Some(core)), Default::default());
         let shared = Arc::new(Shared { core, signal, calls, is_overflowing, app_jobs });
@@ -198,9 +193,10 @@ impl Driver {
             process: process::id(),
             read_only: options.read_only,
             gates: Default::default(),
+            started: Instant::now(),
             stager,
             put_turns: Default::default(),
-            moments: Arc::default(),
+            moments: Default::default(),
             events,
             derivations,
         })
@@ -210,16 +206,8 @@ impl Driver {
         if process::id() == self.process { Ok(()) } else { Err(Error::Forked(self.process)) }
     }
 
-    pub(crate) fn ensure_writable(&self) -> Result<()> {
-        self.ensure_unforked()?;
-        if self.read_only {
-            return Err(Error::ReadOnly);
-        }
-        if self.shared.is_running() { Ok(()) } else { Err(Error::Closed) }
-    }
-
     /// Uses the core without giving the replica anything to do.
-    pub(crate) fn inspect<T>(&self, look: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
+    pub(crate) fn inspect_core<T>(&self, look: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
         self.ensure_unforked()?;
         self.shared.calls.fetch_add(1, Relaxed);
         let mut core = self.shared.lock();
@@ -228,81 +216,13 @@ impl Driver {
         look(core, now)
     }
 
-    /// [`Driver::inspect`], for a read of the replica.
-    pub(crate) fn read<T>(&self, read: impl FnOnce(&Replica) -> instep_replica::Result<T>) -> Result<T> {
-        self.inspect(|core, _| Ok(read(&core.replica)?))
-    }
-
-    /// Runs a long read, which takes the lock for each of its steps through the function that it is given.
-    pub(crate) fn lend<T>(
-        &self,
-        read: impl FnOnce(&dyn Fn(&mut dyn FnMut(&Replica))) -> instep_replica::Result<T>,
-    ) -> Result<T> {
-        let loan = Cell::new(Ok(()));
-        let result = read(&|step| {
-            loan.set(self.read(|replica| {
-                step(replica);
-                Ok(())
-            }))
-        });
-        loan.into_inner().and_then(|()| Ok(result?))
-    }
-
-    /// Gives what `read` has found of some `objects`, once no power cut can take that back unnoticed.
-    pub(crate) fn read_lasting<T>(
-        &self,
-        space: SpaceId,
-        read: impl Fn() -> Result<T>,
-        objects: impl FnOnce(&T) -> Vec<TreeId>,
-    ) -> Result<T> {
-        let found = read()?;
-        let objects = objects(&found);
-        if self.read(|replica| replica.unconfirmed_write(space, &objects))?.is_none() {
-            return Ok(found);
-        }
-        self.make_durable().map(|()| found)
-    }
-
-    /// [`Driver::read`], unless that would have to wait.
-    pub(crate) fn read_if_free(&self, read: impl FnOnce(&Replica) -> instep_replica::Result<()>) -> Result<()> {
-        self.ensure_unforked()?;
-        let core = self.shared.core.try_lock();
-        Ok(core.as_deref().and_then(Option::as_ref).map_or(Ok(()), |core| read(&core.replica))?)
-    }
-
     /// Changes the core from an app's thread.
-    pub(crate) fn update<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
+    pub(crate) fn update_core<T>(&self, change: impl FnOnce(&mut Core, Now) -> Result<T>) -> Result<T> {
         self.ensure_writable()?;
         self.shared.calls.fetch_add(1, Relaxed);
         let result = self.shared.update(change);
         self.shared.signal.work.notify_one();
         result
-    }
-
-    /// [`Driver::update`], for a change that reads of a space can see.
-    pub(crate) fn update_for_app<T>(
-        &self,
-        space: SpaceId,
-        change: impl FnOnce(&mut Core, Now) -> Result<T>,
-    ) -> Result<T> {
-        self.ensure_writable()?;
-        let gate = self.gates.of(space);
-        let passage = gate.enter();
-        self.update(|core, now| {
-            passage.count_change();
-            change(core, now)
-        })
-    }
-
-    /// Holds up a write while the disk is far behind. If that lasts, the write goes ahead: its fsync then shows whether
-    /// the disk is slow or hung.
-    pub(crate) fn wait_for_disk(&self) -> Result<()> {
-        let began = Instant::now();
-        while self.shared.is_overflowing.load(Relaxed) && began.elapsed() < DISK_PATIENCE {
-            thread::sleep(DISK_PAUSE);
-            self.ensure_writable()?;
-        }
-        Ok(())
     }
 
     /// Changes what the device keeps of a space, or a setting of its own, and waits until that is durable.
@@ -311,66 +231,12 @@ impl Driver {
         space: Option<SpaceId>,
         change: impl FnOnce(&mut Replica, Now) -> instep_replica::Result<Commit>,
     ) -> Result<()> {
-        self.commit(Effect::Change, space, |core, now| Ok((change(&mut core.replica, now)?, ())))
-    }
-
-    /// Makes a write, and waits until it is durable.
-    pub(crate) fn write<T>(
-        &self,
-        space: SpaceId,
-        write: impl FnOnce(&mut Replica, Now) -> Result<(Commit, T)>,
-    ) -> Result<T> {
-        self.commit(Effect::Change, Some(space), |core, now| write(&mut core.replica, now))
+        block_on(instep_calls::Device::set(self, space, change))
     }
 
     /// Waits until all commits so far are durable.
     pub(crate) fn make_durable(&self) -> Result<()> {
-        self.commit(Effect::Nothing, None, |core, now| Ok((core.replica.make_durable(now), ())))
-    }
-
-    /// Makes a commit, which reads of `space` can see, and waits until it is durable.
-    pub(crate) fn commit<T>(
-        &self,
-        effect: Effect,
-        space: Option<SpaceId>,
-        change: impl FnOnce(&mut Core, Now) -> Result<(Commit, T)>,
-    ) -> Result<T> {
-        self.ensure_writable()?;
-        let (tell, told) = mpsc::sync_channel(1);
-        let shared = &*self.shared;
-        shared.calls.fetch_add(1, Relaxed);
-        let gate = space.map(|space| self.gates.of(space));
-        let passage = gate.as_ref().map(|gate| gate.enter());
-        let made = shared.update(|core, now| {
-            if let Some(passage) = passage {
-                passage.count_change();
-            }
-            let (commit, value) = change(core, now)?;
-            core.when_durable(commit, effect, Box::new(move |outcome| drop(tell.send(outcome))));
-            Ok((
-                value,
-                core.drain_but_fsync(now)
-                    .map(|job| (job, shared.app_jobs.read().unwrap_or_else(PoisonError::into_inner))),
-            ))
-        });
-        let (value, fsync) = made.inspect_err(|_| shared.signal.work.notify_one())?;
-        // This thread would only sleep meanwhile, and waking others takes about as long as the fsync.
-        if let Some((job, running)) = fsync {
-            shared.fsync(job, running);
-        }
-        shared.signal.work.notify_one();
-        told.recv().unwrap_or(Err(Error::Closed))?;
-        Ok(value)
-    }
-
-    /// Sleeps until the topic of `wait` comes up.
-    pub(crate) fn finish(&self, wait: Wait, timeout: Duration) -> Result<()> {
-        wait.outcome(timeout).unwrap_or_else(|| {
-            self.inspect(|core, _| {
-                core.waiters.cancel(&wait);
-                Err(Error::TimedOut)
-            })
-        })
+        block_on(instep_calls::Device::make_durable(self))
     }
 
     /// A device that is opened only to save would otherwise keep the photos that a backup has until its disk runs short.
@@ -454,7 +320,7 @@ impl Shared {
             (Ok(()), Some(Stop::Cleanly)) => core.flush(),
             (Err(_), _) | (_, Some(Stop::Panicked)) => Err(panicked()),
             (Ok(()), _) => {
-                core.decide_writes();
+                core.waiters.decide_writes(&mut core.replica);
                 Ok(())
             }
         };

@@ -13,6 +13,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use instep_calls::Host;
 use instep_model::SpaceId;
 
 use super::{Driver, fair_lock::FairLock, locked};

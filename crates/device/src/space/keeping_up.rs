@@ -1,14 +1,12 @@
 //! Syncing a space, and following its changes.
 
-use std::{
-    collections::HashMap,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, time::Duration};
 
+use instep_calls::{Host, check_limit};
 use instep_model::Digest;
 
-use super::{Space, WANTED_POLL, check_limit};
-use crate::{Changed, ChangedCursor, Error, Event, EventCursor, RefusedChange, Result, Status, SyncId, driver::Topic};
+use super::Space;
+use crate::{Changed, ChangedCursor, Event, EventCursor, RefusedChange, Result, Status, SyncId, driver::block_on};
 
 /// How many refused changes a sync tells of.
 const TOLD_REFUSALS: usize = 1000;
@@ -34,7 +32,7 @@ impl Synced {
 /// # Keeping up
 impl Space {
     /// Waits until the device has all that was saved before the call, and its own earlier writes are saved or refused.
-    /// The result lists the refused ones. Fails with [`Error::NotPermitted`] if the cluster does not let the device read the space.
+    /// The result lists the refused ones. Fails with [`Error::NotPermitted`](crate::Error::NotPermitted) if the cluster does not let the device read the space.
     pub fn sync_and_report(&self, timeout: Duration) -> Result<Synced> {
         self.sync(timeout)?;
         Synced::of(self)
@@ -42,7 +40,7 @@ impl Space {
 
     /// [`Space::sync_and_report`] without its result, for a device that only reads. It succeeds even if writes were refused.
     pub fn sync(&self, timeout: Duration) -> Result<()> {
-        self.sync_and_look(timeout, || true, || Ok(()))
+        block_on(self.calls().sync(timeout))
     }
 
     /// [`Space::sync`] for a server. It times out soon after `is_wanted` turns false, since a client may leave. Nothing
@@ -54,41 +52,25 @@ impl Space {
         is_wanted: impl Fn() -> bool,
         look: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        let started = Instant::now();
-        let (token, wait) = self.driver.update(|core, now| {
-            let token = core.replica.sync(self.id, now)?;
-            core.replica.watch_sync(self.id, token, true, now)?;
-            Ok((token, core.waiters.begin(Topic::Synced(self.id, SyncId(token.0)))))
-        })?;
-        let mut pauses = std::iter::from_fn(|| timeout.checked_sub(started.elapsed()).filter(|_| is_wanted()));
-        let outcome = pauses.find_map(|left| wait.outcome(left.min(WANTED_POLL)));
-        let outcome = outcome.unwrap_or_else(|| self.driver.finish(wait, Duration::ZERO)).and_then(|()| look());
-        // This fails only once the device is closed or has left the space.
-        let _ = self.driver.update(|core, now| {
-            if let Err(Error::TimedOut) = outcome {
-                core.replica.cancel_sync(self.id, token);
-            }
-            Ok(core.replica.watch_sync(self.id, token, false, now)?)
-        });
-        outcome
+        block_on(self.calls().sync_and_look(timeout, is_wanted, look))
     }
 
     /// Says whether the device is to be closed after its next [`Space::sync`]. If so, it receives nothing in this space
     /// past the end of a sync, but for a further one. So it is closed on whole batches, however late that comes.
     /// Meanwhile a [`Space::fetch`] is answered as if no node could be reached.
     pub fn end_on_sync(&self, is_closing: bool) -> Result<()> {
-        self.driver.update(|core, now| Ok(core.replica.end_on_sync(self.id, is_closing, now)?))
+        self.driver.update(|access, now| Ok(access.replica.end_on_sync(self.id, is_closing, now)?))
     }
 
     /// [`Space::sync`] without the wait: [`Event::SelectedSynced`] and then [`Event::Synced`] follow, or else
     /// [`Event::SyncDenied`].
     pub fn start_sync(&self) -> Result<SyncId> {
-        self.driver.update(|core, now| Ok(SyncId(core.replica.sync(self.id, now)?.0)))
+        self.driver.update(|access, now| Ok(SyncId(access.replica.sync(self.id, now)?.0)))
     }
 
     /// The digest, the counts and the progress.
     pub fn status(&self) -> Result<Status> {
-        self.driver.inspect(|core, now| core.status(self.id, now))
+        self.driver.inspect_core(|core, now| core.status(self.id, now))
     }
 
     /// [`Status::digest`] alone.
@@ -100,11 +82,11 @@ impl Space {
     /// A page is short only if there are no more for now.
     ///
     /// The cursor outlives restarts and crashes. No object is missed, and some may come more than once. The first call
-    /// has the device keep a log of the last million ids; a cursor beyond that fails with [`Error::CursorExpired`]. So
+    /// has the device keep a log of the last million ids; a cursor beyond that fails with [`Error::CursorExpired`](crate::Error::CursorExpired). So
     /// does one that is newer than a copy from which the folder was restored.
     pub fn changed(&self, after: Option<&ChangedCursor>, limit: usize) -> Result<(Vec<Changed>, ChangedCursor)> {
         check_limit(limit)?;
-        let first = || self.driver.update(|core, now| Ok(core.replica.first_changed_cursor(self.id, now)?));
+        let first = || self.driver.update(|access, now| Ok(access.replica.first_changed_cursor(self.id, now)?));
         let mut cursor = after.cloned().map_or_else(first, Ok)?;
         let (mut objects, mut places) = (Vec::new(), HashMap::new());
         while objects.len() < limit {
@@ -119,7 +101,7 @@ impl Space {
                 if !self.driver.read(|replica| replica.has_untold_expiries(self.id))? {
                     break;
                 }
-                self.driver.update(|core, now| Ok(core.replica.tell_of_expiries(self.id, now)?))?;
+                self.driver.update(|access, now| Ok(access.replica.tell_of_expiries(self.id, now)?))?;
             }
         }
         if after != Some(&cursor) {
@@ -135,7 +117,7 @@ impl Space {
 
     /// The events after `cursor`, each with its own cursor, waiting for one if need be. Empty on a time-out.
     ///
-    /// Fails with [`Error::EventsMissed`] if the cursor is too old, from an earlier opening, or from before the space was left.
+    /// Fails with [`Error::EventsMissed`](crate::Error::EventsMissed) if the cursor is too old, from an earlier opening, or from before the space was left.
     pub fn events(&self, cursor: EventCursor, timeout: Duration) -> Result<Vec<(EventCursor, Event)>> {
         self.driver.ensure_unforked()?;
         self.driver.events.after(self.id, cursor, timeout)

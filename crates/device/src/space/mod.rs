@@ -1,26 +1,23 @@
 //! One space of a device, and what it keeps.
 
+mod inquiry;
 mod keeping_up;
+mod named;
 mod reading;
 mod writing;
 
 use std::{fmt, time::Duration};
 
 use instep_model::{Selection, SpaceId, TreeId, TypeName};
-use instep_replica::Replica;
 
-pub use self::keeping_up::Synced;
+pub use self::{inquiry::Inquiry, keeping_up::Synced};
 use crate::{
-    Error, Inquiry, Object, Page, Result,
-    driver::{Effect, Handle, Topic},
+    Object, Result,
+    driver::{Driver, Handle, block_on},
 };
 
 /// The most objects listed under one hold of the lock.
 const LIST_STEP: usize = 1024;
-/// How often a `sync` looks whether it is still wanted, and a `wait_saved` whether a node can still answer.
-const WANTED_POLL: Duration = Duration::from_secs(1);
-/// How long a `pin` waits to hear whether an unknown object exists.
-const PIN_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The selection of these types, whose backlogs come in this order. With none, a device keeps heads alone; [`Selection::All`] keeps everything.
 pub fn types(names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Selection> {
@@ -46,6 +43,11 @@ impl Space {
         Self { driver, id }
     }
 
+    /// The same space, with its calls as futures.
+    fn calls(&self) -> instep_calls::Space<'_, Driver> {
+        instep_calls::Space::new(&self.driver, self.id)
+    }
+
     /// The space's id.
     pub fn id(&self) -> SpaceId {
         self.id
@@ -64,36 +66,21 @@ impl Space {
     }
 
     /// Forgets the space, and frees its disk. Durable on return; works offline. The device stays a member, and can join
-    /// again. Fails with [`Error::UnsavedWrites`] while there are unsaved or refused changes.
+    /// again. Fails with [`Error::UnsavedWrites`](crate::Error::UnsavedWrites) while there are unsaved or refused changes.
     pub fn leave(&self) -> Result<()> {
-        let freed = self.driver.commit(Effect::Change, Some(self.id), |core, now| {
-            let commit = core.replica.leave(self.id, now)?;
-            core.waiters.forget_space(self.id);
-            Ok((commit, core.waiters.begin(Topic::Left(self.id))))
-        })?;
-        if let Err(error) = self.driver.derivations.remove(self.id) {
-            tracing::warn!(%error, "the tables of a space that was left stay until the next opening");
-        }
-        match self.driver.finish(freed, Duration::MAX) {
-            // The space is left, and the next opening frees the rest.
-            Err(Error::Closed) => Ok(()),
-            outcome => outcome,
-        }
+        block_on(self.calls().leave(|| {
+            if let Err(error) = self.driver.derivations.remove(self.id) {
+                tracing::warn!(%error, "the tables of a space that was left stay until the next opening");
+            }
+        }))
     }
 
     /// Keeps one object of a skipped type, and keeps it current. It is read-only unless its type is on demand.
     ///
-    /// If the device does not know the object, it first asks a node, for up to 10 s. So [`Error::NotFound`] means that it
-    /// was not saved before the call, and [`Error::NotHeld`] that no node could be asked.
+    /// If the device does not know the object, it first asks a node, for up to 10 s. So [`Error::NotFound`](crate::Error::NotFound) means that it
+    /// was not saved before the call, and [`Error::NotHeld`](crate::Error::NotHeld) that no node could be asked.
     pub fn pin(&self, object: TreeId) -> Result<()> {
-        let pin = || self.driver.set(Some(self.id), |replica, now| replica.pin(self.id, object, true, now));
-        match pin() {
-            Err(Error::NotFound(_) | Error::NotHeld(_)) => {
-                self.inquire(object, PIN_PATIENCE)?.find(Duration::MAX)?;
-                pin()
-            }
-            outcome => outcome,
-        }
+        block_on(self.calls().pin(object))
     }
 
     /// Stops keeping a pinned object.
@@ -106,35 +93,8 @@ impl Space {
     /// One of a skipped type is pinned, also after a time-out.
     ///
     /// If no node can be reached, an object that is present comes as it is held, with [`Object::unchecked`] set. One that
-    /// the device does not know is then [`Error::NotHeld`].
+    /// the device does not know is then [`Error::NotHeld`](crate::Error::NotHeld).
     pub fn fetch(&self, object: TreeId, timeout: Duration) -> Result<Object> {
-        self.inquire(object, timeout)?.fetch(Duration::MAX)
+        block_on(self.calls().fetch(object, timeout))
     }
-
-    /// Begins [`Space::fetch`], or a part of it, for a server.
-    #[doc(hidden)]
-    pub fn inquire(&self, object: TreeId, timeout: Duration) -> Result<Inquiry> {
-        Inquiry::begin(self.driver.clone(), self.id, object, timeout)
-    }
-
-    /// Joins the replica's short pages into a full one, letting other threads in between them.
-    fn fill<T, Id: Copy>(
-        &self,
-        after: Option<Id>,
-        limit: usize,
-        step: impl Fn(&Replica, Option<Id>, usize) -> instep_replica::Result<Page<T, Id>>,
-    ) -> Result<Page<T, Id>> {
-        check_limit(limit)?;
-        let mut page = self.driver.read(|replica| step(replica, after, limit))?;
-        while page.next.is_some() && page.items.len() < limit {
-            let more = self.driver.read(|replica| step(replica, page.next, limit - page.items.len()))?;
-            page.items.extend(more.items);
-            page.next = more.next;
-        }
-        Ok(page)
-    }
-}
-
-pub(crate) fn check_limit(limit: usize) -> Result<()> {
-    if limit == 0 { Err(Error::Invalid("the limit must be at least 1".into())) } else { Ok(()) }
 }

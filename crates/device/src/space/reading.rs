@@ -1,10 +1,11 @@
 //! Reading a space's objects.
 
+use instep_calls::{Device as _, Host, check_limit};
 use instep_model::{ChangeId, Heads, TreeId, TypeName};
 use instep_replica::{Filter, Replica};
 
-use super::{LIST_STEP, Space, check_limit};
-use crate::{ChangeInfo, Entry, Error, Object, Page, PayloadReader, Query, Result, State};
+use super::{LIST_STEP, Space};
+use crate::{ChangeInfo, Entry, Error, Object, Page, PayloadReader, Query, Result, State, driver::block_on};
 
 /// The most that are looked up.
 const LOOK_UP_STEP: usize = 128;
@@ -16,20 +17,19 @@ const LOOK_UP_STEP: usize = 128;
 impl Space {
     /// An object, its value and its conflicts.
     pub fn get(&self, object: TreeId) -> Result<Object> {
-        self.read_lasting(object, || self.driver.lend(|lend| Replica::object_on_loan(lend, self.id, object)))
+        block_on(self.calls().get(object))
     }
 
     /// An object's type, state and heads, without reading its content.
     pub fn entry(&self, object: TreeId) -> Result<Entry> {
-        self.read_lasting(object, || self.entry_now(object))
+        block_on(self.calls().entry(object))
     }
 
-    pub(super) fn entry_now(&self, object: TreeId) -> Result<Entry> {
-        self.driver.read(|replica| replica.entry(self.id, object))
-    }
-
-    fn read_lasting<T>(&self, object: TreeId, read: impl Fn() -> Result<T>) -> Result<T> {
-        self.driver.read_lasting(self.id, read, |_| vec![object])
+    /// Gives what `read` has found of some `objects`, once no power cut can take that back unnoticed.
+    fn read_lasting<T>(&self, read: impl Fn() -> Result<T>, objects: impl FnOnce(&T) -> Vec<TreeId>) -> Result<T> {
+        let found = read()?;
+        block_on(self.driver.make_lasting(self.id, &objects(&found)))?;
+        Ok(found)
     }
 
     /// The entries of some objects of one type, such as those of an [`Event::Changed`](crate::Event::Changed): `None`
@@ -43,7 +43,7 @@ impl Space {
             Ok(entries)
         };
         let read = || if objects.len() <= LOOK_UP_STEP { pass() } else { self.read_whole(pass) };
-        self.driver.read_lasting(self.id, read, |_| objects.to_vec())
+        self.read_lasting(read, |_| objects.to_vec())
     }
 
     /// Repeats `pass` until it has seen each of the device's own batches whole, under one selection. The app's writes may
@@ -104,29 +104,24 @@ impl Space {
         after: Option<ChangeId>,
         limit: usize,
     ) -> Result<Page<ChangeInfo, ChangeId>> {
-        self.prepare_history(object)?;
-        self.read_lasting(object, || {
-            self.fill(after, limit, |replica, after, limit| replica.changes_since(self.id, object, since, after, limit))
-        })
+        block_on(self.calls().changes_since(object, since, after, limit))
     }
 
     /// The payload of a held or refused change.
     pub fn payload(&self, object: TreeId, change: ChangeId) -> Result<PayloadReader> {
-        self.driver.read(|replica| replica.payload(self.id, object, change))
+        self.calls().payload(object, change)
     }
 
     /// The payload of the object's last opaque change in replay order, if it has one and is not deleted: the bytes of a
     /// photo or a file.
     pub fn bytes(&self, object: TreeId) -> Result<Option<PayloadReader>> {
-        let last =
-            self.read_lasting(object, || self.driver.lend(|lend| Replica::last_opaque(lend, self.id, object)))?;
-        last.map(|change| self.payload(object, change)).transpose()
+        block_on(self.calls().bytes(object))
     }
 
     /// Lists objects. Only the last page is short.
     pub fn list(&self, query: &Query) -> Result<Page<Entry, TreeId>> {
         let read = || self.read_whole(|| self.list_now(query));
-        self.driver.read_lasting(self.id, read, |page| page.items.iter().map(|it| it.id).collect())
+        self.read_lasting(read, |page| page.items.iter().map(|it| it.id).collect())
     }
 
     /// [`Space::list`], with whether each object is [deleted](Object::deleted).
@@ -135,8 +130,8 @@ impl Space {
         let step = |replica: &Replica, after, limit: usize| {
             replica.list_with_deleted(self.id, &filter, after, limit.min(LIST_STEP))
         };
-        let read = || self.read_whole(|| self.fill(query.after, query.limit, step));
-        self.driver.read_lasting(self.id, read, |page| page.items.iter().map(|(entry, _)| entry.id).collect())
+        let read = || self.read_whole(|| self.calls().fill(query.after, query.limit, step));
+        self.read_lasting(read, |page| page.items.iter().map(|(entry, _)| entry.id).collect())
     }
 
     fn list_now(&self, query: &Query) -> Result<Page<Entry, TreeId>> {
@@ -144,7 +139,8 @@ impl Space {
     }
 
     fn list_by(&self, filter: &Filter, after: Option<TreeId>, limit: usize) -> Result<Page<Entry, TreeId>> {
-        self.fill(after, limit, |replica, after, limit| replica.list(self.id, filter, after, limit.min(LIST_STEP)))
+        self.calls()
+            .fill(after, limit, |replica, after, limit| replica.list(self.id, filter, after, limit.min(LIST_STEP)))
     }
 
     /// Lists the present objects that have a conflict. It reads only those whose history may have a fork.
@@ -201,17 +197,6 @@ impl Space {
             // It has gone since it was listed, or is damaged and so turns pending.
             Ok(_) | Err(Error::NotFound(_) | Error::NotHeld(_) | Error::Erased(_)) => Ok(None),
             Err(error) => Err(error),
-        }
-    }
-
-    /// Reads a long history in steps for as long as that gets anywhere, letting other threads in between them.
-    fn prepare_history(&self, object: TreeId) -> Result<()> {
-        let mut before = u64::MAX;
-        loop {
-            let left = self.driver.read(|replica| replica.prepare_history(self.id, object))?;
-            if left == 0 || left >= std::mem::replace(&mut before, left) {
-                return Ok(());
-            }
         }
     }
 }

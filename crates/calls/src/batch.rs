@@ -2,22 +2,13 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    mem, panic,
-    sync::{Arc, LazyLock, Mutex},
-    thread,
-    time::SystemTime,
+    mem,
 };
 
 use instep_model::{ChangeId, Heads, SpaceId, TreeId, TypeName};
-use instep_replica::{
-    Commit, Edit, Keyed, LargeWrite, LongWrite, Now, Replica, Staged, Stager, Stored, Target, WriteKey,
-};
+use instep_replica::{Commit, Edit, Keyed, LargeWrite, LongWrite, Now, Replica, Staged, Stored, Target, WriteKey};
 
-use crate::{
-    Result, Written,
-    driver::{DISK_PAUSE, Driver, locked},
-    moments::Moments,
-};
+use crate::{DISK_PAUSE, Device, Host, Result, Space, Written, device::wait_for_disk};
 
 /// More edits to new objects than this are stored in slices.
 const SHORT_EDITS: usize = 128;
@@ -31,8 +22,8 @@ const LOOKUPS: usize = 128;
 const FEW_EDITS: usize = 8;
 
 /// Writes that become visible in one commit.
-pub(crate) struct Batch<'a> {
-    driver: &'a Driver,
+pub(crate) struct Batch<'h, H> {
+    host: &'h H,
     space: SpaceId,
     time_ms: u64,
     key: Option<WriteKey>,
@@ -49,13 +40,13 @@ pub(crate) struct Batch<'a> {
 }
 
 /// A batch that lacks only its commit.
-pub(crate) struct Closed {
+pub(crate) struct Closed<'h, H> {
+    host: &'h H,
     space: SpaceId,
     time_ms: u64,
     key: Option<WriteKey>,
     long: Option<LongWrite>,
     long_changes: Vec<(TreeId, ChangeId)>,
-    moments: Arc<Moments>,
     rest: Edits,
     written: Vec<Option<Written>>,
     /// If it is of puts, those that write nothing.
@@ -69,12 +60,12 @@ struct Edits {
     ends: Vec<(usize, usize)>,
 }
 
-impl<'a> Batch<'a> {
-    pub(crate) fn new(driver: &'a Driver, space: SpaceId) -> Self {
+impl<'h, H: Host> Batch<'h, H> {
+    pub(crate) fn new(Space { host, id: space }: Space<'h, H>) -> Self {
         Self {
-            driver,
+            host,
             space,
-            time_ms: wall_clock_ms(),
+            time_ms: host.wall_clock_ms(),
             key: None,
             large: None,
             waiting: Vec::new(),
@@ -87,24 +78,27 @@ impl<'a> Batch<'a> {
 
     /// Fails while fsyncs hang, since a large payload would wait for one.
     pub(crate) fn expect_large_payload(&mut self) -> Result<()> {
-        self.large = Some(self.driver.update(|core, now| Ok(core.replica.begin_large_write(now)?))?);
+        self.large = Some(self.host.update(|access, now| Ok(access.replica.begin_large_write(now)?))?);
         Ok(())
     }
 
     /// Takes all of a batch at once, since each of its ids depends on all of it.
-    pub(crate) fn push_keyed(&mut self, key: &str, mut writes: Vec<Staged>) -> Result<()> {
-        let mut key = self.driver.stager.key_writes(key, &mut writes)?;
+    pub(crate) async fn push_keyed(&mut self, key: &str, mut writes: Vec<Staged>) -> Result<()> {
+        let mut key = self.host.stager().key_writes(key, &mut writes)?;
         if writes.len() > 1 {
-            self.driver.lend(|lend| Replica::look_for_twin(lend, self.space, &mut key, &writes, self.time_ms))?;
+            self.host.lend(|lend| Replica::look_for_twin(lend, self.space, &mut key, &writes, self.time_ms))?;
         }
         self.key = Some(key);
-        writes.into_iter().try_for_each(|write| self.push(write))
+        for write in writes {
+            self.push(write).await?;
+        }
+        Ok(())
     }
 
-    pub(crate) fn push(&mut self, write: Staged) -> Result<()> {
+    pub(crate) async fn push(&mut self, write: Staged) -> Result<()> {
         // Not after the push, so that the last write is always among those that wait.
         if self.new_edits >= PART_EDITS {
-            self.store_new()?;
+            self.store_new().await?;
         }
         self.new_edits += if is_new(&write) { write.contents.len() } else { 0 };
         self.waiting.push((self.written.len(), write));
@@ -113,55 +107,45 @@ impl<'a> Batch<'a> {
     }
 
     /// Does all that is left but the commit.
-    pub(crate) fn close(mut self) -> Result<Closed> {
+    pub(crate) async fn close(mut self) -> Result<Closed<'h, H>> {
         // A key is stored with the last write, so that one is kept for the commit.
         let last = self.waiting.pop_if(|_| self.key.is_some());
         if self.long.is_some() || self.new_edits > SHORT_EDITS {
-            self.store_new()?;
+            self.store_new().await?;
         }
         self.waiting.extend(last);
-        let Self { driver, space, time_ms, key, waiting, long, long_changes, written, .. } = self;
-        let mut rest = Edits::sign(&driver.stager, space, waiting, time_ms)?;
-        let type_of = |object| driver.read(|replica| replica.entry(space, object)).map(|entry| entry.period);
-        driver.stager.file_drafts(space, &mut rest.edits, type_of)?;
-        driver.wait_for_disk()?;
-        let held = held_heads(driver, space, &rest.edits)?;
-        sign_edits(&driver.stager, &mut rest.edits, held, time_ms);
-        Ok(Closed {
-            space,
-            time_ms,
-            key,
-            long,
-            long_changes,
-            moments: driver.moments.clone(),
-            rest,
-            written,
-            same_puts: None,
-        })
+        let Self { host, space, time_ms, key, waiting, long, long_changes, written, .. } = self;
+        let mut rest = Edits::sign(host, space, waiting, time_ms)?;
+        let type_of = |object| host.read(|replica| replica.entry(space, object)).map(|entry| entry.period);
+        host.stager().file_drafts(space, &mut rest.edits, type_of)?;
+        wait_for_disk(host).await?;
+        let held = held_heads(host, space, &rest.edits)?;
+        sign_edits(host, &mut rest.edits, held, time_ms);
+        Ok(Closed { host, space, time_ms, key, long, long_changes, rest, written, same_puts: None })
     }
 
     /// Moves the waiting writes that start objects to the long write.
-    fn store_new(&mut self) -> Result<()> {
+    async fn store_new(&mut self) -> Result<()> {
         let new = self.waiting.extract_if(.., |(_, write)| is_new(write)).collect();
         self.new_edits = 0;
-        let Edits { edits, ends } = Edits::sign(&self.driver.stager, self.space, new, self.time_ms)?;
-        let begin = || self.driver.update(|core, now| Ok(core.replica.begin_write(self.space, now)?));
+        let Edits { edits, ends } = Edits::sign(self.host, self.space, new, self.time_ms)?;
+        let begin = || self.host.update(|access, now| Ok(access.replica.begin_write(self.space, now)?));
         let long = self.long.take().map_or_else(begin, Ok)?;
         let long = self.long.insert(long);
         let added = long.add(edits, self.time_ms)?;
         note(&mut self.written, &ends, &added);
         self.long_changes.extend(added.iter().map(|written| (written.object, written.change)));
         loop {
-            match self.driver.update(|core, now| Ok(core.replica.store_slice(long, now)?))? {
+            match self.host.update(|access, now| Ok(access.replica.store_slice(long, now)?))? {
                 Stored::All => return Ok(()),
-                Stored::Some => {}
-                Stored::Nothing => thread::sleep(DISK_PAUSE),
+                Stored::Some => self.host.give_way().await,
+                Stored::Nothing => self.host.sleep(DISK_PAUSE).await,
             }
         }
     }
 }
 
-impl Closed {
+impl<H: Host> Closed<'_, H> {
     /// If it is known to be a repeat under its key, no write is listed.
     pub(crate) fn commit(self, replica: &mut Replica, now: Now) -> Result<(Commit, Vec<Written>)> {
         self.commit_or(replica, now, |_| Vec::new())
@@ -192,15 +176,12 @@ impl Closed {
             (None, Some(long), None) => replica.finish_write(long, self.rest.edits, self.time_ms, now)?,
             (None, None, None) => replica.write(self.space, self.rest.edits, self.time_ms, now)?,
         };
-        self.moments.note_written(
+        self.host.note_written(
+            self.space,
             self.long_changes.into_iter().chain(changes.iter().map(|written| (written.object, written.change))),
         );
         Ok((commit, in_order(self.written, &self.rest.ends, &changes)))
     }
-}
-
-pub(crate) fn wall_clock_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
 }
 
 /// Each write's last change, once the `changes` of the commit are known.
@@ -215,7 +196,7 @@ fn in_order(
 }
 
 /// The types and held heads of the objects that `edits` build on, as far as they can be had. The write reports any that cannot.
-fn held_heads(driver: &Driver, space: SpaceId, edits: &[Edit]) -> Result<HashMap<TreeId, (TypeName, Heads)>> {
+fn held_heads(host: &impl Host, space: SpaceId, edits: &[Edit]) -> Result<HashMap<TreeId, (TypeName, Heads)>> {
     let object =
         |edit: &Edit| if let Target::Append { object, parents: None } = edit.target { Some(object) } else { None };
     let (objects, mut held) = (Vec::from_iter(BTreeSet::from_iter(edits.iter().filter_map(object))), HashMap::new());
@@ -226,14 +207,14 @@ fn held_heads(driver: &Driver, space: SpaceId, edits: &[Edit]) -> Result<HashMap
             Ok(())
         };
         // Waiting for the lock once more can take longer than signing a few edits under it.
-        if edits.len() < FEW_EDITS { driver.read_if_free(look_up) } else { driver.read(look_up) }?;
+        if edits.len() < FEW_EDITS { host.read_if_free(look_up) } else { host.read(look_up) }?;
     }
     Ok(held)
 }
 
-/// [`Stager::sign_edits`], with the objects shared among threads if there is much to sign.
-fn sign_edits(stager: &Stager, edits: &mut [Edit], held: HashMap<TreeId, (TypeName, Heads)>, time_ms: u64) {
-    let threads = signing_threads(edits.len());
+/// [`instep_replica::Stager::sign_edits`], with the objects shared among threads if there is much to sign.
+fn sign_edits(host: &impl Host, edits: &mut [Edit], held: HashMap<TreeId, (TypeName, Heads)>, time_ms: u64) {
+    let threads = signing_threads(host, edits.len());
     let mut shares = Vec::from_iter((0..threads).map(|_| (Vec::new(), HashMap::new())));
     let share_of = |object: &TreeId| usize::from(object.0[0]) % threads;
     for (object, held) in held {
@@ -247,26 +228,13 @@ fn sign_edits(stager: &Stager, edits: &mut [Edit], held: HashMap<TreeId, (TypeNa
         }
         shares[share].0.push((at, edit));
     }
-    on_threads(shares, |(edits, held)| stager.sign_edits(edits, held, time_ms));
+    let stager = host.stager();
+    host.run_shares(shares, |(edits, held)| stager.sign_edits(edits, held, time_ms));
 }
 
 /// On a crowded machine each thread gets only a share of a core, however much the app has to write.
-fn signing_threads(edits: usize) -> usize {
-    static CORES: LazyLock<usize> = LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from));
-    (edits / EDITS_PER_THREAD).clamp(1, SIGNING_THREADS.min(*CORES))
-}
-
-/// Does each share on a thread of its own, as far as the system gives any, and the rest on this one. The results come in any order.
-fn on_threads<S: Send, T: Send>(shares: Vec<S>, work: impl Fn(S) -> T + Sync) -> Vec<T> {
-    let (count, shares) = (shares.len(), Mutex::new(shares));
-    let work = || Vec::from_iter(std::iter::from_fn(|| locked(&shares).pop()).map(&work));
-    thread::scope(|scope| {
-        let others = Vec::from_iter((1..count).map_while(|_| thread::Builder::new().spawn_scoped(scope, work).ok()));
-        let own = work();
-        let others =
-            others.into_iter().flat_map(|other| other.join().unwrap_or_else(|cause| panic::resume_unwind(cause)));
-        others.chain(own).collect()
-    })
+fn signing_threads(host: &impl Host, edits: usize) -> usize {
+    (edits / EDITS_PER_THREAD).clamp(1, SIGNING_THREADS.min(host.cores()))
 }
 
 fn is_new(write: &Staged) -> bool {
@@ -282,7 +250,7 @@ fn note(written: &mut [Option<Written>], ends: &[(usize, usize)], changes: &[ins
 
 impl Edits {
     /// Uses several threads if there is much to sign.
-    fn sign(stager: &Stager, space: SpaceId, writes: Vec<(usize, Staged)>, time_ms: u64) -> Result<Self> {
+    fn sign(host: &impl Host, space: SpaceId, writes: Vec<(usize, Staged)>, time_ms: u64) -> Result<Self> {
         let (mut edits, mut ends) = (Vec::with_capacity(writes.len()), Vec::with_capacity(writes.len()));
         for (place, Staged { mut target, contents }) in writes {
             for content in contents {
@@ -292,9 +260,10 @@ impl Edits {
             ends.push((place, edits.len() - 1));
         }
         let new_edits = edits.iter().filter(|edit| matches!(edit.target, Target::Create(_))).count();
-        let share = edits.len().div_ceil(signing_threads(new_edits)).max(1);
+        let share = edits.len().div_ceil(signing_threads(host, new_edits)).max(1);
         let shares = edits.chunks_mut(share).enumerate().collect();
-        let signed = on_threads(shares, |(part, edits)| stager.sign_part(space, edits, part * share, time_ms));
+        let stager = host.stager();
+        let signed = host.run_shares(shares, |(part, edits)| stager.sign_part(space, edits, part * share, time_ms));
         signed.into_iter().try_for_each(|outcome| outcome)?;
         Ok(Self { edits, ends })
     }

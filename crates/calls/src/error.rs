@@ -3,7 +3,6 @@
 use std::{io, path::PathBuf};
 
 use instep_model::{SpaceId, TypeName};
-use instep_net::FileError;
 use instep_replica::Refusal;
 
 /// The result of a call on a device.
@@ -63,7 +62,7 @@ pub enum Error {
     /// The next opening then has all of a write or none of it. Or a long retry has stopped between two batches.
     #[error("{0}")]
     Unconfirmed(String),
-    /// The cluster refused a change. It is listed by [`Space::refused`](crate::Space::refused), and can be retried.
+    /// The cluster refused a change. It is listed by `Space::refused`, and can be retried.
     /// If the refusal is [in doubt](Refusal::in_doubt), the change may yet turn up saved.
     #[error("the cluster refused the change: {0}")]
     Refused(Refusal),
@@ -76,7 +75,7 @@ pub enum Error {
     /// The folder is open in another process, or elsewhere in this one.
     #[error("{} is in use, by this process or another", .0.display())]
     Locked(PathBuf),
-    /// The folder was not made by [`Device::init`](crate::Device::init).
+    /// The folder was not made by `Device::init`.
     #[error("{} is not a device folder", .0.display())]
     NotADevice(PathBuf),
     /// The folder holds a device, or something else, already.
@@ -91,7 +90,7 @@ pub enum Error {
          or open the device after the fork"
     )]
     Forked(u32),
-    /// The device was opened with [`Options::read_only`](crate::Options::read_only).
+    /// The device was opened with `Options::read_only`.
     #[error("the device's folder is open for reading only, so nothing can be written or fetched")]
     ReadOnly,
     /// The disk, or a payload's source, failed.
@@ -171,15 +170,6 @@ impl From<instep_replica::Error> for Error {
             Cause::StorageFull => Self::StorageFull,
             Cause::Locked => Self::Io(io::Error::new(io::ErrorKind::WouldBlock, text)),
             Cause::Storage(error) => error.into(),
-        }
-    }
-}
-
-impl From<FileError> for Error {
-    fn from(error: FileError) -> Self {
-        match &error {
-            FileError::Read(_, cause) | FileError::Write(_, cause) => io::Error::new(cause.kind(), error).into(),
-            _ => Self::Invalid(error.to_string()),
         }
     }
 }

@@ -1,17 +1,12 @@
 //! Objects whose ids follow from their names.
 
-use std::{
-    collections::HashMap,
-    fmt::Display,
-    io::Read,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, fmt::Display, io::Read, time::Duration};
 
 use bytes::Bytes;
 use instep_model::{DeviceId, Heads, Name, Right, Root, TreeId, TypeName};
-use instep_replica::{Overridden, Pace, Put, Puts, Staged, Target};
+use instep_replica::{ChangeInfo, Entry, Overridden, Pace, Put, Puts, Staged, State, Target};
 
-use crate::{ChangeInfo, Entry, Error, Result, Space, State, Written, batch::Batch};
+use crate::{Device, Error, Host, Inquiry, Result, Space, Written, batch::Batch};
 
 /// How often a batch is prepared again because one of its objects has just come from elsewhere, or been erased.
 const TRIES: usize = 8;
@@ -94,32 +89,15 @@ struct Arrivals {
     is_offline: Option<bool>,
 }
 
-/// # Named objects
-impl Space {
-    /// The id of the object with this type and name. It is the same on every device, whether or not the object exists.
-    pub fn named_id(&self, ty: &str, name: &str) -> Result<TreeId> {
-        Ok(Root::named(self.id(), ty.parse()?, &parse_name(name)?).id())
+impl<H: Host> Space<'_, H> {
+    /// The id of the object with this type and name.
+    pub fn named_id(self, ty: &str, name: &str) -> Result<TreeId> {
+        Ok(Root::named(self.id, ty.parse()?, &parse_name(name)?).id())
     }
 
-    /// Starts or updates the object with this type and name. `row` is a JSON object.
-    ///
-    /// It writes only the fields that differ from the earlier puts that this device holds, and removes those that the row
-    /// has lost. So putting a row again undoes no edit, and writes nothing: it gives the last put. A row that has changed
-    /// fails with [`Error::Deleted`] if its object is deleted, and any row with [`Error::Erased`] if that is erased.
-    ///
-    /// If the device had missed a put that has changed a field, and the row has the earlier value, that shows as a conflict.
-    ///
-    /// A device that reaches a node, at a live pace, waits up to 5 s for a pending object. If that stays pending, the put fails with
-    /// [`Error::NotHeld`]. An offline device cannot fetch, so it takes a row that differs from the puts that it holds.
-    ///
-    /// [`Space::put_row`] also tells which fields of the row edits have overridden, and can overwrite them.
-    pub fn put_named(&self, ty: &str, name: &str, row: &(impl Display + ?Sized)) -> Result<Written> {
-        Ok(self.put_row(ty, name, row, Edits::Keep)?.written)
-    }
-
-    /// [`Space::put_named`], with a choice about `edits`. Its result names the fields in which the object is not as the row.
-    pub fn put_row(&self, ty: &str, name: &str, row: &(impl Display + ?Sized), edits: Edits) -> Result<PutRow> {
-        let put = self.put_rows(ty, &[(name, row)], edits)?.remove(0);
+    /// Starts or updates the object with this type and name. It fails if that is erased, or deleted and the row has changed.
+    pub async fn put_row(self, ty: &str, name: &str, row: &(impl Display + ?Sized), edits: Edits) -> Result<PutRow> {
+        let put = self.put_rows(ty, &[(name, row)], edits, usize::MAX).await?.remove(0);
         let Written { id, change, .. } = put.written;
         match put.is_passed_over {
             true if change == id.erased_head() => Err(instep_replica::Error::Erased(id).into()),
@@ -128,44 +106,29 @@ impl Space {
         }
     }
 
-    /// [`Space::put_named`] for each name and row, as one [batch](Space::batch). Of rows with one name, the last counts.
-    /// A deleted or erased object does not fail the others. All rows are saved once each one's `written` is.
-    pub fn put_all_named(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)]) -> Result<Vec<PutRow>> {
-        self.put_rows(ty, rows, Edits::Keep)
-    }
-
-    /// [`Space::put_all_named`], with a choice about `edits`.
-    pub fn put_rows(&self, ty: &str, rows: &[(impl AsRef<str>, impl Display)], edits: Edits) -> Result<Vec<PutRow>> {
-        self.put_batch(&Terms { ty: ty.parse()?, edits, most_bytes: usize::MAX }, rows)
-    }
-
-    /// [`Space::put_rows`], which fails with [`Error::TooLarge`] if the puts may have more bytes than are saved whole.
-    /// Short rows can, since a put names each field that it removes.
-    #[doc(hidden)]
-    pub fn put_rows_whole(
-        &self,
+    /// Puts each name and row, as one batch. It fails with [`Error::TooLarge`] if their records may take more than `most_bytes`.
+    pub async fn put_rows(
+        self,
         ty: &str,
         rows: &[(impl AsRef<str>, impl Display)],
         edits: Edits,
+        most_bytes: usize,
     ) -> Result<Vec<PutRow>> {
-        self.put_batch(&Terms { ty: ty.parse()?, edits, most_bytes: Staged::BATCH_BYTES }, rows)
-    }
-
-    fn put_batch(&self, terms: &Terms, rows: &[(impl AsRef<str>, impl Display)]) -> Result<Vec<PutRow>> {
+        let terms = &Terms { ty: ty.parse()?, edits, most_bytes };
         let names = rows.iter().map(|(name, _)| parse_name(name.as_ref())).collect::<Result<Vec<_>>>()?;
         let last_places = HashMap::<_, _>::from_iter(names.iter().zip(0..));
         let lasts = names.iter().zip(rows).enumerate().filter(|(at, (name, _))| last_places[name] == *at);
         let lasts = Vec::from_iter(lasts.map(|(_, (name, (_, row)))| Row {
             name,
-            object: Root::named(self.id(), terms.ty.clone(), name).id(),
+            object: Root::named(self.id, terms.ty.clone(), name).id(),
             json: row.to_string().trim_start_matches('\u{feff}').into(),
         }));
-        self.driver.ensure_writable()?;
+        self.host.ensure_writable()?;
         self.check_may_write(&terms.ty, Right::Create)?;
         // Two differences from the same earlier puts would add up to a row that nobody has put.
-        let _turn = self.driver.put_turns.take(lasts.iter().map(|row| row.object).collect());
+        let _turn = self.host.put_turns().take(lasts.iter().map(|row| row.object).collect()).await;
         for _ in 0..TRIES {
-            match self.try_puts(terms, &lasts) {
+            match self.try_puts(terms, &lasts).await {
                 Ok(Some(written)) => return Ok(names.iter().map(|name| written[name].clone()).collect()),
                 Ok(None) | Err(Error::Erased(_)) => {}
                 Err(error) => return Err(error),
@@ -175,14 +138,13 @@ impl Space {
     }
 
     /// Gives `None`, and writes nothing, if an object that it would start has come meanwhile.
-    fn try_puts<'a>(&self, terms: &Terms, rows: &[Row<'a>]) -> Result<Option<HashMap<&'a Name, PutRow>>> {
-        let (driver, space) = (&*self.driver, self.id());
-        let device = driver.read(|replica| Ok(replica.id()))?;
-        let (mut batch, mut results) = (Batch::new(driver, space), HashMap::new());
+    async fn try_puts<'a>(self, terms: &Terms, rows: &[Row<'a>]) -> Result<Option<HashMap<&'a Name, PutRow>>> {
+        let device = self.host.read(|replica| Ok(replica.id()))?;
+        let (mut batch, mut results) = (Batch::new(self), HashMap::new());
         let (mut changed, mut new, mut same, mut bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
         let mut arrivals = Arrivals { patience: ARRIVAL_PATIENCE, is_offline: None };
         for row in rows {
-            let plan = self.plan(terms, row, device, &mut arrivals, &mut batch)?;
+            let plan = self.plan(terms, row, device, &mut arrivals, &mut batch).await?;
             new.extend(plan.is_new.then_some(row.object));
             same.extend(plan.same_at.map(|heads| (row.object, heads)));
             match plan.step {
@@ -194,20 +156,22 @@ impl Space {
                             "with the fields that they remove, these puts are too long for one batch; put fewer";
                         return Err(Error::TooLarge(cause.into()));
                     }
-                    batch.push(staged)?;
+                    batch.push(staged).await?;
                     changed.push((row.name, overridden));
                 }
             }
         }
         // Even if it writes nothing, the last put may still be waiting for its fsync.
-        let mut batch = batch.close()?;
+        let mut batch = batch.close().await?;
         batch.same_puts = Some(same);
-        let made = driver.write(space, |replica, now| {
-            if replica.entries(space, &terms.ty, &new)?.iter().any(is_held) {
-                return Ok((replica.make_durable(now), None));
-            }
-            batch.commit(replica, now).map(|(commit, made)| (commit, Some(made)))
-        })?;
+        let made = self
+            .commit(|replica, now| {
+                if replica.entries(self.id, &terms.ty, &new)?.iter().any(is_held) {
+                    return Ok((replica.make_durable(now), None));
+                }
+                batch.commit(replica, now).map(|(commit, made)| (commit, Some(made)))
+            })
+            .await?;
         let Some(made) = made else { return Ok(None) };
         for ((name, overridden), written) in changed.into_iter().zip(made) {
             results.insert(name, PutRow { written, is_passed_over: false, is_unchanged: false, overridden });
@@ -216,17 +180,17 @@ impl Space {
     }
 
     /// Prepares one row of a `batch` that this `device` puts.
-    fn plan(
-        &self,
+    async fn plan(
+        self,
         Terms { ty, edits, .. }: &Terms,
         Row { name, object, json }: &Row<'_>,
         device: DeviceId,
         arrivals: &mut Arrivals,
-        batch: &mut Batch<'_>,
+        batch: &mut Batch<'_, H>,
     ) -> Result<Plan> {
-        let (object, stager) = (*object, &self.driver.stager);
+        let (object, stager) = (*object, self.host.stager());
         let pass_over = |last| Plan { step: Step::Nothing(PutRow::passed_over(last)), is_new: false, same_at: None };
-        let entry = self.entry_once_here(ty, object, arrivals)?;
+        let entry = self.entry_once_here(ty, object, arrivals).await?;
         if entry.as_ref().is_some_and(Entry::is_erased) {
             return Ok(pass_over(Written { id: object, change: object.erased_head(), parents: Heads::default() }));
         }
@@ -237,7 +201,7 @@ impl Space {
             self.check_may_write(ty, Right::Write)?;
             return Err(pending(name));
         }
-        let (earlier, overridden) = if is_new { Default::default() } else { self.earlier_writes(object, json)? };
+        let (earlier, overridden) = if is_new { Default::default() } else { self.earlier_writes(object, json).await? };
         if earlier.are_by_others_than(&device) {
             self.check_may_write(ty, Right::Write)?;
         }
@@ -252,7 +216,7 @@ impl Space {
             }
         };
         let heads = earlier.heads().clone();
-        match (stager.put((self.id(), ty, name), json.as_bytes(), earlier)?, overwrite) {
+        match (stager.put((self.id, ty, name), json.as_bytes(), earlier)?, overwrite) {
             (Put::Deleted(last), _) => Ok(pass_over((&last).into())),
             (Put::Same(_), _) if is_pending(&entry) => Err(pending(name)),
             (Put::Same(last), None) => {
@@ -272,32 +236,35 @@ impl Space {
     }
 
     /// An object's entry. If its content is on its way, this waits for that.
-    fn entry_once_here(&self, ty: &TypeName, object: TreeId, arrivals: &mut Arrivals) -> Result<Option<Entry>> {
+    async fn entry_once_here(self, ty: &TypeName, object: TreeId, arrivals: &mut Arrivals) -> Result<Option<Entry>> {
         loop {
-            let entry = self.driver.read(|replica| replica.entries(self.id(), ty, &[object]))?.remove(0);
+            let entry = self.host.read(|replica| replica.entries(self.id, ty, &[object]))?.remove(0);
             if !is_pending(&entry) || arrivals.patience.is_zero() {
                 return Ok(entry);
             }
-            let (started, inquiry) = (Instant::now(), self.inquire(object, arrivals.patience)?);
+            let (started, inquiry) = (self.host.uptime(), Inquiry::begin(self, object, arrivals.patience)?);
             // The status cannot tell: the device may be dialling, or have just lost its network.
-            let is_offline =
-                *arrivals.is_offline.get_or_insert_with(|| matches!(inquiry.check(Duration::MAX), Ok(false)));
-            let may_fetch = !is_offline && self.driver.read(|replica| Ok(replica.pace()))? == Pace::Live;
+            if arrivals.is_offline.is_none() {
+                arrivals.is_offline = Some(matches!(inquiry.check(self.host, Duration::MAX).await, Ok(false)));
+            }
+            let is_offline = arrivals.is_offline == Some(true);
+            let may_fetch = !is_offline && self.host.read(|replica| Ok(replica.pace()))? == Pace::Live;
             // The entry says all that a put needs to know of a failure.
-            let has_come = may_fetch && matches!(inquiry.fetch_if_kept(Duration::MAX), Ok(_) | Err(Error::Erased(_)));
+            let has_come = may_fetch
+                && matches!(inquiry.fetch_if_kept(self.host, Duration::MAX).await, Ok(_) | Err(Error::Erased(_)));
             arrivals.patience =
-                if has_come { arrivals.patience.saturating_sub(started.elapsed()) } else { Duration::ZERO };
+                if has_come { arrivals.patience.saturating_sub(self.host.since(started)) } else { Duration::ZERO };
         }
     }
 
     /// A put that writes nothing is still answered as made, so it needs the same rights as one that does.
-    fn check_may_write(&self, ty: &TypeName, needed: Right) -> Result<()> {
-        self.driver.read(|replica| replica.check_may_write(self.id(), ty, needed))
+    fn check_may_write(self, ty: &TypeName, needed: Right) -> Result<()> {
+        self.host.read(|replica| replica.check_may_write(self.id, ty, needed))
     }
 
     /// What an object's held puts come to, and where its edits override the row with this `json`.
-    fn earlier_writes(&self, object: TreeId, json: &str) -> Result<(Puts, Option<Overridden>)> {
-        let history = self.history(object, Some(object.as_change()), usize::MAX)?.items;
+    async fn earlier_writes(self, object: TreeId, json: &str) -> Result<(Puts, Option<Overridden>)> {
+        let history = self.changes_since(object, &Heads::default(), Some(object.as_change()), usize::MAX).await?.items;
         let read = |change: &ChangeInfo| -> Result<Bytes> {
             let mut bytes = Vec::new();
             self.payload(object, change.id)?.read_to_end(&mut bytes)?;

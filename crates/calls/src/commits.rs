@@ -11,9 +11,9 @@ use instep_replica::Commit;
 use crate::{Error, Result};
 
 /// Is told, once, whether a commit became durable.
-pub(super) type OnDurable = Box<dyn FnOnce(Result<()>) + Send>;
+pub(crate) type OnDurable = Box<dyn FnOnce(Result<()>) + Send>;
 /// A call that is over, and what to tell it.
-pub(super) type Ended = (OnDurable, Result<()>);
+pub(crate) type Ended = (OnDurable, Result<()>);
 
 /// What a call has done in its commit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,7 +26,7 @@ pub(crate) enum Effect {
 
 /// Why commits have not become durable.
 #[derive(Debug, Clone)]
-pub(super) enum Setback {
+pub(crate) enum Setback {
     Full,
     Disk(String),
     Closed,
@@ -64,7 +64,7 @@ impl Call {
 
 /// In order of commit.
 #[derive(Default)]
-pub(super) struct Commits(VecDeque<Call>);
+pub(crate) struct Commits(VecDeque<Call>);
 
 impl Commits {
     pub fn is_empty(&self) -> bool {
@@ -98,6 +98,3 @@ impl Commits {
         self.0.drain(..).map(|call| call.give_up(&Setback::Closed)).collect()
     }
 }
-
-#[cfg(test)]
-mod tests;
