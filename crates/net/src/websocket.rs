@@ -26,6 +26,8 @@ fn config() -> WebSocketConfig {
         .read_buffer_size(READ_BUFFER_BYTES)
         // Bytes that wait here could no longer be overtaken.
         .write_buffer_size(0)
+        // Each ping is answered, also for a caller that reads nothing. Once this is full, only the last one is.
+        .max_write_buffer_size(2 * MESSAGE_BYTES)
         .max_frame_size(Some(MESSAGE_BYTES))
         .max_message_size(Some(MESSAGE_BYTES))
 }

@@ -98,6 +98,23 @@ async fn a_node_hangs_up_on_a_request_that_is_no_upgrade() {
     assert_eq!(stream.read(&mut [0]).await.unwrap_or(0), 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_node_keeps_few_answers_for_a_caller_that_pings_and_does_not_read() {
+    let (mut caller, stream) = tokio::io::duplex(4096);
+    tokio::spawn(async { Endpoint::new(&generate_key()).accept(Box::new(stream)).await.is_ok() });
+    let upgrade = "GET / HTTP/1.1\r\nHost: node.test\r\nUpgrade: websocket\r\nConnection: upgrade\r\n\
+                   Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n";
+    caller.write_all(upgrade.as_bytes()).await.unwrap();
+    let mut heard = Vec::new();
+    while !heard.ends_with(b"\r\n\r\n") && caller.read_buf(&mut heard).await.unwrap() > 0 {}
+
+    let ping = [&[0x89, 0x80 | 100, 0, 0, 0, 0][..], &[7; 100]].concat();
+    caller.write_all(&ping.repeat(40_000)).await.unwrap();
+    // The node hangs up when the time for its handshake is over.
+    let answered = caller.read_to_end(&mut heard).await.unwrap();
+    assert!((100..400_000).contains(&answered), "{answered} bytes");
+}
+
 #[tokio::test]
 async fn the_first_message_names_the_server_only_if_that_is_set() {
     for (name, sent) in [(None, None), (Some("{host}"), Some("node.test")), (Some("sync.test"), Some("sync.test"))] {
