@@ -53,6 +53,9 @@ Up to 0.10.0 only the writer showed what a put had left unwritten, and only if i
 So since 0.11.0 a reader compares the row of each put in a fork with what all puts come to. The row is a side wherever a put has won the field, and no write of that field follows the row's put.
 The reader carries the row from one waist to the next. It replays a put's own ancestry only if that put has missed a write which nothing has repeated since, and no later put continues it.
 
+That was still quadratic. One late put of a field that nobody writes again is missed by every put of two racing importers, and each was replayed: a read took 960 ms after 1,000 steps, and 4.4 s with eight importers and 400 steps.
+Now the next put stands for a put in each field where both have seen the same writes, which takes 43 and 138 ms. A cache of rows by top-level field was not built, since one nested field that changes at each step would defeat it.
+
 On three recorded loads of 0.10.0, the new rule lists every side of the 1,215 conflicts that had been shown. It finds more in 119 of 5,110 reads.
 
 | choice | why |

@@ -47,8 +47,7 @@ impl RivalPuts {
     pub fn add_sides_to(&self, conflicts: Vec<Open>, changes: &[&Item], row: &Json) -> Vec<Open> {
         let comparison = OnceCell::new();
         let mut losses = Losses::default();
-        let may_differ = |put: &&Put| put.call == Call::EmptyPut || self.whole.may_differ_for(&put.clock);
-        for put in self.rows.rivals().filter(may_differ) {
+        for put in self.puts_to_compare() {
             if let Some(lost) = comparison.get_or_init(|| self.rows.comparison(changes, row)).lost_by(put) {
                 losses.add(put, &lost, &self.whole, None, 0);
             }
@@ -58,6 +57,17 @@ impl RivalPuts {
             loss.list(&mut conflicts, path);
         }
         conflicts.into_iter().map(|(path, sides)| Open { path, sides }).collect()
+    }
+
+    /// The rivals that may have lost a value which no later one has. Each takes a replay of all that it follows.
+    fn puts_to_compare(&self) -> impl Iterator<Item = &Put> {
+        self.rows.rivals().filter(|put| {
+            let next = self.rows.next_after(put).map(|next| Next {
+                clock: &next.clock,
+                first_new: self.whole.writes.first_between(&put.clock, &next.clock),
+            });
+            put.call == Call::EmptyPut || self.whole.may_differ_for(&put.clock, next.as_ref())
+        })
     }
 
     /// Takes the `row` from before the fork to what all its puts come to.
@@ -82,26 +92,54 @@ struct Write {
     value: Option<Rc<Json>>,
 }
 
-/// The last of some writes on each chain, repeats included.
+/// The first put that follows a rival. Where both have seen the same writes, it has the rival's values and stands for it.
+struct Next<'a> {
+    clock: &'a Clock,
+    /// Before this place, both have seen the same.
+    first_new: usize,
+}
+
+/// Some writes, repeats included.
 #[derive(Default)]
 struct Writers {
-    by_chain: BTreeMap<usize, Rc<Writer>>,
+    by_chain: BTreeMap<usize, Vec<Rc<Writer>>>,
     /// How far along each chain they follow, once all have been added.
     followed: OnceCell<Places>,
 }
 
 impl Writers {
     fn add(&mut self, by: &Rc<Writer>) {
-        self.by_chain.insert(by.clock.chain, by.clone());
+        self.by_chain.entry(by.clock.chain).or_default().push(by.clone());
+    }
+
+    fn last_on_each_chain(&self) -> impl Iterator<Item = &Clock> {
+        self.by_chain.values().filter_map(|writers| Some(&writers.last()?.clock))
+    }
+
+    /// Those on one `chain` that a put follows.
+    fn followed_by(&self, put: &Clock, chain: usize) -> &[Rc<Writer>] {
+        let writers = self.by_chain.get(&chain).map_or(&[][..], Vec::as_slice);
+        &writers[..writers.partition_point(|by| put.follows(chain, by.clock.place))]
+    }
+
+    /// The first place among those that the `later` put follows and the `earlier` does not, or else the later one's own.
+    fn first_between(&self, earlier: &Clock, later: &Clock) -> usize {
+        let first_on = |(chain, _)| self.followed_by(later, chain).get(self.followed_by(earlier, chain).len());
+        later.reach_by_chain().filter_map(first_on).map(|by| by.clock.place).fold(later.place, usize::min)
     }
 
     fn any_follows(&self, put: &Clock) -> bool {
-        let followed = self.followed.get_or_init(|| strictly_followed(self.by_chain.values().map(|by| &by.clock)));
+        let followed = self.followed.get_or_init(|| strictly_followed(self.last_on_each_chain()));
         followed.get(&put.chain) >= Some(&put.place)
     }
 
-    fn any_is_missed_by(&self, put: &Clock) -> bool {
-        self.by_chain.values().any(|by| !put.follows(by.clock.chain, by.clock.place))
+    /// Whether a put has missed any of them, unless they come to the same for the `next` put.
+    fn any_is_missed_by(&self, put: &Clock, next: Option<&Next<'_>>) -> bool {
+        let differ_for = |next: &Next<'_>| {
+            let last_followed = |(chain, _)| self.followed_by(next.clock, chain).last();
+            next.clock.reach_by_chain().filter_map(last_followed).any(|by| by.clock.place >= next.first_new)
+        };
+        self.last_on_each_chain().any(|by| !put.follows(by.chain, by.place)) && next.is_none_or(differ_for)
     }
 }
 
@@ -140,14 +178,14 @@ impl Field {
         self.writes.add(by);
     }
 
-    /// False if all that a put has missed here and below has been written again since. That spares working out its row.
-    fn may_differ_for(&self, put: &Clock) -> bool {
+    /// False if all that a put has missed here and below has been written again since, or the `next` put stands for it.
+    fn may_differ_for(&self, put: &Clock, next: Option<&Next<'_>>) -> bool {
         if self.replacements.any_follows(put) {
             return false;
         }
-        self.replacements.any_is_missed_by(put)
-            || !self.writes.any_follows(put) && self.writes.any_is_missed_by(put)
-            || self.below.values().any(|field| field.may_differ_for(put))
+        self.replacements.any_is_missed_by(put, next)
+            || !self.writes.any_follows(put) && self.writes.any_is_missed_by(put, next)
+            || self.below.values().any(|field| field.may_differ_for(put, next))
     }
 
     /// The write that decides this field, if it is a put's. `wiper` has last replaced a field above, which removes this one.
@@ -245,4 +283,25 @@ impl Loss {
             conflicts.entry(path).or_insert_with(|| vec![self.winner]).splice(0..0, unshown);
         }
     }
+}
+
+#[test]
+fn a_put_that_comes_late_has_only_the_last_of_two_racing_importers_puts_compared() {
+    use instep_model::{ChangeId, DeviceId};
+
+    let (mut clocks, mut puts) = (super::clock::Clocks::default(), RivalPuts::default());
+    let mut put = |parents: &[usize], patch: &str| {
+        let origin = Origin { change: ChangeId([0; 32]), author: DeviceId([0; 32]), time_ms: 0 };
+        let clock = clocks.add(parents, None);
+        puts.add(&Patch { origin, call: Call::LaterPut, json: patch.parse().unwrap() }, clock, false);
+        clock.place
+    };
+    put(&[], r#"{"job": {"due": "Tuesday"}}"#);
+    let mut heads = vec![put(&[], r#"{"job": {"due": "Monday"}}"#)];
+    for step in 0..1000 {
+        let patch = format!(r#"{{"job": {{"step": {step}}}}}"#);
+        heads = vec![put(&heads, &patch), put(&heads, &patch)];
+    }
+    let compared = Vec::from_iter(puts.puts_to_compare().map(|put| put.clock.place));
+    assert_eq!(compared, [heads[1], heads[0], 0]);
 }

@@ -22,6 +22,8 @@ pub(super) struct Put {
     depth: usize,
     /// Whether another put follows it and has seen no further ones. That one has the same values, but for those that it writes.
     is_continued: bool,
+    /// The place of the first put that follows it.
+    next: Option<usize>,
 }
 
 /// The puts of a fork.
@@ -45,6 +47,9 @@ impl Rows {
             let seen = &places[..places.partition_point(|place| *place <= reached)];
             followed += seen.len();
             latest = latest.max(seen.last().copied());
+            if let Some(last_seen) = seen.last().and_then(|place| self.by_place.get_mut(place)) {
+                last_seen.next.get_or_insert(clock.place);
+            }
         }
         if let Some(latest) = latest.and_then(|place| self.by_place.get_mut(&place)) {
             latest.is_continued |= latest.depth == followed;
@@ -57,14 +62,23 @@ impl Rows {
             is_repeat,
             depth: followed + 1,
             is_continued: false,
+            next: None,
         };
         self.by_place.insert(clock.place, put);
         self.places_by_chain.entry(clock.chain).or_default().push(clock.place);
     }
 
     /// The puts that have missed another, and that no put continues. The last in replay order comes first.
+    /// First puts are merged, so among themselves they are no rivals.
     pub fn rivals(&self) -> impl Iterator<Item = &Put> {
-        self.by_place.values().rev().filter(|put| !put.is_continued && put.depth < self.by_place.len())
+        let has_later_put = self.by_place.values().any(|put| put.call != Call::FirstPut);
+        let is_rival = move |put: &&Put| has_later_put && !put.is_continued && put.depth < self.by_place.len();
+        self.by_place.values().rev().filter(is_rival)
+    }
+
+    /// The first put that follows this one.
+    pub fn next_after(&self, put: &Put) -> Option<&Put> {
+        self.by_place.get(&put.next?)
     }
 
     /// Takes the `row` from before the fork to what all its puts come to.
