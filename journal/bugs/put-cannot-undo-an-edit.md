@@ -14,6 +14,8 @@
 | The overwrite is an ordinary edit, with no mark | It stays outside the count of puts, so importers go on making twins, and 0.10.0 reads it. A range of operation ids was set aside, but nothing would have read it |
 | `put_row` is a new call, and `put_named` keeps its result | Programs compare that result with an earlier one, or build it, so a further field would break them |
 
+A repeated overwrite at first gave the last put, so `wait=saved` confirmed it while the overwrite was still unsaved. It now gives the last unsaved patch.
+
 **Cost.** A put of an object that has edits now parses those too.
 
 **Tests.** `edits` in `crates/device`; `puts::a_put_and_an_import_say…` in `crates/cli`; `test_resuming.py`.

@@ -33,7 +33,7 @@ impl Edits {
 /// What has become of a row that was put.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PutRow {
-    /// The last change of this row, or else the object's last put. For an erased object it is its one head.
+    /// The last change of this row, or else the object's last put, or with [`Edits::Overwrite`] its last unsaved edit. For an erased object it is its one head.
     pub written: Written,
     /// Whether the row was passed over, because its object is erased, or it has changed and its object is deleted.
     pub is_passed_over: bool,
@@ -201,7 +201,8 @@ impl<H: Host> Space<'_, H> {
             self.check_may_write(ty, Right::Write)?;
             return Err(pending(name));
         }
-        let (earlier, overridden) = if is_new { Default::default() } else { self.earlier_writes(object, json).await? };
+        let (mut earlier, overridden) =
+            if is_new { Default::default() } else { self.earlier_writes(object, json).await? };
         if earlier.are_by_others_than(&device) {
             self.check_may_write(ty, Right::Write)?;
         }
@@ -215,6 +216,9 @@ impl<H: Host> Space<'_, H> {
                 (Some(stager.patch(overridden.patch.to_string().into())?), Vec::new())
             }
         };
+        if *edits == Edits::Overwrite {
+            earlier.wait_for_edits();
+        }
         let heads = earlier.heads().clone();
         match (stager.put((self.id, ty, name), json.as_bytes(), earlier)?, overwrite) {
             (Put::Deleted(last), _) => Ok(pass_over((&last).into())),

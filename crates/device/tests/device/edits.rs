@@ -28,7 +28,9 @@ fn a_put_names_the_fields_that_edits_override_and_can_overwrite_them() {
     assert!(!restored.is_unchanged && restored.overridden.is_empty());
     let crew = json!({"lead": "ada", "van": 3, "size": 2});
     assert_eq!(value(&space, object), json!({"state": "open", "crew": crew, "site": {"km": 4}, "photo": 1}));
-    assert!(space.put_row("note", "A", &row, Edits::Overwrite).unwrap().is_unchanged);
+    // Whoever repeats the call waits for the overwrite, and not for a put that may have been saved long ago.
+    let repeated = space.put_row("note", "A", &row, Edits::Overwrite).unwrap();
+    assert!(repeated.is_unchanged && repeated.written == restored.written);
 }
 
 #[test]

@@ -25,6 +25,8 @@ pub struct Puts {
     operations: HashSet<OperationId>,
     /// The put to wait for: of those that have an effect, the last that is unsaved, or else the last.
     last: Option<Written>,
+    /// The last patch that waits to be saved, be it a put or an edit.
+    last_unsaved_patch: Option<Written>,
     /// Who has made the puts that give `row`: the first puts, or else the last later one and its twins.
     authors: HashSet<DeviceId>,
     pub(super) is_deleted: bool,
@@ -57,6 +59,10 @@ impl Puts {
         for change in history {
             puts.heads.replace(&change.parents, change.id);
             puts.is_deleted |= change.kind == Some(Kind::Tombstone);
+            let written = || Written { object, change: change.id, parents: change.parents.clone() };
+            if change.kind == Some(Kind::Patch) && !change.saved {
+                puts.last_unsaved_patch = Some(written());
+            }
             let operation = match (change.kind, &change.mark) {
                 (Some(Kind::Patch), Some(Mark::Name(_))) => None,
                 (Some(Kind::Patch), Some(Mark::Put(operation))) => Some(*operation),
@@ -65,7 +71,6 @@ impl Puts {
                     continue;
                 }
             };
-            let written = Written { object, change: change.id, parents: change.parents.clone() };
             let has_effect = operation.is_none_or(|operation| puts.operations.insert(operation));
             if has_effect {
                 let bytes = change.inline.clone().map_or_else(|| read(change), Ok)?;
@@ -76,10 +81,10 @@ impl Puts {
                     puts.authors.clear();
                 }
                 if !change.saved {
-                    last_unsaved = Some(written.clone());
+                    last_unsaved = Some(written());
                 }
                 last_operation = operation;
-                puts.last = Some(written);
+                puts.last = Some(written());
             }
             if operation == last_operation {
                 puts.authors.insert(change.author);
@@ -92,6 +97,13 @@ impl Puts {
     /// The heads of the history that they are in.
     pub fn heads(&self) -> &Heads {
         &self.heads
+    }
+
+    /// Has a put that writes nothing give the last unsaved edit, if that may be what gives the object the row's values.
+    pub fn wait_for_edits(&mut self) {
+        if self.last.is_some() && self.last_unsaved_patch.is_some() {
+            self.last = self.last_unsaved_patch.take();
+        }
     }
 
     /// Whether the row that they come to is one that only other devices than this have put.
