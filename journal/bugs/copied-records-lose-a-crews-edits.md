@@ -11,7 +11,8 @@ So the export would have to say more. A further field in each edited line would 
 
 **Fix.** The export knows, so it refuses a named object whose value is not its last row, and names `--objects`. `--merge-edits` writes it anyway, for a report.
 A plain `export FOLDER` had the same loss on `import --objects`. It now writes the row of such an object in its `.about` file.
+It also rewrites one that an earlier export has left, whose old row would count as the present one.
 
 **Cost.** A script that exports edited named objects as records needs the flag.
 
-**Tests.** The cases in `moved_jobs`. Two of the three fail on 0.10.0.
+**Tests.** The cases in `moved_jobs`. Two of them fail on 0.10.0.

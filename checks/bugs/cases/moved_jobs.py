@@ -48,6 +48,22 @@ def an_unchanged_file_wipes_a_crews_edits_once_its_jobs_are_brought_back_from_a_
 
 
 @case(5)
+def an_unchanged_file_wipes_a_crews_edits_once_its_jobs_come_from_a_folder_that_had_an_older_row(rig: Rig) -> Seen:
+    """The source catches up with an edit between two plain exports to one folder."""
+
+    def copy(office: Device, other: Device) -> None:
+        export, file = ["export", rig.folder / "all", "--device", office.data], rig.folder / "jobs.jsonl"
+        rig.instep(*export)
+        file.write_text('{"no": "A-17", "state": "done", "note": "Clip renewed"}\n')
+        rig.instep("import", "--records", file, *NAMED, office.data)
+        rig.instep(*export)
+        _import(rig, other, "all")
+        other.edit(_live(other, "job")[0]["id"], {"state": "checked"})
+
+    return _copy_and_put_again(rig, copy)
+
+
+@case(5)
 def an_unchanged_file_wipes_a_crews_edits_once_its_jobs_are_copied_as_records(rig: Rig) -> Seen:
     """The operator does as the export says, if that fails."""
 

@@ -159,7 +159,9 @@ fn to_folder(wanted: &Holdings, folder: &Path, all_by_id: bool) -> Result<Summar
         // A value that has edits, or is no JSON object, cannot stand for the row.
         let is_object = json.is_some_and(|json| json.trim_start().starts_with('{'));
         let needs_row = content.name.is_some() && (content.row.is_some() || !is_object);
-        let about = (all_by_id || needs_row).then(|| serde_json::to_string(&about())).transpose()?;
+        // An earlier export's row would be taken for the present one.
+        let has_old_row = content.name.is_some() && folder.join(unnamed.with_extension(id_paths::ABOUT)).exists();
+        let about = (all_by_id || needs_row || has_old_row).then(|| serde_json::to_string(&about())).transpose()?;
         let texts = [about.as_deref(), json.map(str::trim), content.name.as_deref()];
         for (extension, text) in [id_paths::ABOUT, id_paths::JSON, id_paths::NAME].into_iter().zip(texts) {
             if let Some(text) = text {
