@@ -159,7 +159,8 @@ pub fn ensure_fit_label(label: &str) -> Result<()> {
 
 /// The grant in a line of `space members`, in which the id is followed by that and not by a label.
 fn shown_grant(entry: &str) -> Option<Grant> {
-    let (id, shown) = entry.split_once(' ')?;
+    let (id, rest) = entry.split_once(is_padding)?;
+    let shown = rest.trim_start_matches(is_padding);
     let names = |list: &str| list.split(',').filter_map(|name| name.parse().ok()).collect();
     let by_type =
         |types, create_only| Grant::Types(TypeRights { types: names(types), create_only: names(create_only) });
@@ -176,7 +177,9 @@ fn shown_grant(entry: &str) -> Option<Grant> {
             None => by_type("", shown.strip_prefix("writer --create-only ")?),
         },
     };
-    (!id.contains(is_padding)).then_some(grant)
+    // In a table, a role alone may well be a label. Limits are none, however a spreadsheet or an editor has set them off.
+    let is_as_printed = entry == format!("{id} {shown}");
+    (is_as_printed || grant.types().is_some()).then_some(grant)
 }
 
 /// Spreadsheets add quotes and separators for empty cells, and joined files keep their byte order marks.
@@ -226,6 +229,12 @@ fn a_list_of_members_gives_no_labels() {
     let id = DeviceId([1; 32]);
     for rest in ["reader", "admin # Van 3", "writer of no type", "writer --types a,b --create-only c # Van 3"] {
         assert_eq!(labels_in(format!("{id} {rest}").as_bytes()).unwrap(), [(id, String::new())]);
+    }
+    for gap in ["\t", "  ", ",", "\";\""] {
+        let [line] = &parse_list(format!("{id}{gap}writer --create-only c # Van 3").as_bytes()).unwrap()[..] else {
+            panic!("it is one line");
+        };
+        assert_eq!(line.shown.as_ref().map(Grant::to_string).as_deref(), Some("writer --create-only c"), "{gap:?}");
     }
     for rest in [" admin office", ",admin", ",meter reader"] {
         assert_eq!(labels_in(format!("{id}{rest}").as_bytes()).unwrap(), [(id, rest[1..].into())]);

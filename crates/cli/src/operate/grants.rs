@@ -145,7 +145,7 @@ impl Request<'_> {
                 && members.has_granted(device)
                 && members.role(device).is_none()
         };
-        let last_grants = client.last_grants(space, &those(&list.devices, is_reinstated)).await?;
+        let last_grants = client.last_grants(space, &those(&list.devices, is_reinstated), Role::Reader).await?;
         let is_widened = |device: &DeviceId| {
             let (present, shown) = (members.grant(device), list.listed.get(device).and_then(Option::as_ref));
             present.iter().chain(shown).chain(last_grants.get(device)).any(|had| self.widens(device, had))

@@ -193,6 +193,8 @@ fn no_grant_widens_a_devices_rights_by_a_slip() {
     let members = shell.run(&space("members north"));
     assert!(members.contains("writer --create-only signoff # Van 3") && members.contains("reader # Office"));
 
+    shell.run(&space(&format!("grant north {tablet} --role reader")));
+    shell.fails(2, &space(&format!("grant north {tablet} --role writer")), "--widen");
     shell.run(&space(&format!("revoke north {tablet} {viewer}")));
     shell.fails(2, &space(&format!("grant north {tablet} --role writer --reinstate")), "--widen");
     shell.fails(2, &space("grant north --from viewer.txt --role writer --reinstate"), "--widen");

@@ -12,7 +12,7 @@ use super::{Client, ClientError, Edited};
 pub struct Consent {
     /// It may let revoked devices in again, unless they are banned from the whole cluster.
     pub reinstate: bool,
-    /// It may give more to devices that are limited to some types, or were when they were revoked.
+    /// It may give more to devices that are limited to some types, or were when they could last write.
     pub widen: bool,
 }
 
@@ -65,10 +65,13 @@ impl Client {
             return Err(ClientError::Revoked(revoked));
         }
         if !consent.widen {
-            let were_members = Vec::from_iter(revoked.into_iter().filter(|device| members.has_granted(device)));
-            let last_grants = self.last_grants(space, &were_members).await?;
+            let is_promoted = |device: &DeviceId| {
+                members.has_granted(device) && members.role(device) < Some(Role::Writer) && grant.role() >= Role::Writer
+            };
+            let promoted = those(&is_promoted);
+            let last_grants = self.last_grants(space, &promoted, Role::Writer).await?;
             let widened = those(&|device| {
-                let had = members.grant(device).or_else(|| last_grants.get(device).cloned());
+                let had = last_grants.get(device).cloned().or_else(|| members.grant(device));
                 had.is_some_and(|had| had.types().is_some() && !had.covers(grant))
             });
             if !widened.is_empty() {
@@ -78,11 +81,12 @@ impl Client {
         self.edit(space, members, heads, devices, Some(grant)).await
     }
 
-    /// What each of `devices`, which are revoked, had last. Only the whole history of the members tells.
+    /// The last grant of each of `devices` whose role was the `least` or a higher one. Only the whole history of the members tells.
     pub async fn last_grants(
         &self,
         space: SpaceId,
         devices: &[DeviceId],
+        least: Role,
     ) -> Result<BTreeMap<DeviceId, Grant>, ClientError> {
         if devices.is_empty() {
             return Ok(BTreeMap::new());
@@ -91,9 +95,11 @@ impl Client {
         let replay = |session| async move {
             let mut last = BTreeMap::from_iter(devices.iter().map(|device| (*device, None)));
             let note = |members: &Members, edit: &Change| {
-                for (device, granted) in members.grants_in(edit) {
-                    // A revocation that came first may outrank the edit.
-                    last.entry(device).and_modify(|last| *last = members.grant(&device).or(Some(granted)));
+                let counts = |grant: &Grant| grant.role() >= least;
+                for (device, granted) in members.grants_in(edit).into_iter().filter(|(_, granted)| counts(granted)) {
+                    // A revocation or demotion that came first may outrank the edit.
+                    let grant = members.grant(&device).filter(counts).unwrap_or(granted);
+                    last.entry(device).and_modify(|last| *last = Some(grant));
                 }
             };
             pull_membership(session, space, admin, note).await?;
