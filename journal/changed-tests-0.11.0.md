@@ -5,15 +5,15 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | test | what changed, and why | checked |
 |---|---|---|
 | every seed's check that no sound log is set apart | A node whose disk is put back from a damaged copy is now excused what it was excused when that copy was made. [Three seeds failed wrongly](bugs/simulator-forgets-the-damage-in-a-copy.md) without that. A new test shows that a sound copy excuses nothing | |
-| `fleet::a_device_is_revoked_in_every_space…`, `journal::a_device_that_was_revoked_everywhere…` in the command's tests | By design `--reinstate` no longer undoes `cluster revoke`. They now expect that refusal, and the second lifts the ban first | |
-| `journal::a_repair_takes_up_what_was_done_from_another_folder` | `space create` now copies bans, so the grant that repair was to undo is refused. The library makes that space instead, and the assertions are the same | |
-| the grants of `checks/record` | They change a device's types at random, so they give `--widen` | |
-| `mixed_releases`, `half_upgraded`, `riding_puts` | Releases are mixed with 0.10.0 in place of 0.9.0, which is refused. The cases of stored data run from both | |
-| `old_tablets_cutoffs` | Removed: all three cases need a tablet of 0.9.0 on a new node | |
-| four cases in `backups`, `last_copies`, `stale_entries` and `upgraded_journals` | The whole cluster runs 0.9.0 for the trigger, and is then upgraded at once | |
-| `late_cutoffs::beside_an_absent_owner_a_lift…` | The lift is now confirmed. It failed only because the absent owner might have run 0.9.0. `deleting` still has an owner that is away with a cutoff | |
-| `moved_jobs/…copied_as_records`, `second_imports/…that_expires…` | The operator does as the failed command says, and the result is judged as before | |
-| `erasing::all_kinds_of_object…` | A plain export now has one more file, the row of the edited named object | |
+| `fleet::a_device_is_revoked_in_every_space…`, `journal::a_device_that_was_revoked_everywhere…` in the command's tests | By design `--reinstate` no longer undoes `cluster revoke`. They now expect that refusal, and the second lifts the ban first | by design |
+| `journal::a_repair_takes_up_what_was_done_from_another_folder` | `space create` now copies bans, so the grant that repair was to undo is refused. The library makes that space instead, and the assertions are the same | as strict |
+| the grants of `checks/record` | They change a device's types at random, so they give `--widen` | by design |
+| `mixed_releases`, `half_upgraded`, `riding_puts` | Releases are mixed with 0.10.0 in place of 0.9.0, which is refused. The cases of stored data run from both | by design; a new case checks the refusal |
+| `old_tablets_cutoffs` | Removed: all three cases need a tablet of 0.9.0 on a new node | by design |
+| four cases in `backups`, `last_copies`, `stale_entries` and `upgraded_journals` | The whole cluster runs 0.9.0 for the trigger, and is then upgraded at once | as strict: each keeps its trigger and its verdict |
+| `late_cutoffs::beside_an_absent_owner_a_lift…` | The lift is now confirmed. It failed only because the absent owner might have run 0.9.0. `deleting` still has an owner that is away with a cutoff | by design |
+| `moved_jobs/…copied_as_records`, `second_imports/…that_expires…` | The operator does as the failed command says, and the result is judged as before | as strict: a silent failure still shows |
+| `erasing::all_kinds_of_object…` | A plain export now has one more file, the row of the edited named object | as strict |
 | the node's `retention::lost_cutoffs` tests | A lost cutoff that waits is now `Contested` for a sender with no standing too. It was `Unavailable` only for devices of 0.9.0, whose half of one test is gone with them. The tests' objects get one nonce for each period, since a node now refuses a second object from every sender | |
 | `retention::a_tablet_whose_flush_hangs_saves_the_rest…` and the two after it | The promise has changed: the rest of the batch waits until the disk can store the cutoff. They now require that the object is never shown without its edit, that another batch is saved meanwhile, and that the rest is saved once the disk works. The third was an expected failure | |
 | the simulator's check of progress | For the same reason it excuses a write that goes with an expired, unsaved change of the same tablet, while that tablet's disk is full or hung | |
@@ -22,12 +22,12 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `rights::a_restore_has_a_signoff_that_a_folder_had_only_logged…` | It was expected to fail. It now checks that a plain restore names the put, and that the operator's flag brings it back | |
 | `timelines::opening_deletes_no_restored_space…`, and its case in `rescued_spaces` | The restore now makes a journal of the sources' copies, so they remove that before they put the real one back | |
 | two whole runs in the runner's `runs` | They call `ensure_sound`, which is what `ensure_counts` was. That now also fails on a busy machine, which a test must not | |
-| `names::promises::importers_that_keep_pace_or_catch_up_make_no_conflict` | An offline importer that stops a step short of another is now a side whatever the clocks say, since it looks just like one whose clock is behind. Three tests replace it: importers that end at the same row, that sync between steps, and that stop short. The random histories allow that side too, and now check each put's whole row | |
+| `names::promises::importers_that_keep_pace_or_catch_up_make_no_conflict` | An offline importer that stops a step short of another is now a side whatever the clocks say, since it looks just like one whose clock is behind. Three tests replace it: importers that end at the same row, that sync between steps, and that stop short. The random histories allow that side too, and now check each put's whole row | by design; the random histories check more |
 | `names::promises::a_row_that_is_put_again_after_an_unseen_put…` | It counts five changes and not six, since one empty put replaces two twins. The value and the sides are as before | |
 | `checks/record/samples` | Recorded again with the same seeds and parts. The records of 0.10.0 lack conflicts that the rule now asks for | |
 | the case `unremovable_payloads/…` | It passed if either `cluster status` or `verify` failed. It now wants `cluster status --wait` to fail and to give the count, exactly when the file stays. Without `--wait` that command fails only if no node answers | |
 | `reshaping::the_command_of_the_repair_unit…` | It expected "nothing to repair" beside a node that had just died. It now expects those words before the death, and the node's number after it | |
-| fourteen expected failures that [became limits](limits-of-0.11.0.md) | Each keeps its trigger, and now checks the warning and the way out | |
+| eighteen expected failures that [became limits](limits-of-0.11.0.md) | Each keeps its trigger, and now checks the warning and the way out | by design; each asserts its way out |
 | `copying::a_copy_comes_with_the_index_of_its_long_histories` | It waited for the copy's file, which a job renames a moment before the node takes it in, and could look in between. It now looks as soon as the index has the tree, and requires that file then | |
 | the simulator's search for erased bytes | It took the payload of a refused repeat of a keyed write, which is another object, for that of its erased original. Either of the two is now sought by its signature alone | |
 | `backups::under_way::a_first_run_that_is_killed_at_any_write…` | It now waits until its batches are saved. It took any backup with fewer changes than were written for a partial one, which held only because a first run used to be marked as ended in a later write than its last changes | |

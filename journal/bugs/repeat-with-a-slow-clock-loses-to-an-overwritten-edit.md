@@ -23,4 +23,7 @@ That trades a conflict for refused work, makes each keyed edit search its object
 **Keys of 0.7.0 and 0.8.0** double for a like reason. Those releases gave objects random ids, which a folder from before the write cannot work out. An object of 0.7.0 has no trace of its key, so the cluster holds the same bytes whether or not it had this one.
 One of 0.8.0 has a tag, which the device uses once it has synced.
 
+**Checked** by a model that had not written this. The two stories do leave the same changes, so the proof stands. But the loss was said to show as a conflict always, and that holds only for patches.
+On real processes 8 of 20 objects went back to the office's opaque bytes, with two heads and no conflict, as for any concurrent bytes. The guarantees now say so.
+
 **Test.** `repeats::with_a_clock_that_has_gone_back…` in `crates/sim` reproduces the loss, and checks the conflict and the way out.
