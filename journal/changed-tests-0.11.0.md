@@ -44,3 +44,4 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | the simulated operator, after a restore | It opens the cluster only once its lost revocations and demotions are saved again, as `cluster open` does. It used to open at once, so that a revoked tablet was rightly served. No check has changed | |
 | the expected failures for a photo that no backup has, a repeat that makes a second object, and an expired object that is back for good | They are stated limits now. Each is replaced by a test that the limit shows with an older backup, and not with one that has followed | |
 | `checks/promises` and `checks/reshaping` | They are now drills of `checks/record`. [The journal](one-checker.md) has the new home of each rule and fault, and what is not as it was | |
+| every seed's check that digests agree within 60 s | In a restored cluster, the minute now begins once the unsaved puts under create-only names are decided, which may take 140 s. The guarantees let those wait for two minutes after `cluster open`, and a device pauses between offers. All other runs are judged as before | |

@@ -29,3 +29,20 @@ Seeds from 13000000 on, in a release build.
 Having the simulator discard such writes was the other option for the first. But a discard also gives up the rest of the batch, which other checks follow.
 
 Taking away a damaged device's excuse for going backwards made seed 40 fail, by [a bug of the product](bugs/heads-go-back-after-damage-to-the-index.md). It was the only one of the first 400.
+
+## A sweep at 08d3687f, with those two changes of the simulator
+
+Seeds from 13100000 and from 13200000 on, in a release build.
+
+| family | ran | failed |
+|---|---|---|
+| plain | 700 | none |
+| `--mixed` | 720 | 1 |
+| `--logs`, `--zones`, `--maps` | 220, 44, 44 | 1 of `--zones` |
+
+| seed | symptom | cause |
+|---|---|---|
+| `--mixed` 13120723 | a tablet is in step, and lacks an object after 60 s | **The simulator's.** It looked like a wrong digest, but the object had been saved 0.4 s before. It was a sign-off that had waited for a minute after a restore, as the guarantees allow. The minute now begins after that wait |
+| `--zones` 13130081 | digests do not agree in time on a thin link | **[Open](bugs/a-waiting-sync-leaves-heads-half-of-the-minute.md)** |
+
+The changes of the simulator for 13020349 and 13120723 have no scenario of their own. Each of those seeds passes at its own commit with that change.

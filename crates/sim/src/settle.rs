@@ -22,6 +22,8 @@ const THIN_BITS_PER_SECOND: u64 = 2_000_000;
 const HEAD_BYTES: usize = 64;
 /// A dial, a subscription and a comparison.
 const HEADS_ROUND_TRIPS: u32 = 4;
+/// New names of create-only types wait for two minutes at most after a restore, and a device pauses between two offers.
+const HEAD_START: Duration = Duration::from_secs(120 + 20);
 
 impl World {
     /// Ends the faults, and checks that digests agree within 60 s, that content follows, and that every replica then
@@ -32,6 +34,7 @@ impl World {
         self.trace(OPERATOR, format_args!("SETTLE"));
         self.end_faults();
         self.go_live();
+        self.wait_until("the head start for saved names is over", HEAD_START, |world| !world.has_held_back_put());
         let (began, limit) = (self.now, CONVERGENCE + self.time_for_thin_content());
         self.wait_until("the writes on thin links are decided", limit, |world| {
             let is_going_up = |(id, change): (&ChangeId, &Written)| {
@@ -79,6 +82,20 @@ impl World {
 
     pub(crate) fn is_on_thin_link(&self, host: Host) -> bool {
         self.machines[host.0].link.bits_per_second < THIN_BITS_PER_SECOND
+    }
+
+    /// Whether a put under a create-only name is unsaved in a restored cluster, which may hold it back. That write has not stopped.
+    fn has_held_back_put(&self) -> bool {
+        let is_held_back = |(id, change): (&ChangeId, &Written)| {
+            let (author, ty) = (change.author, self.record.trees[&change.tree].ty.plain());
+            let is_create_only = self.record.limited.get(&author).is_some_and(|free_types| !free_types.contains(&ty));
+            let state = || self.try_replica(author.host).map(|device| device.save_state(author.space, *id));
+            is_create_only
+                && self.record.puts.contains(&change.tree)
+                && !self.is_on_thin_link(author.host)
+                && matches!(state(), Some(Ok(SaveState::Unsaved)))
+        };
+        self.record.is_restored() && self.record.changes.iter().any(is_held_back)
     }
 
     /// Whether a device on a thin link is uploading what a restored cluster has lost. Those are writes that have not stopped.
