@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use instep_model::{ChangeId, Prefix, TreeId, TypeName};
-use instep_wire::{Record, SaveProof};
+use instep_wire::Record;
 
 use super::{Local, read_proofs};
 use crate::{Result, core::Core, meta::undamaged};
@@ -34,6 +34,8 @@ pub(crate) struct ProvenWork {
     /// Each proven change, with the place of each of its proofs.
     places: BTreeSet<(ChangeId, u64)>,
     stage: Stage,
+    /// The only trees that are read, once the walk has been [repeated](Self::repeat_for).
+    only: Option<BTreeSet<TreeId>>,
     /// What has been read, and not yet taken.
     pub records: VecDeque<Record>,
 }
@@ -46,7 +48,17 @@ impl ProvenWork {
             places.extend(proof.changes.into_iter().map(|change| (change, at)));
         }
         let stage = if places.is_empty() { Stage::End } else { Stage::Members };
-        Ok(Self { places, stage, records: VecDeque::new() })
+        Ok(Self { places, stage, only: None, records: VecDeque::new() })
+    }
+
+    /// Begins again, with only these `trees`.
+    pub fn repeat_for(&mut self, trees: BTreeSet<TreeId>) {
+        self.stage = Stage::Members;
+        self.only = Some(trees);
+    }
+
+    fn is_wanted(&self, tree: TreeId) -> bool {
+        self.only.as_ref().is_none_or(|only| only.contains(&tree))
     }
 
     pub fn has_read_all(&self) -> bool {
@@ -63,22 +75,18 @@ impl ProvenWork {
         !record.ty.is_members() && self.places_of(record).next().is_some()
     }
 
-    /// All proofs of these `records`. Only the nodes can tell which of them count.
-    pub fn proofs_of(&self, core: &Core, local: &Local, records: &[Record]) -> Result<Vec<SaveProof>> {
+    /// The places of all proofs of these `records`. Only the nodes can tell which of them count.
+    pub fn proofs_of(&self, records: &[Record]) -> BTreeSet<u64> {
         let proven = records.iter().filter(|record| self.is_proven(record));
-        let mut proofs = Vec::new();
-        for at in BTreeSet::from_iter(proven.flat_map(|record| self.places_of(record))) {
-            proofs.extend(read_proofs(&core.store, local.id, at).next().transpose()?.map(|(_, proof)| proof));
-        }
-        Ok(proofs)
+        proven.flat_map(|record| self.places_of(record)).collect()
     }
 
     /// Reads a slice, which may add no record.
     pub fn read_on(&mut self, core: &Core, local: &Local) -> Result<()> {
         self.stage = match std::mem::replace(&mut self.stage, Stage::End) {
             Stage::Members => {
-                let ty = TypeName::members();
-                if let Some(stub) = core.store.stub(local.id, &ty, local.trees.members().tree())? {
+                let (ty, tree) = (TypeName::members(), local.trees.members().tree());
+                if let Some(stub) = core.store.stub(local.id, &ty, tree)?.filter(|_| self.is_wanted(tree)) {
                     self.records.extend(local.trees.held_records(core, &ty, &stub)?);
                 }
                 let types = core.store.types(local.id).map(|(ty, _)| ty.clone());
@@ -98,7 +106,8 @@ impl ProvenWork {
             Stage::Kept(from) => {
                 let kept = local.kept_records(core, from).take(LOOKS).collect::<Result<Vec<_>>>()?;
                 let next = kept.last().map(|(number, _)| number + 1);
-                let proven = Vec::from_iter(kept.into_iter().map(|(_, it)| it).filter(|it| self.is_proven(it)));
+                let mut proven = Vec::from_iter(kept.into_iter().map(|(_, record)| record));
+                proven.retain(|record| self.is_proven(record) && self.is_wanted(record.change.tree()));
                 self.records.extend(proven);
                 next.map_or(Stage::End, Stage::Kept)
             }
@@ -120,10 +129,12 @@ impl ProvenWork {
         let mut last = None;
         for stub in stubs.filter(|stub| !matches!(stub, Ok(stub) if Some(stub.id) <= after)).take(LOOKS) {
             let stub = stub?;
-            let mut history = local.trees.held_records(core, ty, &stub)?;
-            history.truncate(history.iter().rposition(|record| self.is_proven(record)).map_or(0, |at| at + 1));
-            self.records.extend(history);
             last = Some(stub.id);
+            if self.is_wanted(stub.id) {
+                let mut history = local.trees.held_records(core, ty, &stub)?;
+                history.truncate(history.iter().rposition(|record| self.is_proven(record)).map_or(0, |at| at + 1));
+                self.records.extend(history);
+            }
         }
         Ok(last)
     }

@@ -2,10 +2,16 @@
 //!
 //! Such a device is shown nothing, so it cannot find out what the cluster has lost. It offers all that it has proofs of, a round at
 //! a time, and the nodes answer `Saved` to what they have already. None of it passes through the outbox.
+//!
+//! A change may lack a parent that only another device can bring back. Nobody tells a denied device when that has happened, so it
+//! offers those objects again, at ever longer intervals.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use instep_model::ChangeId;
+use instep_model::{ChangeId, TreeId};
 use instep_wire::{
     ConnId, Record, Standing, ToNode, Verdict,
     limits::{DEVICE_FRAME_BYTES, OFFER_CHANGES},
@@ -15,12 +21,14 @@ use crate::{
     Pace, Result,
     core::Core,
     outage::Outage,
-    outbox::{Local, ProvenWork},
+    outbox::{Local, ProvenWork, read_proofs},
     route::Route,
 };
 
 /// A round takes no further record once it has this many bytes.
 const ROUND_BYTES: usize = 64 << 10;
+/// The longest wait between two offers of a change that lacks a parent.
+const LONGEST_WAIT: Duration = Duration::from_secs(3600);
 
 #[derive(Debug)]
 pub(super) struct Handback {
@@ -30,13 +38,25 @@ pub(super) struct Handback {
     /// The verdict on each, from when they have gone out on `conn`.
     verdicts: Option<BTreeMap<ChangeId, Option<Verdict>>>,
     conn: Option<ConnId>,
+    /// The places of the proofs that have gone out on `conn`. One proof is for up to 256 changes, in any rounds.
+    shown: BTreeSet<u64>,
     /// How many owners have failed to decide.
     failures: usize,
     pause: Outage,
     /// The device's standing, if a node has told of another than the held members give.
     told_standing: Option<Standing>,
-    has_orphans: bool,
-    has_refusals: bool,
+    /// The proven changes that have lacked a parent in this walk.
+    orphans: Orphans,
+    /// How many did in the walk before.
+    earlier_orphans: usize,
+    /// It lasts for as long as none of those is saved.
+    wait_for_parents: Outage,
+}
+
+#[derive(Debug, Default)]
+struct Orphans {
+    trees: BTreeSet<TreeId>,
+    changes: usize,
 }
 
 impl Handback {
@@ -46,21 +66,40 @@ impl Handback {
             round: Vec::new(),
             verdicts: None,
             conn: None,
+            shown: BTreeSet::new(),
             failures: 0,
             pause: Outage::default(),
             told_standing: None,
-            has_orphans: false,
-            has_refusals: false,
+            orphans: Orphans::default(),
+            earlier_orphans: 0,
+            wait_for_parents: Outage::default(),
         })
     }
 
+    /// Whether a walk over the work has ended.
     pub fn has_ended(&self) -> bool {
         self.round.is_empty() && self.work.records.is_empty() && self.work.has_read_all()
     }
 
-    /// Whether the nodes take this device's proofs, and some of its work only lacks what another device has yet to bring back.
-    pub fn is_worth_repeating(&self) -> bool {
-        self.has_orphans && !self.has_refusals
+    /// Whether the walk is that over all the work.
+    pub fn is_first_walk(&self) -> bool {
+        self.earlier_orphans == 0
+    }
+
+    /// Call it when a walk has ended. If any change has lacked a parent, another begins after a wait. Says whether one does.
+    pub fn repeat_for_orphans(&mut self, core: &mut Core) -> bool {
+        let Orphans { trees, changes } = std::mem::take(&mut self.orphans);
+        if changes == 0 {
+            return false;
+        }
+        if changes < std::mem::replace(&mut self.earlier_orphans, changes) {
+            self.wait_for_parents = Outage::default();
+        }
+        self.wait_for_parents.pause_up_to(core, LONGEST_WAIT);
+        self.pause.until = self.wait_for_parents.until;
+        self.work.repeat_for(trees);
+        self.let_link_go();
+        true
     }
 
     /// Takes the next step. Gives the bytes that it has sent.
@@ -87,8 +126,7 @@ impl Handback {
         }
         let has_payload = self.round.iter().any(|record| record.large_payload(local.id()).is_some());
         if has_payload && core.pace != Pace::Live {
-            // The wait may be long, and must keep no link open.
-            self.conn = None;
+            self.let_link_go();
             return Ok(0);
         }
         self.conn = self.conn.or_else(|| core.dial(route.owner(self.failures)));
@@ -117,8 +155,10 @@ impl Handback {
 
     fn offer_round(&mut self, core: &mut Core, local: &Local, conn: ConnId) -> Result<u64> {
         let (space, mut sent_bytes) = (local.id(), 0);
-        for proof in self.work.proofs_of(core, local, &self.round)? {
+        for at in &self.work.proofs_of(&self.round) - &self.shown {
+            let Some((_, proof)) = read_proofs(&core.store, space, at).next().transpose()? else { continue };
             sent_bytes += core.send(conn, &ToNode::Proof { space, proof: proof.into() });
+            self.shown.insert(at);
         }
         let mut records = Vec::new();
         for record in &self.round {
@@ -140,17 +180,16 @@ impl Handback {
         for (id, verdict) in verdicts {
             awaited.entry(*id).and_modify(|awaited| *awaited = Some(*verdict));
         }
-        let answers =
-            self.round.iter().map(|record| Some((self.work.is_proven(record), awaited[&record.change.id()]?)));
+        let answers = self.round.iter().map(|record| awaited[&record.change.id()]);
         if let Some(answers) = answers.collect::<Option<Vec<_>>>() {
             self.end_round(core, &answers);
         }
     }
 
-    /// Takes the verdict on each record of the round, after whether that record is proven.
-    fn end_round(&mut self, core: &mut Core, answers: &[(bool, Verdict)]) {
+    /// Takes the verdict on each record of the round.
+    fn end_round(&mut self, core: &mut Core, answers: &[Verdict]) {
         self.verdicts = None;
-        for &(_, verdict) in answers {
+        for &verdict in answers {
             match verdict {
                 Verdict::Saved | Verdict::Gone | Verdict::Refused(_) | Verdict::ParentMissing => {}
                 Verdict::Unavailable | Verdict::Crowded | Verdict::NoRoom => return self.turn_to_next_owner(core),
@@ -161,14 +200,23 @@ impl Handback {
                 }
             }
         }
-        self.has_orphans |= answers.contains(&(true, Verdict::ParentMissing));
-        self.has_refusals |= answers.iter().any(|answer| matches!(answer, (true, Verdict::Refused(_))));
-        self.round.clear();
+        for (record, verdict) in self.round.drain(..).zip(answers) {
+            if *verdict == Verdict::ParentMissing && self.work.is_proven(&record) {
+                self.orphans.trees.insert(record.change.tree());
+                self.orphans.changes += 1;
+            }
+        }
         self.pause = Outage::default();
     }
 
-    fn turn_to_next_owner(&mut self, core: &mut Core) {
+    /// A wait may be long, and must keep no link open.
+    fn let_link_go(&mut self) {
         self.conn = None;
+        self.shown.clear();
+    }
+
+    fn turn_to_next_owner(&mut self, core: &mut Core) {
+        self.let_link_go();
         self.verdicts = None;
         self.failures += 1;
         self.pause.pause(core);

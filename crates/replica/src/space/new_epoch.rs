@@ -54,29 +54,33 @@ impl Space {
         } else if is_due && self.stream.is_denied() {
             self.new_epoch = NewEpoch { era, task: Some(Task::HandBack(Handback::begin(core, &self.local)?.into())) };
         }
-        let is_done_for_good = match &mut self.new_epoch.task {
+        match &mut self.new_epoch.task {
             None => return Ok(()),
-            Some(Task::PassOnAgain(retry)) if retry.is_done() => true,
+            Some(Task::PassOnAgain(retry)) if retry.is_done() => {}
             Some(Task::PassOnAgain(_)) if core.room.is_tight() || core.is_blocked() => return Ok(()),
             Some(Task::PassOnAgain(retry)) => {
                 core.clock.again();
                 return self.local.retry_slice(core, retry);
             }
             Some(Task::HandBack(handback)) if handback.has_ended() => {
-                let is_worth_repeating = handback.is_worth_repeating();
+                let (was_first_walk, goes_on) = (handback.is_first_walk(), handback.repeat_for_orphans(core));
                 // The outbox may have saved changes that the feed had yet to show when the device was revoked.
-                self.restart_offers();
-                !is_worth_repeating
+                if was_first_walk || !goes_on {
+                    self.restart_offers();
+                }
+                if goes_on {
+                    return Ok(());
+                }
             }
             Some(Task::HandBack(handback)) => {
                 let sent_bytes = handback.advance(core, &self.local, self.stream.route_mut())?;
                 self.monitor.count_sent(sent_bytes);
                 return Ok(());
             }
-        };
+        }
         self.new_epoch.task = None;
         // Without the record, the next opening does it all again.
-        if is_done_for_good && !core.room.is_tight() && !core.is_blocked() {
+        if !core.room.is_tight() && !core.is_blocked() {
             Table::OfferedEra.put(&mut core.store, self.local.id(), &[], &self.new_epoch.era)?;
         }
         Ok(())

@@ -100,6 +100,60 @@ fn a_revoked_tablet_hands_back_its_on_demand_photos_and_what_the_feed_had_yet_to
     world.wait_until("the saved work is back", secs(90), |world| are_back(world, &[photo, note]));
 }
 
+/// Revokes the `tablets`, and restores the `backups` while those are cut off.
+fn revoke_and_restore(world: &mut World, tablets: &[Tablet], backups: &[SimDisk]) {
+    for &tablet in tablets {
+        world.isolate(tablet);
+    }
+    let (revocation, lost_map) = (world.grant(tablets, None), world.map().clone());
+    world.wait_saved(revocation);
+    world.restore_closed_cluster(backups);
+    world.forget_lost_member_edits();
+    for &tablet in tablets {
+        let repeat = world.repeat_revocation(tablet, &lost_map);
+        world.wait_saved(repeat);
+    }
+    world.open_in_new_era();
+}
+
+#[test]
+fn two_revoked_tablets_hand_back_an_object_that_they_have_edited_in_turn() {
+    for first in [0, 1] {
+        let (mut world, space, _) = cluster(Options::small(1));
+        let tablets = [(); 2].map(|()| world.join(space, &["order"]));
+        world.settle();
+        let backups = world.back_up_cluster();
+        let order = world.create(tablets[0], "order");
+        let mut saved = vec![order.change];
+        for turn in 1..6 {
+            world.settle();
+            saved.push(world.edit(tablets[turn % 2], order.object));
+        }
+        world.settle();
+        revoke_and_restore(&mut world, &tablets, &backups);
+        world.reconnect(tablets[first]);
+        world.run_for(secs(120));
+        world.reconnect(tablets[1 - first]);
+        world.wait_until("all edits are back", secs(240), |world| are_back(world, &saved));
+    }
+}
+
+#[test]
+fn a_revoked_tablet_shows_each_proof_once() {
+    const ORDERS: usize = 3000;
+    let (mut world, ada, backups, mut saved) = with_orders(true);
+    let order = || (Target::Create("order".parse().unwrap()), None);
+    saved.extend(world.write_batch(ada, vec![order(); ORDERS]).unwrap().iter().map(|it| it.change));
+    world.sync(ada);
+    world.run_for(secs(5));
+    revoke_and_restore(&mut world, &[ada], &backups);
+    let before = world.traffic(ada).bytes_up;
+    world.reconnect(ada);
+    world.wait_until("the saved work is back", secs(90), |world| are_back(world, &saved));
+    let bytes_up = world.traffic(ada).bytes_up - before;
+    assert!(bytes_up < 500 * ORDERS, "it has sent {bytes_up} bytes");
+}
+
 /// The nodes from before the rebuild may have run apart, and have gone on vouching for a tablet that had been stolen.
 #[test]
 fn proofs_do_not_count_for_a_revoked_tablet_unless_their_cluster_had_saved_the_revocation() {
