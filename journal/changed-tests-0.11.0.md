@@ -18,9 +18,9 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `retention::a_tablet_whose_flush_hangs_saves_the_rest…` and the two after it | The promise has changed: the rest of the batch waits until the disk can store the cutoff. They now require that the object is never shown without its edit, that another batch is saved meanwhile, and that the rest is saved once the disk works. The third was an expected failure | |
 | the simulator's check of progress | For the same reason it excuses a write that goes with an expired, unsaved change of the same tablet, while that tablet's disk is full or hung | |
 | the three expected failures in `seeds.rs` | A seed's course changes with the protocol. Each bug is fixed, and has a scenario in `retention.rs` or `erasure.rs` | |
-| `erasing::only_a_separate_cluster…`, `timelines::a_restore_to_a_time_undoes_only…` in the command's tests, and the case in `leads` that restores to two times | By design `--until` undoes only the erasures that are named, so they name the mistaken one. Their assertions stay, and the variant with a restart is no longer expected to fail | |
-| `rights::a_restore_has_a_signoff_that_a_folder_had_only_logged…` | It was expected to fail. It now checks that a plain restore names the put, and that the operator's flag brings it back | |
-| `timelines::opening_deletes_no_restored_space…`, and its case in `rescued_spaces` | The restore now makes a journal of the sources' copies, so they remove that before they put the real one back | |
+| `erasing::only_a_separate_cluster…`, `timelines::a_restore_to_a_time_undoes_only…` in the command's tests, and the case in `leads` that restores to two times | By design `--until` undoes only the erasures that are named, so they name the mistaken one. Their assertions stay, and the variant with a restart is no longer expected to fail | Yes: changed by design, and the assertions are the same or more |
+| `rights::a_restore_has_a_signoff_that_a_folder_had_only_logged…` | It was expected to fail. It now checks that a plain restore names the put, and that the operator's flag brings it back | Yes: stricter, since the rival must stay too |
+| `timelines::opening_deletes_no_restored_space…`, and its case in `rescued_spaces` | The restore now makes a journal of the sources' copies, so they remove that before they put the real one back | Yes: only the set-up differs |
 | two whole runs in the runner's `runs` | They call `ensure_sound`, which is what `ensure_counts` was. That now also fails on a busy machine, which a test must not | |
 | `names::promises::importers_that_keep_pace_or_catch_up_make_no_conflict` | An offline importer that stops a step short of another is now a side whatever the clocks say, since it looks just like one whose clock is behind. Three tests replace it: importers that end at the same row, that sync between steps, and that stop short. The random histories allow that side too, and now check each put's whole row | by design; the random histories check more |
 | `names::promises::a_row_that_is_put_again_after_an_unseen_put…` | It counts five changes and not six, since one empty put replaces two twins. The value and the sides are as before | |
@@ -32,9 +32,9 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | the simulator's search for erased bytes | It took the payload of a refused repeat of a keyed write, which is another object, for that of its erased original. Either of the two is now sought by its signature alone | |
 | `backups::under_way::a_first_run_that_is_killed_at_any_write…` | It now waits until its batches are saved. It took any backup with fewer changes than were written for a partial one, which held only because a first run used to be marked as ended in a later write than its last changes | |
 | every seed with a backup | A third of its runs are now a while of following among the faults, and most of those that lose the cluster do so at a random instant while it is followed. They then expect all that was saved two seconds before, in place of all that the backup has | |
-| `rights::saved_work_that_only_a_reader_holds…` | It was expected to fail. Its successor in `device_folders` checks the refusal, the list by author, and that the reader's folder brings the work back | |
-| the seeds' check that sound folders restore completely | A folder that was freeing a space was excused for lacking a change's parents. It is now also excused for lacking the grants. [A seed failed wrongly](bugs/simulator-misses-half-freed-members.md) without that | |
-| the replica's `saving::a_restored_cluster_takes_back_a_revoked_writers_saved_change…` | It now opens the cluster in a new restore epoch, as `cluster open` does. In epoch 0 nothing is passed on any more | |
+| `rights::saved_work_that_only_a_reader_holds…` | It was expected to fail. Its successor in `device_folders` checks the refusal, the list by author, and that the reader's folder brings the work back | Yes: a stated limit, with its trigger and its way out |
+| the seeds' check that sound folders restore completely | A folder that was freeing a space was excused for lacking a change's parents. It is now also excused for lacking the grants. [A seed failed wrongly](bugs/simulator-misses-half-freed-members.md) without that | Yes: it excuses only a freeing node's change, and only if no folder has an earlier edit of the members |
+| the replica's `saving::a_restored_cluster_takes_back_a_revoked_writers_saved_change…` | It now opens the cluster in a new restore epoch, as `cluster open` does. In epoch 0 nothing is passed on any more | Yes: changed by design, and `former_writers` has the case of epoch 0 |
 | every seed's check that no device goes backwards | It is stricter: a device with a damaged disk is no longer excused | |
 | `spares::a_lost_page_or_end_of_a_run…` in `crates/store` | Where the run's end is lost it now expects `Damage::Commit` beside `Damage::Metadata`, since [the list of types may be short](bugs/heads-go-back-after-damage-to-the-index.md). All other places still expect the latter alone | |
 | `retention::a_retry_renews_the_object…` and `so_it_does_after_a_restart…` in the simulator | A plain retry no longer renews after a restart, since the app can ask for that. Both now expect that a plain retry leaves the object, and that one as new renews it. The second was an expected failure | |

@@ -21,7 +21,10 @@ In the first they must leave, or two clusters go on confirming writes apart. So 
 | refuse in a folder that is a copy | a real rebuild mostly runs in a copy |
 | another word than `--yes` | it breaks the scripts of real rebuilds on the day that they are needed, and a drill's script can have that word too |
 
-No saved change is lost by it. The old nodes keep their folders, and `slips::a_drill_that_says_the_cluster_is_lost…` plays the slip and the way back. Nobody but its author has tried to refute this proof yet.
+No saved change is lost by it. The old nodes keep their folders, and `slips::a_drill_that_says_the_cluster_is_lost…` plays the slip and the way back.
+
+**A second reader has failed to refute this.** The old nodes could wait for a device that has used both clusters, since a drill has new devices. But the site that is cut off may keep all its devices, and would then go on saving apart for good.
+The new nodes could call the old ones for a limited time only, but a partition can outlast any time, and a drill's network can be joined within it. Both trade the slip, which loses nothing, for two clusters that confirm writes apart.
 
 **Cost.** Scripts for a real rebuild need `--yes`.
 

@@ -62,7 +62,8 @@ pub struct Piece {
 /// The one cluster whose pieces count.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Issuer {
-    admin: DeviceId,
+    /// Its admin key.
+    pub admin: DeviceId,
     /// Its [`ClusterMap::fork`].
     pub fork: Option<u64>,
 }

@@ -49,7 +49,7 @@ pub fn back_up_journals(stage: &mut dyn Stage, dest: &SimDisk) -> Result<Option<
 /// Merges the copies in a `source` into the journal of a cluster's `folder`, as a restore does. None may be damaged.
 pub fn restore_journal(world: &mut World, source: &SimDisk, folder: &Path) -> Result<Journal> {
     let (copies, damaged) = JournalCopy::all_on(source.snapshot().shared(), world.map())?;
-    assert_eq!(damaged, 0, "a copy of the journal is damaged");
+    assert!(damaged.is_empty(), "a copy of the journal is damaged: {damaged:?}");
     let spare_id = world.random.random();
     let signer = Signer { folder, key: &world.admin, scope: Scope::AllFiles, time_ms: 0, spare_id };
     Journal::merge_copies(signer, world.map(), copies)?;

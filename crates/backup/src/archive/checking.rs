@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io::ErrorKind};
 
-use instep_node::backup_protocol::Block;
+use instep_node::{Shelf, backup_protocol::Block, journal_protocol::Issuer};
 use instep_wire::{Offered, PayloadKey};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -49,6 +49,12 @@ impl Archive {
         // A first run may have been killed between the two copies.
         if self.catalog.run.number > 0 {
             problems.extend(self.unsound_catalogs().map(|path| format!("{path} is missing or damaged")));
+        }
+        let journals = Shelf::new(self.disk.clone(), Issuer { admin: self.catalog.admin, fork: None });
+        for path in journals.lost_pieces()? {
+            problems.push(format!(
+                "{path} is missing or damaged. If no run replaces that copy of the journal, remove its files"
+            ));
         }
         problems.dedup();
         Ok(problems)

@@ -16,6 +16,9 @@ pub enum Reach {
     Open,
     /// For a closed one: all that it lacks.
     Closed,
+    /// For a closed one whose restore has left changes out: also the revocations that it has, since it may lack their devices'
+    /// earlier work. Only a repeat lets a device hand that back.
+    Incomplete,
 }
 
 /// The entries that count for one device.
@@ -102,17 +105,18 @@ impl Journal {
         let mut by_grant = BTreeMap::new();
         for (device, Limits { revocation, grant, revocations }) in self.limits(space) {
             // The operator may have repeated a revocation by hand, which does not say who had saved it before.
-            let is_revoked = reach == Reach::Closed && members.role(&device).is_none();
+            let is_revoked = reach != Reach::Open && members.role(&device).is_none();
             let unrepeated = revocations.into_iter().filter(|filed| {
                 let saved_by = filed.entry.saved_by.as_ref();
                 is_revoked && saved_by.is_some_and(|nodes| !members.was_revoked_on(&device, *nodes.start()))
             });
-            let mut counting = revocation.into_iter().chain(grant).chain(unrepeated);
-            let Some(lost) = counting.find(|filed| filed.is_lost(edits)) else { continue };
+            let unrepeated = unrepeated.filter(|filed| reach == Reach::Incomplete || filed.is_lost(edits));
+            let lost = revocation.into_iter().chain(grant).filter(|filed| filed.is_lost(edits));
+            let Some(lost) = lost.chain(unrepeated).next() else { continue };
             let counts = match reach {
                 // That limits nothing, and would only make an admin of a device that is no member.
                 _ if may_be_outdated(lost) && lost.entry.intent.grant() == Some(Grant::Role(Role::Admin)) => false,
-                Reach::Closed => true,
+                Reach::Closed | Reach::Incomplete => true,
                 Reach::Open if lost.entry.space == ALL_SPACES => members.role(&device).is_some(),
                 Reach::Open => !may_be_outdated(lost),
             };

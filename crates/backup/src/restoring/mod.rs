@@ -61,6 +61,13 @@ pub struct Restored {
     pub damage: BTreeSet<String>,
 }
 
+impl Restored {
+    /// Whether a space may lack changes that are older than some that it has.
+    pub fn may_have_holes(&self) -> bool {
+        self.left_out > 0 || !self.incomplete.is_empty() || !self.damage.is_empty()
+    }
+}
+
 /// Takes one batch.
 type Take<'a> = &'a mut dyn FnMut(SpaceId, &[Record]) -> Result<()>;
 

@@ -242,6 +242,25 @@ fn a_restore_repeats_a_revocation_that_only_the_backups_copy_of_the_journal_has(
 }
 
 #[test]
+fn damage_to_the_backups_copy_of_the_journal_fails_verify_and_a_restore() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    revoke_between_a_backup_and_its_journal(&shell, "second");
+    for backup in ["b", "later"] {
+        shell.run(&format!("verify {backup}"));
+        in_shell(&shell, &format!("truncate -s -1 {backup}/journal-copies/*"));
+        shell.fails(1, &format!("verify {backup}"), "is damaged");
+    }
+    shell.run("cluster backup earlier later");
+    shell.run("verify later");
+    drop(nodes);
+
+    let _nodes = rebuild(&shell, &addresses(&shell), &start);
+    shell.fails(1, "cluster restore c b --yes", "the journal may lack what was revoked");
+}
+
+#[test]
 fn with_only_the_backups_copy_of_the_journal_the_operator_sees_its_date_and_accepts_the_loss() {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);

@@ -164,6 +164,33 @@ fn it_does_so_although_all_owners_restart_before_the_repair() {
     restore_between_erasures(true);
 }
 
+#[test]
+fn a_restore_to_a_time_erases_nothing_that_it_has_brought_back_and_fails_if_a_named_erasure_stays() {
+    let shell = Shell::new();
+    let (start, _ports) = three_nodes(&shell);
+    let nodes = [0, 1, 2].map(&start);
+    shell.run(&format!("space create north {ACCESS}"));
+    enrol(&shell, "ada", "north");
+    let [early, late] = [b"wanted", b"a slip"].map(|text| put(&shell, "ada", text));
+    sync(&shell, "ada");
+    shell.run(&format!("space erase north {early} --yes {ACCESS}"));
+    shell.run("cluster backup c b");
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let between = humantime::format_rfc3339_micros(SystemTime::now());
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    shell.run(&format!("space erase north {late} --yes {ACCESS}"));
+    drop(nodes);
+
+    let _nodes = rebuild_with("--separate", &shell, &addresses(&shell), &start);
+    let restore = format!("cluster restore c b --until {between} --yes");
+    let lacking = format!("but 1 object of --undo-erasure, such as {early}");
+    shell.fails(1, &format!("{restore} --undo-erasure {early} --undo-erasure {late}"), &lacking);
+    shell.run(&restore);
+    shell.run("cluster open c");
+    enrol(&shell, "ben", "north");
+    assert_eq!(shell.run(&format!("get {late} --device ben")), "a slip");
+}
+
 fn restore_between_erasures(do_owners_restart: bool) {
     let shell = Shell::new();
     let (start, _ports) = three_nodes(&shell);

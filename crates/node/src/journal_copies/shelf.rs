@@ -30,6 +30,14 @@ pub enum Kept {
     Diverged,
 }
 
+/// What is in the place of a piece.
+enum Found {
+    /// The admin key has signed it, for any fork.
+    Sound(Box<Piece>),
+    Damaged,
+    Missing,
+}
+
 fn path(folder: FolderId, number: u64) -> String {
     format!("{DIR}/{:016x}-{number:012}", folder.0)
 }
@@ -40,6 +48,8 @@ fn parse_name(name: &str) -> Option<(FolderId, u64)> {
 }
 
 impl Shelf {
+    /// Where the pieces are on the disk.
+    pub const DIR: &str = DIR;
     /// The copies of so many folders are kept. Beyond that the oldest go, since a script may make a new folder for each run.
     pub const FOLDERS: usize = 32;
 
@@ -62,13 +72,44 @@ impl Shelf {
 
     /// `None` if it is missing, damaged or not this cluster's.
     pub fn piece(&self, folder: FolderId, number: u64) -> io::Result<Option<Piece>> {
+        match self.read(folder, number)? {
+            Found::Sound(piece) if piece.label.terms.fork == self.issuer.fork => Ok(Some(*piece)),
+            Found::Sound(_) | Found::Damaged | Found::Missing => Ok(None),
+        }
+    }
+
+    fn read(&self, folder: FolderId, number: u64) -> io::Result<Found> {
         let bytes = match self.disk.read(&path(folder, number)) {
-            failed if is_bad_sector(&failed) => None,
+            failed if is_bad_sector(&failed) => return Ok(Found::Damaged),
             bytes => bytes?,
         };
-        let piece = bytes.and_then(|bytes| instep_wire::decode::<Piece>(&bytes).ok());
-        let is_in_place = |piece: &Piece| (piece.label.terms.folder, piece.label.terms.number) == (folder, number);
-        Ok(piece.filter(|piece| is_in_place(piece) && self.issuer.has_made(piece)))
+        let Some(bytes) = bytes else { return Ok(Found::Missing) };
+        let is_sound = |piece: &Piece| {
+            let terms = &piece.label.terms;
+            (terms.folder, terms.number) == (folder, number)
+                && Issuer { fork: terms.fork, ..self.issuer }.has_made(piece)
+        };
+        let piece = instep_wire::decode::<Piece>(&bytes).ok().filter(is_sound);
+        Ok(piece.map_or(Found::Damaged, |piece| Found::Sound(piece.into())))
+    }
+
+    /// The paths of the pieces that are damaged, or missing ahead of another, whichever fork they are of. Nothing is written.
+    pub fn lost_pieces(&self) -> io::Result<BTreeSet<String>> {
+        let mut lost = BTreeSet::new();
+        for (folder, numbers) in self.numbers()? {
+            for &number in &numbers {
+                let lost_number = match self.read(folder, number)? {
+                    Found::Sound(piece) => {
+                        piece.label.terms.base.map(|(base, _)| base).filter(|base| !numbers.contains(base))
+                    }
+                    Found::Damaged => Some(number),
+                    // A later one has replaced it meanwhile.
+                    Found::Missing => None,
+                };
+                lost.extend(lost_number.map(|number| path(folder, number)));
+            }
+        }
+        Ok(lost)
     }
 
     fn last_piece(&self, folder: FolderId, numbers: &BTreeSet<u64>) -> io::Result<Option<Piece>> {

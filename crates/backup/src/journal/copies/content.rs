@@ -131,15 +131,17 @@ pub struct JournalCopy {
 }
 
 impl JournalCopy {
-    /// The copies in a backup or a node's folder that count for the cluster with this `map`, and how many others are damaged.
+    /// The copies in a backup or a node's folder that count for the cluster with this `map`, and the paths of the damaged ones.
     /// Give it a disk that keeps its writes in memory.
-    pub fn all_on(disk: Arc<dyn Disk>, map: &ClusterMap) -> io::Result<(Vec<Self>, usize)> {
+    pub fn all_on(disk: Arc<dyn Disk>, map: &ClusterMap) -> io::Result<(Vec<Self>, BTreeSet<String>)> {
         let shelf = Shelf::new(disk, Issuer::of(map));
-        let (mut copies, mut damaged) = (Vec::new(), 0);
+        let (mut copies, mut damaged) = (Vec::new(), shelf.lost_pieces()?);
         for label in shelf.newest()? {
             match Content::load(&shelf, label.terms.folder)? {
                 Some((content, _)) => copies.push(Self { label, content }),
-                None => damaged += 1,
+                // Each piece is sound, but they are not of one chain.
+                None if damaged.is_empty() => _ = damaged.insert(Shelf::DIR.into()),
+                None => {}
             }
         }
         Ok((copies, damaged))

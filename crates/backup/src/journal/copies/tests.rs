@@ -212,7 +212,7 @@ fn a_copy_that_lacks_a_piece_is_damaged_and_is_handed_over_again() {
     rig.record(erase(0..10_000));
     rig.backup.remove(&rig.files()[0]).unwrap();
     let (copies, damaged) = JournalCopy::all_on(rig.backup.clone(), &map()).unwrap();
-    assert_eq!((copies.len(), damaged), (0, 1));
+    assert_eq!((copies.len(), damaged.len()), (0, 1));
     rig.hand_over(Scope::NewFiles);
     assert_eq!(rig.restored().erased(SPACE).len(), 10_000);
 }

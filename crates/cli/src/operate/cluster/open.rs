@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use instep_backup::{Intent, Journal, Scope};
+use instep_backup::{Intent, Journal, Reach, Scope};
 use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS};
 use instep_net::{Client, ClientError, ClusterFolder, LinkError, Stopwatch, read_cluster, read_key, write_cluster};
 use instep_node::{AdminReply, AdminRequest, Status};
@@ -55,7 +55,8 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
         }
         spare_what_is_newer(folder, &client, &survey, &mut journal).await?;
         let journalled = journal.spaces().filter(|space| closure.closes(space));
-        journal::replay(folder, &client, &journalled.chain(closed.iter().map(|space| space.id)).collect()).await?;
+        let spaces = journalled.chain(closed.iter().map(|space| space.id)).collect();
+        journal::replay(folder, &client, &spaces, Reach::Closed).await?;
         super::stranded::sign_afresh(folder, &client, &survey).await?;
         let map = begin_era(folder, &client, &survey).await?;
         let request = AdminRequest::Open(closure.losses().collect());

@@ -16,7 +16,7 @@ use instep_wire::Record;
 
 use super::listing::Listing;
 use super::open::{settled, started};
-use super::undoing::{self, Erasure};
+use super::undoing::{self, Erasure, Undoing};
 use super::unfinished::Undertaking;
 use super::{Folder, admin_client, timelines, unfinished};
 use crate::exit::bad_input;
@@ -81,7 +81,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     );
     let survey = started(&client).await?;
     client.go_by(survey.in_force().context("no node answers")?);
-    journal::merge_copies(&folder, &client.map(), &restore.sources)?;
+    let damage_to_copies = journal::merge_copies(&folder, &client.map(), &restore.sources)?;
     let mut journal = journal::read(&folder)?;
 
     let bar = spinner("reading the sources");
@@ -107,10 +107,10 @@ pub async fn run(restore: Restore) -> Result<()> {
     for (space, _) in plan.spaces.extract_if(.., |space, _| !present.contains_key(space)) {
         note(format_args!("space {space} is deleted, and stays so"));
     }
-    let mut undoings = Vec::new();
+    let mut undoing = Undoing::default();
     if let Some(until_ms) = restore.until {
         let named = restore.erasures.iter().copied().collect();
-        undoings = undoing::suppose(&client, &mut journal, &present, until_ms, &named).await?;
+        undoing = undoing::suppose(&client, &mut journal, &present, until_ms, &named).await?;
     }
     let timelines = timelines::read(&folder, &client, &survey, &journal, &plan.versions, &present).await?;
     timelines::ensure_no_deleted_space_is_alive(&timelines, &folder, &journal).context("nothing was restored")?;
@@ -149,7 +149,7 @@ pub async fn run(restore: Restore) -> Result<()> {
     if has_whole_spaces {
         undertaking.begin(&folder, &client, &survey).await?;
     }
-    Journal::record(&folder.0, &undoings).context("nothing was restored: cannot write the journal")?;
+    Journal::record(&folder.0, &undoing.entries).context("nothing was restored: cannot write the journal")?;
     Journal::remove(&folder.0, &outlived).context("nothing was restored: cannot write the journal")?;
     let partial = partial_spaces(&plan, restore.spaces.is_empty(), &journal, &undertaking.chosen);
     let restored = with_connections(&client, move |network| {
@@ -157,8 +157,9 @@ pub async fn run(restore: Restore) -> Result<()> {
         Ok(plan.restore(network, &mut |changes| bar.set_message(count(changes, "change")))?)
     });
     let mut restored = restored.await.context("the restore has stopped, and can be run again")?;
-    restored.damage.extend(timelines::shut_out(&timelines));
-    journal::replay(&folder, &client, &spaces).await?;
+    let reach = if restored.may_have_holes() { Reach::Incomplete } else { Reach::Closed };
+    restored.damage.extend(timelines::shut_out(&timelines).chain(damage_to_copies));
+    journal::replay(&folder, &client, &spaces, reach).await?;
     // Only now do the nodes know each author's present rights.
     let plan = DevicePlan { sources: devices, spaces: spaces.clone(), trusted: restore.trusted.into_iter().collect() };
     let restored = restore_from_devices(&client, plan, restored).await?;
@@ -171,7 +172,10 @@ pub async fn run(restore: Restore) -> Result<()> {
         timelines::tell_ages(&timelines, &client, &survey).await;
         Listing::of(&survey).keep_only(&spaces, &folder);
     }
-    report(&restored, &names, spaces.len(), &partial)
+    report(&restored, &names, spaces.len(), &partial)?;
+    undoing.ensure_objects_are_back(&client).await?;
+    note("Check the members, and then let devices in with `instep cluster open`.");
+    Ok(())
 }
 
 async fn restore_from_devices(client: &Client, plan: DevicePlan, mut restored: Restored) -> Result<Restored> {
@@ -405,6 +409,5 @@ fn report(
          been; --take-rival-puts saves them too, as conflicts. Check the members, and then run `instep cluster open`",
         count(outrun.len() as u64, "rival put")
     );
-    note("Check the members, and then let devices in with `instep cluster open`.");
     Ok(())
 }

@@ -13,15 +13,19 @@ use super::{handing, read};
 use crate::operate::retain::date;
 use crate::output::{count, note};
 
-pub fn merge_copies(folder: &ClusterFolder, map: &ClusterMap, sources: &[PathBuf]) -> Result<()> {
+/// Returns the damage to the copies, in words.
+pub fn merge_copies(folder: &ClusterFolder, map: &ClusterMap, sources: &[PathBuf]) -> Result<Vec<String>> {
     let is_missing = Journal::is_missing(&folder.0, &read(folder)?)? || Journal::is_from_copies(&folder.0)?;
-    let mut copies = Vec::new();
+    let (mut copies, mut damage) = (Vec::new(), Vec::new());
     for path in sources {
         let name = path.display();
         let found = JournalCopy::all_on(Arc::new(ShadowDisk::over(path)?), map);
         let (sound, damaged) = found.with_context(|| format!("cannot read the copies of the journal in {name}"))?;
-        if damaged > 0 {
-            note(format_args!("warning: {name} has {} of the journal", count(damaged as u64, "damaged version")));
+        for file in damaged {
+            damage.push(format!(
+                "{name}: {file} is missing or damaged, so the journal may lack what was revoked or deleted from another \
+                 folder. Repeat that by hand before you open the cluster"
+            ));
         }
         for JournalCopy { label, .. } in sound.iter().filter(|_| is_missing) {
             note(format_args!("{name} has a copy of a journal as of {}.", date(label.terms.time_ms)));
@@ -36,5 +40,5 @@ pub fn merge_copies(folder: &ClusterFolder, map: &ClusterMap, sources: &[PathBuf
         note(format_args!("The journal has gained {} from the sources' copies.", count(added as u64, "line")));
     }
     handing::make_due(&folder.0, Scope::AllFiles);
-    Ok(())
+    Ok(damage)
 }

@@ -66,12 +66,12 @@ pub fn describe(intent: &Intent) -> String {
 }
 
 /// Repeats what these closed `spaces` lack.
-pub async fn replay(folder: &ClusterFolder, client: &Client, spaces: &BTreeSet<SpaceId>) -> Result<()> {
+pub async fn replay(folder: &ClusterFolder, client: &Client, spaces: &BTreeSet<SpaceId>, reach: Reach) -> Result<()> {
     let journal = &read(folder)?;
     let replay_space = async |&space: &SpaceId| {
         let comparison = Comparison { folder, client, journal, space };
         let Some(membership) = membership(client, space).await? else { return Ok(()) };
-        let gaps = comparison.gaps(&membership, Reach::Closed).await?;
+        let gaps = comparison.gaps(&membership, reach).await?;
         comparison.repeat(&membership.members, gaps).await
     };
     stream::iter(spaces).map(replay_space).buffer_unordered(SPACES_AT_ONCE).try_collect().await
