@@ -90,6 +90,11 @@ impl DeviceFolder {
         Ok(damaged)
     }
 
+    /// Whether damage to its index may have hidden objects, uncounted, from the reads so far.
+    pub fn may_hide_objects(&self) -> bool {
+        self.store.entries_in_doubt()
+    }
+
     fn held(&self, space: SpaceId, ty: &TypeName, stub: &Stub) -> Result<Vec<Record>> {
         if stub.held.heads.is_empty() {
             return Ok(Vec::new());

@@ -122,6 +122,9 @@ impl DevicePlan {
                     damage.push(format!("{}: objects of space {space} that are damaged there: {damaged}", source.name));
                 }
             }
+            if source.folder.may_hide_objects() {
+                damage.push(format!("{}: its index is damaged, so it may have held more objects", source.name));
+            }
         }
         Ok(damage)
     }

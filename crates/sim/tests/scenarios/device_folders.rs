@@ -86,6 +86,31 @@ fn a_folder_gives_its_proven_work_and_never_its_unsaved_writes() {
 }
 
 #[test]
+fn a_folder_whose_index_has_lost_objects_is_named_as_damaged() {
+    let (mut world, [ada, reader], backups) = crew(1);
+    let order = world.create(ada, "order");
+    world.settle();
+    world.call(reader, |replica, _| {
+        replica.store_mut().flush_next();
+        replica.store_mut().commit_durably().unwrap();
+    });
+    world.run_for(secs(2));
+    for tablet in [ada, reader] {
+        world.crash(tablet, Crash::Kill);
+    }
+    world.restore_cluster(&backups);
+    let folder = world.disk(reader).snapshot();
+    for (path, _) in folder.files().into_iter().filter(|(path, _)| path.contains("/stubs-")) {
+        folder.shared().remove(&path).unwrap();
+    }
+    let restored = restore_from_devices(&mut world, &[&folder], &[]).unwrap();
+    assert!(!world.has_two_copies(order.change), "the damage has not hit the order");
+    assert!(!restored.damage.is_empty(), "the order is left out in silence");
+    restore_from(&mut world, reader, &[]);
+    assert!(world.has_two_copies(order.change));
+}
+
+#[test]
 fn a_folder_gives_no_grant_and_no_erasure() {
     let (mut world, [ada, reader], _) = crew(3);
     let order = world.create(ada, "order");

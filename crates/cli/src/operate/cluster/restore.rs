@@ -362,7 +362,7 @@ fn report(
     }
     for (space, tree) in incomplete.iter().take(OBJECTS_NAMED) {
         note(format_args!(
-            "object {tree} of space {space} has changes whose parents, or whose authors' grants, are in no source"
+            "object {tree} of space {space} has changes whose parents, large payloads or authors' grants are in no source"
         ));
     }
     for key in lacking_payloads.iter().take(OBJECTS_NAMED) {
