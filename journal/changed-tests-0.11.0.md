@@ -45,3 +45,5 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | the expected failures for a photo that no backup has, a repeat that makes a second object, and an expired object that is back for good | They are stated limits now. Each is replaced by a test that the limit shows with an older backup, and not with one that has followed | |
 | `checks/promises` and `checks/reshaping` | They are now drills of `checks/record`. [The journal](one-checker.md) has the new home of each rule and fault, and what is not as it was | |
 | every seed's check that digests agree within 60 s | In a restored cluster, the minute now begins once the unsaved puts under create-only names are decided, which may take 140 s. The guarantees let those wait for two minutes after `cluster open`, and a device pauses between offers. All other runs are judged as before | |
+| the seeds' check that tablets' folders restore without damage | A restore now reports a damaged index, so a report is excused if the seed has damaged a tablet. It is still a fault in any other seed | |
+| `seeds::the_first_seeds_with_zones…` | Every seed passed, but the first 20 had 98 checks during faults, and it wants 100. It now plays further seeds, up to the same 40, until it has those, as it did for changes of map. The floors are the same | |

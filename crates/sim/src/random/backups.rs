@@ -152,7 +152,9 @@ impl Run {
         let folders = Vec::from_iter(folders.iter().filter(|folder| DeviceSource::is_in(&*folder.shared())));
         let trusted = Vec::from_iter(tablets.iter().map(|tablet| world.id_of(*tablet)));
         let restored = restore_from_devices(world, &folders, &trusted).expect("tablets' folders are restored");
-        assert!(restored.damage.is_empty() && restored.withheld.is_empty(), "sound folders fail: {restored:?}");
+        let is_any_damaged = tablets.iter().any(|tablet| world.machines[tablet.0].is_corrupted());
+        let is_damage_true = restored.damage.is_empty() || is_any_damaged;
+        assert!(is_damage_true && restored.withheld.is_empty(), "sound folders fail: {restored:?}");
         let taken = unsaved.into_iter().find(|change| is_logged(world, *change));
         assert_eq!(taken, None, "a restore has taken a tablet's unsaved write");
     }

@@ -36,7 +36,7 @@ fn the_first_seeds_with_zones_lose_some_and_keep_every_promise() {
     let (mut outages, mut maps, mut went_on) = (0, 0, 0);
     for seed in 0..40 {
         // Changes of map are rare, and any change to the protocol alters which seeds have one.
-        if seed >= 20 && maps >= 8 {
+        if seed >= 20 && maps >= 8 && went_on >= 100 {
             break;
         }
         println!("to replay: cargo run --release -p instep-sim -- --zones --first {seed} --trace");
