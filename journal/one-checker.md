@@ -98,5 +98,5 @@ Each keeps its name, as a function in `load/drills`, unless the row gives anothe
 - Drills need root, like the rest of the rig. The old checkers did not, apart from a mount namespace for small disks.
 - Every run has its folders in memory. Only the runs with small disks did.
 - The old runs falsified their own record. Now CI falsifies stored ones, so that no lie can go untold by chance.
-- The apps' random payloads reach 60 KB, and no longer 1.2 MB. The drills' own go up to 32 MiB, as before.
+- Plain runs have one space with apps and one depot, where they had two spaces with users.
 - `any_drill` leaves out the two `slow` drills, and deals each other one equally often. A storm always deals all its faults.

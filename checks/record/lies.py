@@ -408,5 +408,10 @@ def device_fails_a_read(facts: Facts) -> None:
 
 
 @breaks("a digest differs only")
+def bystanders_digest_differs_for_no_cause(facts: Facts) -> None:
+    facts.log.of("converged")[-1]["states"][-1]["spaces"][0]["devices"]["b0"]["digest_mismatches"] = 1
+
+
+@breaks("a digest differs only")
 def digest_differs_for_no_cause(facts: Facts) -> None:
     facts.log.ok("status")[0]["r"]["digest_mismatches"] = 1

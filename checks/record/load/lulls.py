@@ -14,14 +14,14 @@ from load.world import World
 from record import TYPES, Json
 
 LIMIT_SECONDS = 65
-SHOWN = ("digest", "in_step", "problem", "pending", "unsaved")
+SHOWN = ("digest", "in_step", "problem", "pending", "unsaved", "digest_mismatches")
 
 
 def _look(world: World, space: int) -> Json:
     space_id = world.all_spaces[space]
     statuses = {device.name: device.at(space_id).status() for device in world.members(space)}
     return {
-        "devices": {name: {field: status[field] for field in SHOWN} for name, status in statuses.items()},
+        "devices": {name: {field: status.get(field) for field in SHOWN} for name, status in statuses.items()},
         "nodes": {node.name: digest for node in world.nodes if (digest := node.digest(space_id))},
     }
 

@@ -57,6 +57,8 @@ class Writer(Client):
         sizes = [100, 16384, 16385, 20000, 60000]
         if "thin" in self.world.parts:
             sizes += [3000, 200_000, 200_000, 1_200_000 if self.dice.random() < 0.3 else 70000]
+        elif self.world.is_drilled:
+            sizes += [128 << 10, 300_000, 1_200_000]
         return os.urandom(self.dice.choice(sizes))
 
     def _new(self, kind: str = "") -> Json:

@@ -89,6 +89,11 @@ def _check_sights(facts: Facts, rule: Verdict) -> None:
         earlier.append(Shown(entry, mask))
 
 
+def _check_mismatches(facts: Facts, rule: Verdict, entry: Json, device: str, status: Json) -> None:
+    has_cause = any(it["d"] == device and it["t0"] < entry["t1"] for it in facts.log.of("rot"))
+    rule("a digest differs only after damage", has_cause or not status.get("digest_mismatches"), entry, device, status)
+
+
 def _check_statuses(facts: Facts, rule: Verdict) -> None:
     for entry in facts.log.ok("sync"):
         status = entry["r"]
@@ -98,11 +103,18 @@ def _check_statuses(facts: Facts, rule: Verdict) -> None:
         is_whole = status["index_complete"] and (not status["pending"] or facts.may_have_widened(entry, entry["t0"]))
         rule("D10 a sync ends with nothing pending", is_whole, entry, status["pending"], status["index_complete"])
     for entry in facts.log.ok("sync", "status", "select"):
-        rots = [it for it in facts.log.of("rot") if it["d"] == entry["d"] and it["t0"] < entry["t1"]]
-        rule("a digest differs only after damage", rots or not entry["r"].get("digest_mismatches"), entry, entry["r"])
+        _check_mismatches(facts, rule, entry, entry["d"], entry["r"])
         if (status := entry["r"])["in_step"]:
             is_done = status["connected"] and not status["pending"] and not status["unsaved"]
             rule("D11 in step means connected and nothing open", is_done, entry, status)
+
+
+def _check_lulls(facts: Facts, rule: Verdict) -> None:
+    """Only these show the statuses of the bystanders."""
+    for entry in facts.log.of("converged"):
+        for space in entry["states"][-1]["spaces"]:
+            for device, status in space["devices"].items():
+                _check_mismatches(facts, rule, entry, device, status)
 
 
 def _check_outboxes(facts: Facts, rule: Verdict) -> None:
@@ -125,4 +137,5 @@ def _check_outboxes(facts: Facts, rule: Verdict) -> None:
 def check(facts: Facts, rule: Verdict) -> None:
     _check_sights(facts, rule)
     _check_statuses(facts, rule)
+    _check_lulls(facts, rule)
     _check_outboxes(facts, rule)

@@ -9,9 +9,10 @@ from load.drills.cluster import ZONES, frozen
 from load.drills.folders import Copy
 from load.drills.hand import RECEIPT
 from load.drills.map_changes import Command, MapChanges
-from load.drills.patience import PATIENCE_MS
+from load.drills.patience import PATIENCE_MS, wait_for
 from load.drills.stage import Stage
 from processes import Device, Node
+from record import Json
 from waits import aside, say
 
 Fault = Callable[[MapChanges, Command], None]
@@ -118,8 +119,11 @@ FAULTS += [_kill_the_command, _abort, _abort_and_kill, _rival, _sleep_through]
 
 def _revoke_everywhere(stage: Stage, device: Device, delay: float) -> None:
     time.sleep(delay)
+    began, cluster = time.time(), stage.cluster
+    wait_for(f"{device.name} is revoked", lambda: cluster.attempt(*cluster.words("revoke", device.id)).code == 0)
+    rights: Json = {"role": "none", "write": [], "create": [], "by_own_admin": False}
     for space in stage.every_space:
-        stage.grant(device, space, "none")
+        stage.note("grant", t0=began, d=device.name, s=space, code=0, **rights)
 
 
 def _play_round(changes: MapChanges, fault: Fault) -> None:
@@ -155,5 +159,6 @@ def map_storm(stage: Stage) -> None:
         sleeper.start()
         stage.world.crew.append(sleeper)
         for hand in hands:
+            hand.choose("all")
             hand.catch_up()
             hand.objects(RECEIPT)
