@@ -100,3 +100,10 @@ Each keeps its name, as a function in `load/drills`, unless the row gives anothe
 - The old runs falsified their own record. Now CI falsifies stored ones, so that no lie can go untold by chance.
 - Plain runs have one space with apps and one depot, where they had two spaces with users.
 - `any_drill` leaves out the two `slow` drills, and deals each other one equally often. A storm always deals all its faults.
+
+## Cost
+
+One run of each, on a busy machine with a dev build. The plain run took 166 s before and takes 102 s, and the operator's drills on nine nodes 105 s and 122 s.
+The Python has shrunk by only about 600 lines, since most of the old code was the faults' scripts and their rules, which all had to stay.
+
+The first runs found [one bug](bugs/a-live-query-blames-the-device-when-its-space-is-left.md), since the old users never left a space or made a query.

@@ -5,7 +5,7 @@ The machine was overloaded, so nothing here measures speed.
 
 ## The promises, and what checks each
 
-The first five are the project's original ones, and the rest are from [the guarantees](../docs/reference/guarantees.md) and the manual. The rules are those of [checks/promises](../checks/promises/README.md).
+The first five are the project's original ones, and the rest are from [the guarantees](../docs/reference/guarantees.md) and the manual. The rules are those of `checks/promises`, [now a part of `checks/record`](one-checker.md).
 "Script" is a separate test on the same rig, which is not in the project. The last column is what neither checks; the guarantees name the simulator's and the crates' tests.
 
 | promise | checked by | not checked here |
