@@ -5,7 +5,7 @@ import os
 import time
 
 from cases.backups import _back_up, _open, _rebuild, _restore
-from cases.unfinished_runs import _begin_slow_run
+from cases.unfinished_runs import _lose_the_nodes_during_a_run
 from catalogue import Seen, case
 from processes import Device, noise
 from rig import Rig
@@ -76,7 +76,7 @@ def the_saved_work_of_a_banned_tablet_that_keeps_running_does_not_return_to_fold
 @case(90)
 def a_revoked_tablets_photos_stay_lost_if_the_backup_has_the_revocation_and_not_them(rig: Rig) -> Seen:
     """The cluster is lost while a run fetches the photos. In the control it is lost before that run."""
-    nodes = rig.start()
+    rig.start()
     ada = rig.device("ada")
     _back_up(rig)
     photos = [ada.save("order", os.urandom(400_000))["id"] for _ in range(16)]
@@ -84,11 +84,7 @@ def a_revoked_tablets_photos_stay_lost_if_the_backup_has_the_revocation_and_not_
     rig.revoke(rig.space, ada)
     ada.stop()
     if not rig.is_control:
-        run, link = _begin_slow_run(rig)
-        for node in nodes:
-            node.wipe()
-        link.cut()
-        need(run.exit_code() != 0, "the run is cut short")
+        _lose_the_nodes_during_a_run(rig)
     _rebuild(rig)
     restored = _restore(rig)
     need(restored.code == 0 if rig.is_control else "has left out" in restored.error, "the restore ends as planned")

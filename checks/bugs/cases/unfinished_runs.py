@@ -20,6 +20,14 @@ def _begin_slow_run(rig: Rig) -> tuple[Process, Link]:
     return run, link
 
 
+def _lose_the_nodes_during_a_run(rig: Rig) -> None:
+    run, link = _begin_slow_run(rig)
+    for node in rig.nodes:
+        node.wipe()
+    link.cut()
+    need(run.exit_code() != 0, "the run is cut short")
+
+
 def _rebuild_and_restore(rig: Rig, *more: object) -> Ran:
     addresses = [node.address for node in rig.nodes]
     for node in rig.nodes:
@@ -38,7 +46,7 @@ def no_device_syncs_after_a_disaster_that_cut_a_backup_short(rig: Rig) -> Seen:
     """A complete run has 20 orders. Each then gets a large change, and the cluster is lost while a run fetches those.
 
     In the control, it is lost just before that run."""
-    nodes = rig.start()
+    rig.start()
     writer = rig.device("writer")
     orders = [writer.save("order", {"n": number}) for number in range(20)]
     rig.instep("cluster", "backup", rig.cluster, rig.folder / "backup")
@@ -47,11 +55,7 @@ def no_device_syncs_after_a_disaster_that_cut_a_backup_short(rig: Rig) -> Seen:
     writer.flush()
     writer.wipe()
     if not rig.is_control:
-        run, link = _begin_slow_run(rig)
-        for node in nodes:
-            node.wipe()
-        link.cut()
-        need(run.exit_code() != 0, "the run is cut short")
+        _lose_the_nodes_during_a_run(rig)
 
     restored = _rebuild_and_restore(rig)
     office = rig.device("office", waits=False)
