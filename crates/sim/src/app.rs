@@ -280,11 +280,16 @@ impl World {
     /// Calls `sync`. What it promises is checked when it ends.
     pub fn start_sync(&mut self, tablet: Tablet) -> Result<SyncToken> {
         let token = self.call(tablet, |replica, now| replica.sync(tablet.space, now))?;
+        self.note_sync(tablet, token);
+        Ok(token)
+    }
+
+    /// Has a sync checked when it ends, against what is saved now. One that is known already stays as it is.
+    pub(crate) fn note_sync(&mut self, tablet: Tablet, token: SyncToken) {
         self.trace(tablet.host, format_args!("SYNC in {:?}: {token:?}", tablet.space));
         let unsaved = self.record.owed().filter(|(_, change)| change.author == tablet).map(|(id, _)| *id).collect();
         let call = SyncCall { saved: self.record.saved.len(), unsaved, same_selection: true };
-        self.apps.entry(tablet).and_modify(|app| _ = app.syncs.insert(token, call));
-        Ok(token)
+        self.apps.entry(tablet).and_modify(|app| _ = app.syncs.entry(token).or_insert(call));
     }
 
     /// Whether a `sync` has ended.

@@ -48,14 +48,18 @@ impl World {
             self.note_joins(tablet, written);
             self.note_write(tablet, &ty, Ok((commit, written.clone(), payload)))?;
         }
-        for batch in split(&written).into_iter().filter(|batch| batch.len() > 1) {
+        self.note_written_together(&written);
+        Ok(written)
+    }
+
+    pub(crate) fn note_written_together(&mut self, written: &[Written]) {
+        for batch in split(written).into_iter().filter(|batch| batch.len() > 1) {
             let ids: Vec<_> = batch.iter().map(|written| written.change).collect();
             for id in &ids {
                 _ = self.record.changes.entry(*id).and_modify(|it| it.batch = Some(ids[0]));
             }
             self.record.batches.insert(ids[0], ids);
         }
-        Ok(written)
     }
 
     /// Records the changes that a device has added by itself, to join more heads than one change can name.

@@ -52,6 +52,7 @@ impl World {
         // The disk is dead while the process is dropped, so that no destructor can tidy up.
         machine.disk.crash_after(0);
         machine.process = None;
+        machine.waiters = None;
         machine.held_jobs.clear();
         machine.held_inputs.clear();
         machine.disk.kill();

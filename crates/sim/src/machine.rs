@@ -73,6 +73,8 @@ pub(crate) struct Machine {
     pub(crate) disk: SimDisk,
     pub(crate) link: Link,
     pub(crate) process: Option<Process>,
+    /// The library's calls that wait, once a test has opened that.
+    pub(crate) waiters: Option<instep_calls::Waiters>,
     /// Counts the process's starts and stops.
     pub(crate) life: u64,
     starts: u64,
@@ -129,6 +131,7 @@ impl World {
             disk: SimDisk::new(self.random.random()),
             link,
             process: None,
+            waiters: None,
             life: 0,
             starts: 0,
             conns: BTreeMap::new(),
@@ -420,7 +423,10 @@ impl World {
             Action::Send(conn, frame) => self.send(host, conn, frame),
             Action::Close(conn) => self.close(host, conn),
             Action::Job(job) => self.start_job(host, job),
-            Action::Tell(event) => self.tell_app(host, event),
+            Action::Tell(event) => {
+                self.tell_library(host, &event);
+                self.tell_app(host, event);
+            }
             Action::Exit(error) => self.exit(host, error),
             Action::Reopen => self.crash_for(host, Crash::Kill, ms(10)),
         }

@@ -58,7 +58,12 @@ fn with_payload(
     commit: Commit,
     written: Written,
 ) -> Result<(Commit, Written, Bytes)> {
+    let payload = payload_of(replica, tablet, &written)?;
+    Ok((commit, written, payload))
+}
+
+pub(crate) fn payload_of(replica: &Replica, tablet: Tablet, written: &Written) -> Result<Bytes> {
     let mut payload = Vec::new();
     replica.payload(tablet.space, written.object, written.change)?.read_to_end(&mut payload)?;
-    Ok((commit, written, payload.into()))
+    Ok(payload.into())
 }

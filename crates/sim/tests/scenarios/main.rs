@@ -5,6 +5,7 @@
 mod access;
 mod backups;
 mod batches;
+mod calls;
 mod catching_up;
 mod comparing;
 mod copying;
