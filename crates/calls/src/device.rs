@@ -12,7 +12,7 @@ use futures_channel::oneshot;
 use instep_model::{SpaceId, TreeId};
 use instep_replica::{Commit, Now, Replica};
 
-use crate::{Access, Error, Host, Result, commits::Effect, waits::Wait};
+use crate::{Access, Clock, Error, Host, Result, commits::Effect, waits::Wait};
 
 /// How long a write waits before it looks again at a disk that is behind,
 pub const DISK_PAUSE: Duration = Duration::from_millis(1);
@@ -55,11 +55,6 @@ pub trait Device: Host {
     async fn make_durable(&self) -> Result<()> {
         commit(self, Effect::Nothing, None, |access, now| Ok((access.replica.make_durable(now), ()))).await
     }
-
-    /// How long ago [`Host::uptime`] gave `began`.
-    fn since(&self, began: Duration) -> Duration {
-        self.uptime().saturating_sub(began)
-    }
 }
 
 impl<H: Host + ?Sized> Device for H {}
@@ -93,7 +88,7 @@ pub(crate) async fn wait_for_disk(host: &impl Host) -> Result<()> {
 }
 
 /// The outcome of `wait`, or `None` if it is still open after this `time`.
-pub(crate) async fn outcome_within(host: &impl Host, wait: &mut Wait, time: Duration) -> Option<Result<()>> {
+pub(crate) async fn outcome_within(host: &impl Clock, wait: &mut Wait, time: Duration) -> Option<Result<()>> {
     let mut sleep = pin!(host.sleep(time));
     poll_fn(|context| match Pin::new(&mut *wait).poll(context) {
         Poll::Ready(outcome) => Poll::Ready(Some(outcome)),

@@ -81,8 +81,7 @@ pub enum Event {
 
 impl Event {
     /// How many changed objects it names.
-    #[doc(hidden)]
-    pub fn changed_ids(&self) -> usize {
+    pub(crate) fn changed_ids(&self) -> usize {
         if let Self::Changed { objects, .. } = self { objects.len() } else { 0 }
     }
 }

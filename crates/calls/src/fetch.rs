@@ -11,7 +11,7 @@ use std::{
 use instep_model::{Heads, SpaceId, TreeId};
 use instep_replica::{Barrier, Entry, Now, Object, Passage, State};
 
-use crate::{Access, Device, Error, Host, Result, Space, Topic, device::finish, waits::Wait};
+use crate::{Access, Error, Host, Result, Space, Topic, device::finish, waits::Wait};
 
 /// An object that has changed again during a call is mostly soon present. It is waited for until the call has lasted this long.
 const PRESENCE: Duration = Duration::from_secs(2);
@@ -32,7 +32,7 @@ pub struct Inquiry {
     barrier: Option<Barrier>,
     /// The object's heads when it was first seen to have passed that. A busy object may never be present.
     goal: Arc<OnceLock<Heads>>,
-    /// By [`Host::uptime`].
+    /// By [`Clock::uptime`](crate::Clock::uptime).
     began: Duration,
     timeout: Duration,
 }

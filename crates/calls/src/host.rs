@@ -17,10 +17,27 @@ pub struct Access<'a> {
     pub is_offline: bool,
 }
 
+/// A host's time.
+pub trait Clock {
+    /// The time since any fixed moment. Time-outs go by it.
+    fn uptime(&self) -> Duration;
+
+    /// The time since 1970, with which changes are dated.
+    fn wall_clock_ms(&self) -> u64;
+
+    /// Ends after this `time`, which may be as long as [`Duration::MAX`].
+    fn sleep(&self, time: Duration) -> impl Future<Output = ()>;
+
+    /// How long ago [`Clock::uptime`] gave `began`.
+    fn since(&self, began: Duration) -> Duration {
+        self.uptime().saturating_sub(began)
+    }
+}
+
 /// Runs a replica, with its timers, links and jobs, and lends it to calls.
 ///
 /// Once it has stopped, it drops its [`Waiters`], and each use of the replica fails with [`Error::Closed`](crate::Error::Closed).
-pub trait Host {
+pub trait Host: Clock {
     /// Fails if [`Host::update`] would.
     fn ensure_writable(&self) -> Result<()>;
 
@@ -67,15 +84,6 @@ pub trait Host {
 
     /// Is shown each change of a write, in the step that commits it.
     fn note_written(&self, space: SpaceId, changes: impl Iterator<Item = (TreeId, ChangeId)>);
-
-    /// The time since any fixed moment. Time-outs go by it.
-    fn uptime(&self) -> Duration;
-
-    /// The time since 1970, with which changes are dated.
-    fn wall_clock_ms(&self) -> u64;
-
-    /// Ends after this `time`, which may be as long as [`Duration::MAX`].
-    fn sleep(&self, time: Duration) -> impl Future<Output = ()>;
 
     /// Lets others run between two slices of a long call.
     fn give_way(&self) -> impl Future<Output = ()>;

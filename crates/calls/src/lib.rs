@@ -13,9 +13,11 @@
 
 mod batch;
 mod brought_back;
+mod changed;
 mod commits;
 mod device;
 mod error;
+mod event_log;
 mod events;
 mod fetch;
 mod host;
@@ -29,11 +31,13 @@ mod write;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use brought_back::Identity;
+pub use changed::{ChangedPage, ChangedQuery, HeldValue, changed_in_all_spaces};
 pub use device::{DISK_PAUSE, Device};
 pub use error::{Error, Result};
+pub use event_log::{EventCursor, EventLog};
 pub use events::{Event, Progress, SyncId};
 pub use fetch::Inquiry;
-pub use host::{Access, Host};
+pub use host::{Access, Clock, Host};
 pub use named::{Edits, PutRow};
 pub use space::{Space, check_limit};
 pub use turns::Turns;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use instep_model::{DeviceId, Heads, Name, Right, Root, TreeId, TypeName};
 use instep_replica::{ChangeInfo, Entry, Overridden, Pace, Put, Puts, Staged, State, Target};
 
-use crate::{Device, Error, Host, Inquiry, Result, Space, Written, batch::Batch};
+use crate::{Error, Host, Inquiry, Result, Space, Written, batch::Batch};
 
 /// How often a batch is prepared again because one of its objects has just come from elsewhere, or been erased.
 const TRIES: usize = 8;

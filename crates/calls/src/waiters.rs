@@ -170,7 +170,7 @@ impl Waiters {
             match topic {
                 Topic::Synced(of, _) if of == space => self.waits.end(topic, || Err(Error::NotJoined(space))),
                 Topic::Changed(_) => self.waits.end(topic, || Ok(())),
-                Topic::Synced(..) | Topic::Saved(_) | Topic::Left(_) => {}
+                Topic::Synced(..) | Topic::Saved(_) | Topic::Left(_) | Topic::Logged | Topic::LogClosed => {}
             }
         }
     }

@@ -21,6 +21,10 @@ pub enum Topic {
     Synced(SpaceId, SyncId),
     /// The space's disk is freed.
     Left(SpaceId),
+    /// The [`EventLog`](crate::EventLog) grows or closes.
+    Logged,
+    /// That log closes.
+    LogClosed,
     /// The object's heads or content change, or a barrier moves.
     Changed(TreeId),
 }

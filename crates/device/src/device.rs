@@ -7,16 +7,16 @@ use std::{
     time::Duration,
 };
 
-use instep_calls::Host;
+use instep_calls::{Host, changed_in_all_spaces, check_limit};
 use instep_disk::{Disk, ImpatientDisk};
 use instep_model::{ClusterMap, DeviceId, SecretKey, Selection, SpaceId};
 use instep_net::{Dialer, Endpoint, NetworkSettings, TcpDialer};
 use instep_replica::{Config, Now, Pace, Replica};
 
 use crate::{
-    Event, Result, Space, Verified,
+    ChangedPage, ChangedQuery, Event, Result, Space, Verified,
     derived::Derivations,
-    driver::{ClusterFile, Driver, Handle, Stop},
+    driver::{ClusterFile, Driver, Handle, Stop, block_on},
     folder,
 };
 
@@ -178,6 +178,14 @@ impl Device {
     /// Every space that the device has joined.
     pub fn spaces(&self) -> Result<Vec<SpaceId>> {
         self.driver.read(|replica| Ok(replica.spaces()))
+    }
+
+    /// [`Space::changed`] over all spaces, those that are joined later included. The cursor's size, and the cost of a call
+    /// that finds nothing, do not depend on their number.
+    pub fn changed(&self, query: &ChangedQuery) -> Result<ChangedPage> {
+        check_limit(query.limit)?;
+        self.driver.ensure_unforked()?;
+        block_on(changed_in_all_spaces(&*self.driver, &self.driver.events, query))
     }
 
     /// How freely the device uses its link.

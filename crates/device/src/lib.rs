@@ -31,12 +31,10 @@
 //!
 //! The protocol itself is in `instep-replica`, and the logic of the calls in `instep-calls`. This crate gives them a disk, a clock, links and threads.
 
-mod changed;
 mod clock;
 mod derived;
 mod device;
 mod driver;
-mod events;
 mod folder;
 mod key;
 mod moments;
@@ -45,14 +43,15 @@ pub mod output_file;
 mod space;
 mod views;
 
-pub use changed::{ChangedPage, ChangedQuery, HeldValue};
 #[doc(hidden)]
 pub use derived::Derived;
 pub use device::{Device, Observer, Options, repair, verify};
-pub use events::EventCursor;
 #[doc(hidden)]
 pub use instep_calls::Identity;
-pub use instep_calls::{Content, Edits, Error, Event, Progress, PutRow, Result, SyncId, Write, Written};
+pub use instep_calls::{
+    ChangedPage, ChangedQuery, Content, Edits, Error, Event, EventCursor, HeldValue, Progress, PutRow, Result, SyncId,
+    Write, Written,
+};
 pub use instep_disk::close_inherited_locks;
 pub use instep_model::{
     ChangeId, ClusterMap, DeviceId, Digest, Heads, Json, Kind, PayloadHash, Role, SecretKey, Selection, SpaceId,

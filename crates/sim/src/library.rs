@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use instep_calls::{Access, Error, Event, Listener, Result, Space, Topic, Turns, Waiters};
+use instep_calls::{Access, Clock, Error, Event, Listener, Result, Space, Topic, Turns, Waiters};
 use instep_model::{ChangeId, SpaceId, TreeId};
 use instep_replica::{Replica, Stager, SyncToken, Written};
 use instep_wire::Now;
@@ -90,6 +90,27 @@ impl Library {
     }
 }
 
+impl Clock for Library {
+    fn uptime(&self) -> Duration {
+        self.uptime.get()
+    }
+
+    fn wall_clock_ms(&self) -> u64 {
+        self.wall_clock_ms.get()
+    }
+
+    fn sleep(&self, time: Duration) -> impl Future<Output = ()> {
+        let end = self.uptime.get().saturating_add(time);
+        poll_fn(move |_| {
+            if self.uptime.get() >= end {
+                return Poll::Ready(());
+            }
+            self.alarm.set(Some(self.alarm.get().map_or(end, |alarm| alarm.min(end))));
+            Poll::Pending
+        })
+    }
+}
+
 impl instep_calls::Host for Library {
     fn ensure_writable(&self) -> Result<()> {
         let has_stopped = self.loan.try_borrow().is_ok_and(|loan| loan.is_none());
@@ -116,25 +137,6 @@ impl instep_calls::Host for Library {
 
     fn note_written(&self, _: SpaceId, changes: impl Iterator<Item = (TreeId, ChangeId)>) {
         self.written.borrow_mut().push(changes.collect());
-    }
-
-    fn uptime(&self) -> Duration {
-        self.uptime.get()
-    }
-
-    fn wall_clock_ms(&self) -> u64 {
-        self.wall_clock_ms.get()
-    }
-
-    fn sleep(&self, time: Duration) -> impl Future<Output = ()> {
-        let end = self.uptime.get().saturating_add(time);
-        poll_fn(move |_| {
-            if self.uptime.get() >= end {
-                return Poll::Ready(());
-            }
-            self.alarm.set(Some(self.alarm.get().map_or(end, |alarm| alarm.min(end))));
-            Poll::Pending
-        })
     }
 
     fn give_way(&self) -> impl Future<Output = ()> {

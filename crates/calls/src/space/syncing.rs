@@ -6,7 +6,7 @@ use instep_replica::{SaveState, SyncToken};
 
 use super::{Space, WANTED_POLL};
 use crate::{
-    Device, Error, Host, Result, SyncId, Topic, Written,
+    Error, Host, Result, SyncId, Topic, Written,
     device::{finish, outcome_within},
     waits::Wait,
 };

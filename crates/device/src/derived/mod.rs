@@ -16,7 +16,10 @@ use instep_calls::Host;
 use instep_disk::durable;
 use instep_model::{SpaceId, TreeId};
 
-use crate::{ChangedCursor, Error, Result, Space, driver::locked};
+use crate::{
+    ChangedCursor, Error, Result, Space,
+    driver::{block_on, locked},
+};
 
 const FOLDER: &str = "derived";
 /// Only the spaces that were used last keep their files open.
@@ -138,7 +141,7 @@ impl Space {
     /// Sleeps, but not past the device's closing.
     pub fn pause(&self, time: Duration) -> Result<()> {
         self.driver.ensure_unforked()?;
-        self.driver.events.wait_for_closing(time);
+        block_on(self.driver.events.wait_for_closing(&*self.driver, time));
         Ok(())
     }
 

@@ -7,12 +7,26 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use instep_calls::{Access, Host, Listener, Turns};
+use instep_calls::{Access, Clock, EventLog, Host, Listener, Turns};
 use instep_model::{ChangeId, SpaceId, TreeId};
 use instep_replica::{Now, Replica, Stager};
 
 use super::{Driver, Signal, blocking, locked};
-use crate::{Error, Event, Observer, Result, events::EventLog};
+use crate::{Error, Event, Observer, Result};
+
+impl Clock for Driver {
+    fn uptime(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn wall_clock_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
+    }
+
+    fn sleep(&self, time: Duration) -> impl Future<Output = ()> {
+        blocking::sleep(time)
+    }
+}
 
 impl Host for Driver {
     fn ensure_writable(&self) -> Result<()> {
@@ -88,18 +102,6 @@ impl Host for Driver {
 
     fn note_written(&self, _: SpaceId, changes: impl Iterator<Item = (TreeId, ChangeId)>) {
         self.moments.note_written(changes);
-    }
-
-    fn uptime(&self) -> Duration {
-        self.started.elapsed()
-    }
-
-    fn wall_clock_ms(&self) -> u64 {
-        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
-    }
-
-    fn sleep(&self, time: Duration) -> impl Future<Output = ()> {
-        blocking::sleep(time)
     }
 
     /// The lock is fair, so other threads get their turns anyway.

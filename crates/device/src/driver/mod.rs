@@ -31,7 +31,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use instep_calls::{DISK_PAUSE, Host, Turns, Waiters};
+use instep_calls::{DISK_PAUSE, EventLog, Host, Turns, Waiters};
 use instep_disk::Job;
 use instep_model::SpaceId;
 use instep_net::Endpoint;
@@ -53,7 +53,6 @@ use crate::{
         jobs::Jobs,
         links::{Inbox, Links},
     },
-    events::EventLog,
 };
 
 /// Name lookups can hang for long when the network is away, so they have threads apart from the jobs'.
@@ -174,7 +173,7 @@ impl Driver {
             builder.enable_time().max_blocking_threads(LOOKUP_THREADS).thread_name("instep-lookup").build()?;
         let runtime = OwnRuntime(Some(runtime));
         let (links, inbox) = Links::new(endpoint, &options, runtime.get().handle());
-        let (stager, events) = (replica.stager(), Arc::new(EventLog::new()));
+        let (stager, events) = (replica.stager(), Arc::new(EventLog::new(instep_net::fresh_random())));
         let signal = Arc::new(Signal { waiting, derivations: derivations.clone(), ..Signal::default() });
         let audience = Audience { observer: options.observer, log: events.clone(), signal: signal.clone() };
         let waiters = Waiters::new(Box::new(audience));

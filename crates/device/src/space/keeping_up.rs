@@ -1,8 +1,8 @@
 //! Syncing a space, and following its changes.
 
-use std::{collections::HashMap, time::Duration};
+use std::time::Duration;
 
-use instep_calls::{Host, check_limit};
+use instep_calls::Host;
 use instep_model::Digest;
 
 use super::Space;
@@ -85,29 +85,7 @@ impl Space {
     /// has the device keep a log of the last million ids; a cursor beyond that fails with [`Error::CursorExpired`](crate::Error::CursorExpired). So
     /// does one that is newer than a copy from which the folder was restored.
     pub fn changed(&self, after: Option<&ChangedCursor>, limit: usize) -> Result<(Vec<Changed>, ChangedCursor)> {
-        check_limit(limit)?;
-        let first = || self.driver.update(|access, now| Ok(access.replica.first_changed_cursor(self.id, now)?));
-        let mut cursor = after.cloned().map_or_else(first, Ok)?;
-        let (mut objects, mut places) = (Vec::new(), HashMap::new());
-        while objects.len() < limit {
-            let before = cursor.clone();
-            for object in self.driver.read(|replica| replica.changed(self.id, &mut cursor, limit - objects.len()))? {
-                match *places.entry(object.id).or_insert(objects.len()) {
-                    place if place < objects.len() => objects[place] = object,
-                    _ => objects.push(object),
-                }
-            }
-            if cursor == before {
-                if !self.driver.read(|replica| replica.has_untold_expiries(self.id))? {
-                    break;
-                }
-                self.driver.update(|access, now| Ok(access.replica.tell_of_expiries(self.id, now)?))?;
-            }
-        }
-        if after != Some(&cursor) {
-            self.driver.make_durable()?;
-        }
-        Ok((objects, cursor))
+        block_on(self.calls().changed(after, limit))
     }
 
     /// The cursor of the latest event. Take it before reading the state that events are to keep fresh.
@@ -120,6 +98,6 @@ impl Space {
     /// Fails with [`Error::EventsMissed`](crate::Error::EventsMissed) if the cursor is too old, from an earlier opening, or from before the space was left.
     pub fn events(&self, cursor: EventCursor, timeout: Duration) -> Result<Vec<(EventCursor, Event)>> {
         self.driver.ensure_unforked()?;
-        self.driver.events.after(self.id, cursor, timeout)
+        block_on(self.driver.events.after(&*self.driver, self.id, cursor, timeout))
     }
 }
