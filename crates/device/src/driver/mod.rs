@@ -241,9 +241,11 @@ impl Driver {
     /// A device that is opened only to save would otherwise keep the photos that a backup has until its disk runs short.
     fn wait_until_payloads_are_freed(&self) {
         let began = Instant::now();
-        let is_about_to = || self.read(|replica| Ok(replica.is_about_to_free_payloads())).unwrap_or(false);
-        while began.elapsed() < FREEING_PATIENCE && is_about_to() {
-            thread::sleep(10 * DISK_PAUSE);
+        // An app's callback may hold the lock for any time, so this does not wait for that.
+        let is_about_to = |core: &Core| core.replica.is_about_to_free_payloads();
+        let may_be_about_to = || self.shared.core.try_lock().is_none_or(|core| core.as_ref().is_some_and(is_about_to));
+        while began.elapsed() < FREEING_PATIENCE && self.shared.is_running() && may_be_about_to() {
+            thread::sleep(DISK_PAUSE);
         }
     }
 
