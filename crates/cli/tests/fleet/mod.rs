@@ -275,6 +275,8 @@ fn a_moved_tablet_reports_the_writes_that_its_former_space_has_refused() {
     });
     assert_eq!(find(&ada).unwrap()["former_spaces"][0]["name"], "north");
     assert!(shell.run("cluster devices c").contains("1 refused"));
+    let revoked = find(&ada).unwrap();
+    assert_eq!(revoked["last_in_step_ms"], revoked["former_spaces"][0]["last_in_step_ms"]);
     assert_eq!(find(&stranger), None);
 }
 

@@ -147,7 +147,7 @@ impl Place {
 #[derive(Debug, Default)]
 pub(crate) struct RefusedList {
     pub changes: BTreeMap<ChangeId, Rejection>,
-    /// How many of them have come back from the held content, and so were saved before a restore.
+    /// How many of them were saved before a restore, and could be restored from this folder. Edits of the members could not.
     pub(super) once_saved: u64,
     /// In the order of writing.
     order: BTreeSet<(Seq, ChangeId)>,
@@ -228,7 +228,7 @@ impl RefusedList {
         if let Some(key) = &large {
             *self.payloads.entry(key.clone()).or_default() += 1;
         }
-        self.once_saved += u64::from(Lane::of(place.seq) != Lane::Local);
+        self.once_saved += u64::from(Lane::of(place.seq) == Lane::Lost);
         self.order.insert((place.seq, id));
         self.by_batch.insert((place.last, place.seq, id));
         self.by_tree.insert((tree, id));
@@ -240,7 +240,7 @@ impl RefusedList {
 
     pub(super) fn forget(&mut self, id: &ChangeId) -> Option<Rejection> {
         let rejection = self.changes.remove(id)?;
-        self.once_saved -= u64::from(Lane::of(rejection.place.seq) != Lane::Local);
+        self.once_saved -= u64::from(Lane::of(rejection.place.seq) == Lane::Lost);
         self.order.remove(&(rejection.place.seq, *id));
         self.by_batch.remove(&(rejection.place.last, rejection.place.seq, *id));
         self.by_tree.remove(&(rejection.tree, *id));

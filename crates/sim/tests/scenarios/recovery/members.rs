@@ -118,5 +118,6 @@ fn a_tablet_gives_up_a_lost_cutoff_that_would_delete_what_was_saved_since_the_re
     world.run_for(secs(60));
     let (status, shown) = (world.status(sleeper), world.node(owners[0]).space(space).unwrap());
     assert_eq!((shown.objects, status.counts.present), (5, 5));
+    assert!(status.refused > 0 && status.refused_after_restore == 0, "no restore can take a cutoff: {status:?}");
     assert!(status.in_step && status.digest == shown.digest, "{status:?}");
 }
