@@ -121,7 +121,7 @@ fn check_archive(archive: &Archive) -> Result<(Verified, Vec<String>)> {
         objects += offered.records.iter().filter(|it| it.nonce.is_some() && !it.ty.is_members()).count() as u64;
         changes += offered.records.len() as u64;
     })?;
-    let lacking = archive.lacking_payloads().count() as u64;
+    let lacking = archive.absent_payload_count();
     let note = (lacking > 0).then(|| format!("it lacks {} that no owner has given", count(lacking, "large payload")));
     let partial = archive.partial_spaces(u64::MAX).into_iter();
     let notes = partial.map(|space| format!("no run has reached the end of space {space}")).chain(note);

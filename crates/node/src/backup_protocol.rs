@@ -30,7 +30,12 @@ pub enum BackupRequest {
         chunk: u32,
     },
     /// Says how far a backup that follows has got, for the node's status. It has no answer.
-    Progress(Progress),
+    Progress {
+        /// How far.
+        progress: Progress,
+        /// When that was so, by the cluster's clock. A node that was paused or cut off reads it much later.
+        time_ms: u64,
+    },
     /// [`Self::Begin`] for a backup that follows, answered by [`BackupReply::RoundBegun`]. It leaves out the spaces whose barriers
     /// hold up the others. `None` stands for the spaces and cuts with which the last round on this connection has ended.
     BeginRound(Option<Vec<(SpaceId, Cut)>>),

@@ -169,7 +169,12 @@ impl Archive {
         self.catalog.lacking.iter().filter(move |key| !dead.has_payload(key))
     }
 
-    /// Those of them that a run has only not come to. A restore leaves their changes out.
+    /// How many of them have no file. The others have come since the last segment or catalog was written.
+    pub fn absent_payload_count(&self) -> u64 {
+        self.lacking_payloads().filter(|key| self.files.lacks(key)).count() as u64
+    }
+
+    /// The lacking payloads that a run has only not come to. A restore leaves their changes out.
     pub fn unfetched_payloads(&self) -> BTreeSet<PayloadKey> {
         &self.catalog.lacking - &self.catalog.lost_payloads
     }

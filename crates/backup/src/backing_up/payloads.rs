@@ -77,6 +77,8 @@ pub(super) struct Payloads {
     pub checks_stored: bool,
     /// Why no more are fetched. The run still takes its changes, which are smaller.
     pub no_room: Option<Error>,
+    /// Those that have been passed over for that.
+    unasked: BTreeSet<PayloadKey>,
 }
 
 impl Payloads {
@@ -121,7 +123,9 @@ impl Payloads {
     }
 
     fn queue(&mut self, link: Link, key: PayloadKey, saved_after: Option<Now>, is_lost: bool) {
-        if self.no_room.is_none() && self.keys.insert(key.clone()) {
+        if self.no_room.is_some() {
+            self.unasked.insert(key);
+        } else if self.keys.insert(key.clone()) {
             let wanted =
                 Wanted { key, lane: link.lane, saved_after, is_lost, tried: vec![link.node], is_in_doubt: false };
             self.lines.entry(link).or_default().queue.push_back(wanted);
@@ -223,8 +227,16 @@ impl Payloads {
         if !error.is_disk_full() {
             return Err(error);
         }
-        *self = Self { checks_stored: self.checks_stored, no_room: Some(error), ..Self::new(self.at_once) };
+        let mut unasked = std::mem::take(&mut self.unasked);
+        unasked.append(&mut self.keys);
+        *self = Self { checks_stored: self.checks_stored, no_room: Some(error), unasked, ..Self::new(self.at_once) };
         Ok(())
+    }
+
+    /// Fetches again after a lack of room. The caller has to ask for the result, which is all that was passed over.
+    pub fn resume(&mut self) -> BTreeSet<PayloadKey> {
+        self.no_room = None;
+        std::mem::take(&mut self.unasked)
     }
 
     fn try_next_owner(&mut self, network: &dyn Network, mut wanted: Wanted) {

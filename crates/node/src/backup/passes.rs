@@ -16,10 +16,13 @@ use instep_rules::Reliance;
 use instep_store::{DurableLog, Entry, Error, Logged, Offset, Record};
 use instep_wire::{ConnId, Cut, Now, PayloadKey, PayloadPart, Position};
 
-use super::parcels::ParcelBuilder;
+use super::{
+    lag::{Lag, Moment},
+    parcels::ParcelBuilder,
+};
 use crate::{
     backup_protocol::{
-        BackupReply, BackupRequest, BySpace, Coverage, Horizon, OPEN_CHUNKS, OPEN_PIECES, Parcel, Progress, RoundBegun,
+        BackupReply, BackupRequest, BySpace, Coverage, Horizon, OPEN_CHUNKS, OPEN_PIECES, Parcel, RoundBegun,
     },
     ledger::Ledger,
     log::{Log, record_of},
@@ -41,14 +44,7 @@ type Ranges = HashMap<SpaceId, Range<Offset>>;
 #[derive(Default)]
 pub(crate) struct Backups {
     commands: BTreeMap<ConnId, Command>,
-    follower: Option<Follower>,
-}
-
-/// What a backup that follows has last said.
-struct Follower {
-    progress: Progress,
-    /// The last lag that it has known, and when it said that.
-    last_lag: Option<(u64, Now)>,
+    pub lag: Lag,
 }
 
 #[derive(Default)]
@@ -112,7 +108,14 @@ struct Read {
 
 impl Backups {
     /// Returns false if the command has asked for too much at once.
-    pub fn hear(&mut self, ready: &mut Ready, files: &Files, conn: ConnId, request: BackupRequest, now: Now) -> bool {
+    pub fn hear(
+        &mut self,
+        ready: &mut Ready,
+        files: &Files,
+        conn: ConnId,
+        request: BackupRequest,
+        moment: Moment,
+    ) -> bool {
         let command = self.commands.entry(conn).or_default();
         match (request, &mut command.stage) {
             (BackupRequest::Begin(spaces), stage) => *stage = Stage::Asked(Kind::Plain, spaces),
@@ -132,32 +135,9 @@ impl Backups {
                 command.chunks.push_back((space, ticket));
                 ready.start(job);
             }
-            (BackupRequest::Progress(progress), _) => {
-                let earlier_lag = self.follower.as_ref().and_then(|follower| follower.last_lag);
-                let last_lag = progress.lag_ms.map(|lag_ms| (lag_ms, now)).or(earlier_lag);
-                self.follower = Some(Follower { progress, last_lag });
-            }
+            (BackupRequest::Progress { progress, time_ms }, _) => self.lag.hear_progress(progress, time_ms, moment),
         }
         true
-    }
-
-    /// How far the backup has got, by the word of one that follows and by the last complete run. The lag grows while neither is
-    /// heard of. `None` if the node knows of no backup.
-    pub fn progress(&self, ledger: &Ledger, clock_ms: u64, now: Now) -> Option<Progress> {
-        let completed_ms = ledger.backups.map(|runs| runs.completed_ms).filter(|time_ms| *time_ms > 0);
-        let since_run_ms = completed_ms.map(|time_ms| clock_ms.saturating_sub(time_ms));
-        let Some(Follower { progress, last_lag }) = &self.follower else {
-            return ledger.backups.map(|_| Progress { lag_ms: since_run_ms, ..Progress::default() });
-        };
-        let told_ms = last_lag.map(|(lag_ms, at)| lag_ms.saturating_add(now.saturating_sub(at).as_millis() as u64));
-        Some(Progress { lag_ms: told_ms.into_iter().chain(since_run_ms).min(), ..progress.clone() })
-    }
-
-    /// Forgets what a backup that follows has said was wrong, since a run has succeeded.
-    pub fn note_complete_run(&mut self) {
-        if let Some(follower) = &mut self.follower {
-            follower.progress = Progress::default();
-        }
     }
 
     pub fn closed(&mut self, conn: ConnId) {

@@ -11,6 +11,7 @@ use instep_store::Shown;
 
 use super::Saver;
 use crate::{
+    backup::Moment,
     devices::{Question, roster},
     driver::Remote,
     durability::disk_watch::Health,
@@ -193,11 +194,7 @@ impl Report<'_> {
                 ..ready.counters
             },
             unremoved_payloads: self.saver.payloads.unremoved_count(),
-            backup: self.saver.backups.progress(
-                ledger,
-                self.saver.intake.wall_clock.time_ms(self.saver.now),
-                self.saver.now,
-            ),
+            backup: self.saver.backups.lag.progress(ledger.backups, self.saver.moment()),
         }
     }
 
@@ -297,6 +294,10 @@ impl Report<'_> {
 }
 
 impl Saver {
+    pub(super) fn moment(&self) -> Moment {
+        Moment { now: self.now, clock_ms: self.intake.wall_clock.time_ms(self.now) }
+    }
+
     /// Takes the size of the node's folder and the room on its disk, which the driver measures.
     pub fn set_disk_use(&mut self, bytes: u64, room: Room) {
         self.disk_room = room;
@@ -377,12 +378,14 @@ impl Saver {
                 .map(|()| status(self)),
             Ok(AdminRequest::Backup(_) | AdminRequest::Restore { .. }) => unreachable!("these are taken as they come"),
             Ok(AdminRequest::BackupRun { time_ms, is_complete }) => {
+                let moment = self.moment();
                 let runs = self.ledger.backups.get_or_insert_default();
                 if is_complete {
-                    self.backups.note_complete_run();
+                    self.backups.lag.hear_of_complete_run(time_ms, moment);
                     runs.completed_ms = time_ms;
                     runs.begun_ms = runs.begun_ms.max(time_ms);
                 } else {
+                    self.backups.lag.hear_of_begun_run(time_ms, moment);
                     runs.begun_ms = time_ms;
                     runs.completed_ms = runs.completed_ms.min(time_ms);
                 }

@@ -218,7 +218,7 @@ impl Follower<'_> {
         let time_ms = self.surroundings.clock().time_ms;
         let network = &mut *session.passes.network;
         self.reports.tell_of_runs(network, complete_to.filter(|_| has_all), time_ms, self.options.run_every);
-        self.reports.tell_progress(network, progress);
+        self.reports.tell_progress(network, progress, time_ms);
     }
 
     fn look_after_upkeep(&mut self, session: &mut Session<'_>) -> Result<()> {
@@ -256,8 +256,10 @@ impl Follower<'_> {
             self.surroundings.hear(News::Pruned(&findings.pruned));
         }
         session.passes.additions.forget(findings.forgotten);
-        session.passes.payloads.no_room = None;
-        session.passes.want_again(findings.lacking_payloads.iter(), &findings.lost_payloads);
+        // The findings know nothing of the segments that have come since the job last looked.
+        let mut lacking = session.passes.payloads.resume();
+        lacking.extend(findings.lacking_payloads);
+        session.passes.want_again(lacking.iter(), &findings.lost_payloads);
         session.shortfalls = findings.shortfalls;
         session.upkeep_failure = findings.failure.map(|error| error.to_string());
     }
@@ -280,7 +282,7 @@ impl Follower<'_> {
         close_all(network);
         let until = network.now() + FULL_DISK_PAUSE;
         while network.now() < until {
-            self.reports.tell_progress(network, progress.clone());
+            self.reports.tell_progress(network, progress.clone(), self.surroundings.clock().time_ms);
             if let Some((link, Err(_))) = network.receive_on_any(TICK)? {
                 network.close_link(link);
             }

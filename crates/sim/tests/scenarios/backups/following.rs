@@ -80,6 +80,20 @@ fn a_cluster_that_is_lost_at_any_instant_comes_back_but_for_two_seconds() {
 }
 
 #[test]
+fn a_photo_that_has_come_since_the_last_segment_is_not_called_absent() {
+    let (mut world, _, _, writer, dest) = site(Options::small(21));
+    let mut unnoted = 0;
+    follow_for(&mut world, &dest, secs(5), |world, tenth| {
+        write(world, writer, tenth);
+        let archive = Archive::open(dest.snapshot().shared());
+        if let Ok(archive) = archive {
+            unnoted += archive.lacking_payloads().count() as u64 - archive.absent_payload_count();
+        }
+    });
+    assert!(unnoted > 0);
+}
+
+#[test]
 fn the_window_holds_while_the_owner_that_it_asks_dies_hangs_or_is_cut_off() {
     let faults: [fn(&mut World, [Host; 3]); 4] = [
         |world, [home, ..]| world.crash(home, Crash::Kill),
@@ -249,6 +263,30 @@ fn it_reports_a_full_disk_and_goes_on_once_there_is_room() {
 }
 
 #[test]
+fn it_claims_no_photo_that_it_has_passed_over_for_lack_of_room() {
+    for seed in 0..6 {
+        let (mut world, space, _, writer, dest) = site(Options::small(seed));
+        let mut has_lacked_room = false;
+        let followed = follow_for(&mut world, &dest, secs(16), |world, tenth| {
+            match tenth {
+                // A video does not fit, while orders do.
+                40 => {
+                    dest.set_capacity(Some(dest.used_bytes() + 400_000));
+                    world.try_create(writer, "order", Some(900_000)).unwrap();
+                }
+                70 => dest.set_capacity(None),
+                _ => {}
+            }
+            let failure = world.node(world.owners(space)[0]).status().backup.and_then(|told| told.failure);
+            has_lacked_room |= failure.is_some_and(|why| why.contains("large payloads"));
+            world.try_create(writer, "order", Some(20_000)).unwrap();
+        });
+        assert!(has_lacked_room && followed.progress.failure.is_none(), "{:?}", followed.progress);
+        assert_within_the_window(&mut world, &dest, &followed, &[space]);
+    }
+}
+
+#[test]
 fn on_a_full_disk_it_takes_a_deletion_and_goes_on_in_the_room_that_this_frees() {
     let (mut world, space, _, writer, dest) = site(Options::small(11));
     let other = world.create_space();
@@ -381,6 +419,41 @@ fn the_lag_that_nodes_show_grows_once_it_is_dead() {
     world.start(node);
     world.run_for(secs(1));
     assert!(lag_ms(&world).is_some_and(|lag_ms| (100_000..120_000).contains(&lag_ms)));
+}
+
+#[test]
+fn a_node_that_wakes_does_not_take_what_it_then_reads_for_news() {
+    let (mut world, _, [node, ..], _, dest) = site(Options::small(19));
+    let time_ms = world.true_time_ms();
+    let script = script(&world, secs(9), |world, tenth| {
+        if tenth == 70 {
+            world.set_paused(node, true);
+        }
+    });
+    follow(&mut During(&mut world, script), &dest, time_ms, &brisk_following(UNDO));
+    world.run_for(secs(8));
+    world.set_paused(node, false);
+    world.run_for(secs(1));
+    let lag_ms = world.node(node).status().backup.unwrap().lag_ms;
+    assert!(lag_ms.is_some_and(|lag_ms| (9000..15_000).contains(&lag_ms)), "{lag_ms:?}");
+}
+
+#[test]
+fn a_node_whose_clock_is_behind_does_not_call_a_dead_backup_fresh() {
+    let (mut world, _, [node, ..], _, dest) = site(Options::small(20));
+    let lag_ms = |world: &World| world.node(node).status().backup.unwrap().lag_ms;
+    let time_ms = world.true_time_ms();
+    world.set_wall_clock(node, time_ms - 3_600_000);
+    world.crash(node, Crash::Kill);
+    world.start(node);
+    let script = script(&world, secs(9), |_, _| ());
+    follow(&mut During(&mut world, script), &dest, time_ms, &brisk_following(UNDO));
+    world.run_for(secs(100));
+    assert!(lag_ms(&world).is_some_and(|lag_ms| (100_000..103_000).contains(&lag_ms)), "{:?}", lag_ms(&world));
+    world.crash(node, Crash::PowerLoss);
+    world.start(node);
+    world.run_for(secs(1));
+    assert_eq!(lag_ms(&world), None, "only its clock could tell");
 }
 
 #[test]
