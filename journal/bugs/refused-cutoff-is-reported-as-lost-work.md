@@ -7,7 +7,7 @@ all their folders, which could not end the warning, since that takes no edits of
 
 **Cause.** The count included both lanes of lost changes. The time came only from the spaces that a device is still in.
 
-**Fix.** Only changes of objects count. The cutoff stays among the refused changes. A device that is in no space goes by its former ones.
+**Fix.** Only changes of objects count. The cutoff stays among the refused changes. A device that has joined none of its spaces goes by its former ones.
 
 **Cost.** None.
 

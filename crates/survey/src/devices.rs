@@ -148,9 +148,11 @@ impl DeviceSummary {
         self.former_spaces.sort_by(|a, b| a.name.cmp(&b.name));
         let in_all = || self.spaces.iter().chain(&self.former_spaces).map(|space| &space.seen);
         let latest = in_all().max_by_key(|seen| seen.last_seen_ms).cloned().unwrap_or_default();
-        let last_spaces = if self.spaces.is_empty() { &self.former_spaces } else { &self.spaces };
-        let joined = last_spaces.iter().map(|space| &space.seen).filter(|seen| seen.types.is_some() && !seen.has_left);
-        let last_in_step_ms = joined.map(|seen| seen.last_in_step_ms).min().flatten();
+        let in_step_in = |spaces: &[Membership]| {
+            let joined = spaces.iter().map(|space| &space.seen).filter(|seen| seen.types.is_some() && !seen.has_left);
+            joined.map(|seen| seen.last_in_step_ms).min()
+        };
+        let last_in_step_ms = in_step_in(&self.spaces).or_else(|| in_step_in(&self.former_spaces)).flatten();
         let reported = in_all().map(|seen| seen.reported).fold(Reported::default(), Reported::plus);
         self.seen = Seen { last_in_step_ms, reported, ..latest };
     }
