@@ -30,6 +30,7 @@ pub struct NamedPath {
 #[into_params(parameter_in = Query)]
 pub struct Overwrite {
     /// Gives the fields of each row that edits have overridden the row's values again. Fields that it does not name stay.
+    #[serde(default, deserialize_with = "crate::extract::optional")]
     overwrite: Option<bool>,
 }
 

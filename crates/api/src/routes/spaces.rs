@@ -122,8 +122,8 @@ pub async fn leave(space: Joined) -> Result<StatusCode> {
 pub struct Retrying {
     /// Also make a new object of each one that this device has created and that is refused as expired. If the folder is an
     /// old copy, that can bring back an object which has expired or was erased.
-    #[serde(default)]
-    as_new: bool,
+    #[serde(default, deserialize_with = "crate::extract::optional")]
+    as_new: Option<bool>,
 }
 
 /// Offers all refused changes again, with their ids unchanged.
@@ -132,7 +132,7 @@ pub struct Retrying {
     responses((status = 200, description = "They are queued; the status now", body = Status)),
 )]
 pub async fn retry_refused(space: Joined, Query(Retrying { as_new }): Query<Retrying>) -> Result<Json<Status>> {
-    let retry = if as_new { Space::retry_refused_as_new } else { Space::retry_refused };
+    let retry = if as_new == Some(true) { Space::retry_refused_as_new } else { Space::retry_refused };
     space.call(move |space| once_done(retry(&space).map(|()| Status::of(&space))?)).await
 }
 

@@ -10,6 +10,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 import urllib.request
 from pathlib import Path
 
@@ -169,7 +170,16 @@ def test_one_nodes_page_shows_the_whole_cluster_as_a_zone_dies_and_then_a_furthe
 
 
 def test_metrics_pass_promtool_and_match_the_alerts_and_the_manual(cluster):
-    metrics = urllib.request.urlopen(cluster[0] + "metrics").read().decode()
+    # A cluster that has never been backed up has no figures for that.
+    with subprocess.Popen(["instep", "cluster", "backup", "c", "backup", "--follow"]) as backup:
+        try:
+            for _ in range(600):
+                metrics = urllib.request.urlopen(cluster[0] + "metrics").read().decode()
+                if "instep_backup_lag_seconds" in metrics:
+                    break
+                time.sleep(0.1)
+        finally:
+            backup.kill()
     subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
     samples = set(re.findall(r"^instep_\w+", metrics, re.MULTILINE))
     assert set(re.findall(r"instep_\w+", (CHECKOUT / "deploy/alerts.yml").read_text())) <= samples

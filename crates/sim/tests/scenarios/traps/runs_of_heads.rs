@@ -75,6 +75,7 @@ impl Story {
 
 #[test]
 fn heads_pass_by_the_commit_log_unless_the_overlay_has_an_older_entry() {
+    let mut least = u64::MAX;
     for seed in 1..10 {
         let mut story = Story::new(seed);
         story.miss_edits();
@@ -83,9 +84,11 @@ fn heads_pass_by_the_commit_log_unless_the_overlay_has_an_older_entry() {
         // In a commit a head takes 68 bytes, so even the shortest frame would add over 6,000.
         let logged = story.commit_bytes() - before;
         assert!(logged < 26 * PHOTOS as u64, "{logged} bytes with seed {seed}");
+        least = least.min(logged);
         story.check_catch_up(comparisons);
         story.world.settle();
     }
+    assert!(least < 25 * PHOTOS as u64, "{least} bytes");
 }
 
 #[test]
