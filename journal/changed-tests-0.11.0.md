@@ -63,3 +63,4 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `seeds::the_first_seeds_with_zones…` | Every seed passed, but the first 20 had 98 checks during faults, and it wants 100. It now plays further seeds, up to the same 40, until it has those, as it did for changes of map. The floors are the same | |
 | the five unit tests of the event log | They moved with it to `crates/calls`, and poll its futures by hand. Their assertions are the same, and `closing_ends_an_endless_wait` now also shows that the wait had begun | |
 | every seed's check that digests agree within 60 s | In a restored cluster, the minute now begins once the unsaved puts under create-only names are decided, which may take 140 s. The guarantees let those wait for two minutes after `cluster open`, and a device pauses between offers. All other runs are judged as before | by design; the wait is bounded, and only for such puts |
+| `round_trips::an_exported_folder_is_imported…` | It syncs first. It failed once, rightly, since its commands had ended in the middle of the device's first catch-up. Its assertions are the same | |

@@ -10,8 +10,6 @@ from rules.facts import Facts
 from rules.log import WRITES, overlaps, writes_of
 from rules.verdict import Verdict
 
-CLOSED_BY_LEAVING = "a query says that the device is closed if its space is left meanwhile"
-
 
 def _is_sound_member(facts: Facts, entry: Json) -> bool:
     return all(grant["role"] == "writer" for grant in facts.grants[entry["d"], entry["s"]])
@@ -46,11 +44,12 @@ def _check_errors(facts: Facts, rule: Verdict) -> None:
     for entry in facts.log.entries:
         if entry.get("st") == 503:
             stops = [it for it in facts.log.of("fault") if entry["d"] in it["who"]]
-            is_stopping = any(overlaps(it, entry["t0"], entry["t1"]) for it in stops)
-            leavings = [it for it in facts.log.of("leave") if (it["d"], it["s"]) == (entry["d"], entry["s"])]
-            is_known = entry["k"] == "watch" and any(overlaps(it, entry["t0"], entry["t1"]) for it in leavings)
-            known = CLOSED_BY_LEAVING if is_known else ""
-            rule("only a device that stops is unavailable", is_stopping, entry, entry["r"], known=known)
+            rule(
+                "only a device that stops is unavailable",
+                any(overlaps(it, entry["t0"], entry["t1"]) for it in stops),
+                entry,
+                entry["r"],
+            )
 
 
 def _check_refusals(facts: Facts, rule: Verdict) -> None:

@@ -63,15 +63,15 @@ pub trait Sql {
 
 impl Sql for Space {
     fn keep_table(&self, ty: &str, table: &Table) -> Result<()> {
-        self.derived(Database::new)?.define(self, &ty.parse()?, Some(table))
+        with_database(self, |database| database.define(self, &ty.parse()?, Some(table)))
     }
 
     fn drop_table(&self, ty: &str) -> Result<()> {
-        self.derived(Database::new)?.define(self, &ty.parse()?, None)
+        with_database(self, |database| database.define(self, &ty.parse()?, None))
     }
 
     fn query(&self, sql: &str, params: &[Value]) -> Result<Rows> {
-        self.derived(Database::new)?.query(self, sql, params).map(|(rows, _)| rows)
+        with_database(self, |database| database.query(self, sql, params)).map(|(rows, _)| rows)
     }
 
     fn query_after(&self, sql: &str, params: &[Value], after: &str, timeout: Duration) -> Result<Rows> {
@@ -80,7 +80,7 @@ impl Sql for Space {
         loop {
             let cursor = self.event_cursor();
             let run_started = Instant::now();
-            let (rows, statement_took) = self.derived(Database::new)?.query(self, sql, params)?;
+            let (rows, statement_took) = with_database(self, |database| database.query(self, sql, params))?;
             let run_took = run_started.elapsed().min(statement_took + USUAL_CATCH_UP);
             let rested_at = Instant::now() + REST_RATIO * run_took;
             if rows.next != after || left().is_zero() {
@@ -93,5 +93,13 @@ impl Sql for Space {
             }
             self.pause(rested_at.saturating_duration_since(Instant::now()).min(left()))?;
         }
+    }
+}
+
+/// Leaving the space closes its database, and so does closing the device. The error says which of the two it was.
+fn with_database<T>(space: &Space, work: impl FnOnce(&Database) -> Result<T>) -> Result<T> {
+    match work(&*space.derived(Database::new)?) {
+        Err(Error::Closed) => space.derived(Database::new).and(Err(Error::NotJoined(space.id()))),
+        outcome => outcome,
     }
 }

@@ -13,6 +13,7 @@ use crate::{
 fn an_exported_folder_is_imported_without_the_copies_of_other_objects() {
     let cluster = Cluster::start();
     let office = cluster.device("office", "--all");
+    office.sync();
     let order = office.pipe("put - --type order --name K-1", r#"{"state": "open"}"#).text();
     office.pipe("put - --type photo", noise_bytes("photo", 100)).text();
     write_files(&cluster.path("copy"), &files([("axle.md", "320 Nm")]));
