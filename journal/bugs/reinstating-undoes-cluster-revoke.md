@@ -16,6 +16,8 @@
 
 The generation is the ban's time, and a lift is that plus one. So copies in any order end the same, and the journal needs one entry for all spaces.
 
+At first the journal had a new kind of entry for a ban, at which every command of 0.10.0 stopped. The case of a rolling upgrade showed that. A ban is now stored as the revocation that 0.10.0 wrote, with a further field.
+
 **What is left.** The command of 0.10.0 can still sign a reinstatement. It reports success, and only nodes of 0.10.0 honour it. A space that is made through the library, or
 while `cluster revoke` is running, gets the ban at the next repair.
 

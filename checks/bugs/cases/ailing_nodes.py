@@ -8,7 +8,7 @@ import time
 from catalogue import Seen, case
 from disks import Disk, Ext4
 from rig import Rig
-from waits import NEVER, after, need, waited
+from waits import NEVER, after, need, shell, waited
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 
@@ -68,3 +68,22 @@ def an_idle_node_stays_ready_on_a_file_system_that_has_failed(rig: Rig) -> Seen:
     saved = office.time_to_save("order", {"no": 2}, 10)
     seen = f"not ready {after(took)}; healthy: {is_healthy}; repair exits with {repair.code}; saved {after(saved)}"
     return took == NEVER or is_healthy or repair.code == 0 or saved == NEVER, seen
+
+
+@case(40)
+def an_idle_node_stays_ready_on_a_frozen_file_system(rig: Rig) -> Seen:
+    """The fsync of a clean file returns there. In the control something is written."""
+    nodes = rig.init()
+    disk = rig.disk(Ext4, 256, nodes[0])
+    rig.start()
+    office = rig.device("office") if rig.is_control else None
+    need(rig.is_healthy(20), "the cluster is healthy")
+    time.sleep(8)
+    shell("fsfreeze", "--freeze", disk.path)
+    try:
+        if office:
+            office.save("order", {})
+        took = waited(lambda: not nodes[0].is_ready(), 25)
+    finally:
+        shell("fsfreeze", "--unfreeze", disk.path)
+    return took == NEVER, f"it is not ready {after(took)}"

@@ -9,8 +9,11 @@ use instep_model::{
 use instep_wire::Position;
 use serde::{Deserialize, Serialize};
 
+use super::stored::Stored;
+
 /// What one command has done in one space.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub struct Entry {
     /// The space. It is all zeros in an entry for all spaces.
     pub space: SpaceId,
@@ -23,30 +26,13 @@ pub struct Entry {
     /// The edits that have done it. A cluster that has them all needs no repeat.
     pub changes: Vec<ChangeId>,
     /// For a cutoff or the deletion of a space: how far the owners' logs had got, in each of their last boots.
-    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "logs")]
     pub logs: Vec<Position>,
     /// For a limit: the [numbers](ClusterMap::node_numbers) of the nodes in the cluster that has saved it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub saved_by: Option<RangeInclusive<NodeIndex>>,
 }
 
 /// No name hashes to it.
 pub(super) const ALL_SPACES: SpaceId = SpaceId([0; 32]);
-
-/// Each position is an array of three numbers.
-mod logs {
-    use instep_wire::{BootId, Position};
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    pub fn serialize<S: Serializer>(logs: &[Position], serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(logs.iter().map(|it| (it.node, it.boot.0, it.offset)))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Position>, D::Error> {
-        let position = |(node, boot, offset)| Position { node, boot: BootId(boot), offset };
-        Ok(Vec::deserialize(deserializer)?.into_iter().map(position).collect())
-    }
-}
 
 impl Entry {
     /// One that tells nothing of the owners' logs.
@@ -105,6 +91,7 @@ pub enum Intent {
         reinstates: Option<bool>,
     },
     /// These devices have this ban in every space, unless they have a greater one.
+    #[serde(skip)]
     Ban {
         /// The devices.
         devices: Vec<DeviceId>,

@@ -9,6 +9,7 @@ mod entry;
 mod files;
 mod limits;
 mod pending;
+mod stored;
 #[cfg(test)]
 mod tests;
 
