@@ -151,6 +151,8 @@ pub struct Status {
     /// Bytes to the network since the process started.
     pub bytes_sent: u64,
     /// How often a node's digest has shown, since the device opened, that its index had gone wrong unnoticed. It then mends itself.
+    #[serde(default)]
+    #[schema(required)]
     pub digest_mismatches: u64,
     /// How far fetching has come, while anything is pending.
     pub progress: Option<Progress>,
