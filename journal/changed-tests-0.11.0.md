@@ -14,43 +14,29 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `late_cutoffs::beside_an_absent_owner_a_lift…` | The lift is now confirmed. It failed only because the absent owner might have run 0.9.0. `deleting` still has an owner that is away with a cutoff | by design |
 | `moved_jobs/…copied_as_records`, `second_imports/…that_expires…` | The operator does as the failed command says, and the result is judged as before | as strict: a silent failure still shows |
 | `erasing::all_kinds_of_object…` | A plain export now has one more file, the row of the edited named object | as strict |
-| the node's `retention::lost_cutoffs` tests | A lost cutoff that waits is now `Contested` for a sender with no standing too. It was `Unavailable` only for devices of 0.9.0, whose half of one test is gone with them. The tests' objects get one nonce for each period, since a node now refuses a second object from every sender | |
-| `retention::a_tablet_whose_flush_hangs_saves_the_rest…` and the two after it | The promise has changed: the rest of the batch waits until the disk can store the cutoff. They now require that the object is never shown without its edit, that another batch is saved meanwhile, and that the rest is saved once the disk works. The third was an expected failure | |
-| the simulator's check of progress | For the same reason it excuses a write that goes with an expired, unsaved change of the same tablet, while that tablet's disk is full or hung | |
-| the three expected failures in `seeds.rs` | A seed's course changes with the protocol. Each bug is fixed, and has a scenario in `retention.rs` or `erasure.rs` | |
-| `erasing::only_a_separate_cluster…`, `timelines::a_restore_to_a_time_undoes_only…` in the command's tests, and the case in `leads` that restores to two times | By design `--until` undoes only the erasures that are named, so they name the mistaken one. Their assertions stay, and the variant with a restart is no longer expected to fail | Yes: changed by design, and the assertions are the same or more |
-| `rights::a_restore_has_a_signoff_that_a_folder_had_only_logged…` | It was expected to fail. It now checks that a plain restore names the put, and that the operator's flag brings it back | Yes: stricter, since the rival must stay too |
-| `timelines::opening_deletes_no_restored_space…`, and its case in `rescued_spaces` | The restore now makes a journal of the sources' copies, so they remove that before they put the real one back | Yes: only the set-up differs |
-| two whole runs in the runner's `runs` | They call `ensure_sound`, which is what `ensure_counts` was. That now also fails on a busy machine, which a test must not | |
-| `retention::a_tablet_whose_flush_hangs_saves_the_rest…` and the two after it | The promise has changed: the rest of the batch waits until the disk can store the cutoff. They now require that the object is never shown without its edit, that another batch is saved meanwhile, and that the rest is saved once the disk works. The third was an expected failure | changed by design, and stricter in what is shown |
-| the simulator's check of progress | For the same reason it excuses a write that goes with an expired, unsaved change of the same tablet, while that tablet's disk is full or hung | by design; the excuse needs both a faulty disk and an expired change |
-| the three expected failures in `seeds.rs` | A seed's course changes with the protocol. Each bug is fixed, and has a scenario in `retention.rs` or `erasure.rs` | each has its scenario |
-| `erasing::only_a_separate_cluster…`, `timelines::a_restore_to_a_time_undoes_only…` in the command's tests, and the case in `leads` that restores to two times | By design `--until` undoes only the erasures that are named, so they name the mistaken one. Their assertions stay, and the variant with a restart is no longer expected to fail | |
-| `rights::a_restore_has_a_signoff_that_a_folder_had_only_logged…` | It was expected to fail. It now checks that a plain restore names the put, and that the operator's flag brings it back | |
-| `timelines::opening_deletes_no_restored_space…`, and its case in `rescued_spaces` | The restore now makes a journal of the sources' copies, so they remove that before they put the real one back | |
-| two whole runs in the runner's `runs` | They call `ensure_sound`, which is what `ensure_counts` was. That now also fails on a busy machine, which a test must not | as strict: the same four conditions |
+| the node's `retention::lost_cutoffs` tests | A lost cutoff that waits is now `Contested` for a sender with no standing too. It was `Unavailable` only for devices of 0.9.0, whose half of one test is gone with them. The tests' objects get one nonce for each period, since a node now refuses a second object from every sender | By reading: by design. Each still wants one exact verdict, and only the half for 0.9.0 is gone |
+| `retention::a_tablet_whose_flush_hangs_saves_the_rest…` and the two after it | The promise has changed: the rest of the batch waits until the disk can store the cutoff. They now require that the object is never shown without its edit, that another batch is saved meanwhile, and that the rest is saved once the disk works. The third was an expected failure | changed by design, and stricter in what is shown. Again, by reading: by design, and the guarantees state the wait |
+| the simulator's check of progress | For the same reason it excuses a write that goes with an expired, unsaved change of the same tablet, while that tablet's disk is full or hung | by design; the excuse needs both a faulty disk and an expired change. Again, by reading: by design, but **a little wider than the guarantees.** Any disk that is not sound will do, and its reserve need not be spent |
+| the three expected failures in `seeds.rs` | A seed's course changes with the protocol. Each bug is fixed, and has a scenario in `retention.rs` or `erasure.rs` | each has its scenario. Again, by reading: all three scenarios are there, but the seeds themselves are no longer played |
+| `erasing::only_a_separate_cluster…`, `timelines::a_restore_to_a_time_undoes_only…` in the command's tests, and the case in `leads` that restores to two times | By design `--until` undoes only the erasures that are named, so they name the mistaken one. Their assertions stay, and the variant with a restart is no longer expected to fail | Yes: changed by design, and the assertions are the same or more. Again, by reading: by design |
+| `rights::a_restore_has_a_signoff_that_a_folder_had_only_logged…` | It was expected to fail. It now checks that a plain restore names the put, and that the operator's flag brings it back | Yes: stricter, since the rival must stay too. Again, by reading: by design |
+| `timelines::opening_deletes_no_restored_space…`, and its case in `rescued_spaces` | The restore now makes a journal of the sources' copies, so they remove that before they put the real one back | Yes: only the set-up differs. Again, by reading: as strict, though neither now has a real journal mixed with the restore's |
+| two whole runs in the runner's `runs` | They call `ensure_sound`, which is what `ensure_counts` was. That now also fails on a busy machine, which a test must not | as strict: the same four conditions. Again, by reading: as strict |
 | `names::promises::importers_that_keep_pace_or_catch_up_make_no_conflict` | An offline importer that stops a step short of another is now a side whatever the clocks say, since it looks just like one whose clock is behind. Three tests replace it: importers that end at the same row, that sync between steps, and that stop short. The random histories allow that side too, and now check each put's whole row | by design; the random histories check more |
-| `names::promises::a_row_that_is_put_again_after_an_unseen_put…` | It counts five changes and not six, since one empty put replaces two twins. The value and the sides are as before | |
+| `names::promises::a_row_that_is_put_again_after_an_unseen_put…` | It counts five changes and not six, since one empty put replaces two twins. The value and the sides are as before | By reading: by design; only the count differs |
 | `checks/record/samples` | Recorded again with the same seeds and parts. The records of 0.10.0 lack conflicts that the rule now asks for | |
-| the case `unremovable_payloads/…` | It passed if either `cluster status` or `verify` failed. It now wants `cluster status --wait` to fail and to give the count, exactly when the file stays. Without `--wait` that command fails only if no node answers | |
+| the case `unremovable_payloads/…` | It passed if either `cluster status` or `verify` failed. It now wants `cluster status --wait` to fail and to give the count, exactly when the file stays. Without `--wait` that command fails only if no node answers | By reading: stricter about the status, which must give the count. It no longer runs `verify` |
 | `reshaping::the_command_of_the_repair_unit…` | It expected "nothing to repair" beside a node that had just died. It now expects those words before the death, and the node's number after it | by design, and stricter |
 | eighteen expected failures that [became limits](limits-of-0.11.0.md) | Each keeps its trigger, and now checks the warning and the way out | by design; each asserts its way out |
-| `copying::a_copy_comes_with_the_index_of_its_long_histories` | It waited for the copy's file, which a job renames a moment before the node takes it in, and could look in between. It now looks as soon as the index has the tree, and requires that file then | |
-| the simulator's search for erased bytes | It took the payload of a refused repeat of a keyed write, which is another object, for that of its erased original. Either of the two is now sought by its signature alone | |
-| `backups::under_way::a_first_run_that_is_killed_at_any_write…` | It now waits until its batches are saved. It took any backup with fewer changes than were written for a partial one, which held only because a first run used to be marked as ended in a later write than its last changes | |
-| every seed with a backup | A third of its runs are now a while of following among the faults, and most of those that lose the cluster do so at a random instant while it is followed. They then expect all that was saved two seconds before, in place of all that the backup has | |
-| `rights::saved_work_that_only_a_reader_holds…` | It was expected to fail. Its successor in `device_folders` checks the refusal, the list by author, and that the reader's folder brings the work back | Yes: a stated limit, with its trigger and its way out |
-| the seeds' check that sound folders restore completely | A folder that was freeing a space was excused for lacking a change's parents. It is now also excused for lacking the grants. [A seed failed wrongly](bugs/simulator-misses-half-freed-members.md) without that | Yes: it excuses only a freeing node's change, and only if no folder has an earlier edit of the members |
-| the replica's `saving::a_restored_cluster_takes_back_a_revoked_writers_saved_change…` | It now opens the cluster in a new restore epoch, as `cluster open` does. In epoch 0 nothing is passed on any more | Yes: changed by design, and `former_writers` has the case of epoch 0 |
-| every seed's check that no device goes backwards | It is stricter: a device with a damaged disk is no longer excused | |
-| the simulator's search for erased bytes | It took the payload of a refused repeat of a keyed write, which is another object, for that of its erased original. Either of the two is now sought by its signature alone | sound. Such a payload is not sought even if both are erased |
-| `backups::under_way::a_first_run_that_is_killed_at_any_write…` | It now waits until its batches are saved. It took any backup with fewer changes than were written for a partial one, which held only because a first run used to be marked as ended in a later write than its last changes | as strict |
-| every seed with a backup | A third of its runs are now a while of following among the faults, and most of those that lose the cluster do so at a random instant while it is followed. They then expect all that was saved two seconds before, in place of all that the backup has | by design. Two in five still expect all that the backup has |
-| `rights::saved_work_that_only_a_reader_holds…` | It was expected to fail. Its successor in `device_folders` checks the refusal, the list by author, and that the reader's folder brings the work back | |
-| the seeds' check that sound folders restore completely | A folder that was freeing a space was excused for lacking a change's parents. It is now also excused for lacking the grants. [A seed failed wrongly](bugs/simulator-misses-half-freed-members.md) without that | sound; only a folder that was freeing that space is excused |
-| the replica's `saving::a_restored_cluster_takes_back_a_revoked_writers_saved_change…` | It now opens the cluster in a new restore epoch, as `cluster open` does. In epoch 0 nothing is passed on any more | |
-| every seed's check that no device goes backwards | It is stricter: a device with a damaged disk is no longer excused | stricter |
-| `spares::a_lost_page_or_end_of_a_run…` in `crates/store` | Where the run's end is lost it now expects `Damage::Commit` beside `Damage::Metadata`, since [the list of types may be short](bugs/heads-go-back-after-damage-to-the-index.md). All other places still expect the latter alone | |
+| `copying::a_copy_comes_with_the_index_of_its_long_histories` | It waited for the copy's file, which a job renames a moment before the node takes it in, and could look in between. It now looks as soon as the index has the tree, and requires that file then | By reading: as strict. The file must be there when the tree is, and the other assertions stay |
+| the simulator's search for erased bytes | It took the payload of a refused repeat of a keyed write, which is another object, for that of its erased original. Either of the two is now sought by its signature alone | sound. Such a payload is not sought even if both are erased. Again, by reading: **slightly weaker,** since it would miss such a payload that is left without its signature |
+| `backups::under_way::a_first_run_that_is_killed_at_any_write…` | It now waits until its batches are saved. It took any backup with fewer changes than were written for a partial one, which held only because a first run used to be marked as ended in a later write than its last changes | as strict. Again, by reading: as strict; the assertions stay |
+| every seed with a backup | A third of its runs are now a while of following among the faults, and most of those that lose the cluster do so at a random instant while it is followed. They then expect all that was saved two seconds before, in place of all that the backup has | by design. Two in five still expect all that the backup has. Again, by reading: by design. It first asserts that the backup has all that is due. What the backup has of the last two seconds need not come back in those runs |
+| `rights::saved_work_that_only_a_reader_holds…` | It was expected to fail. Its successor in `device_folders` checks the refusal, the list by author, and that the reader's folder brings the work back | Yes: a stated limit, with its trigger and its way out. Again, by reading: by design |
+| the seeds' check that sound folders restore completely | A folder that was freeing a space was excused for lacking a change's parents. It is now also excused for lacking the grants. [A seed failed wrongly](bugs/simulator-misses-half-freed-members.md) without that | Yes: it excuses only a freeing node's change, and only if no folder has an earlier edit of the members. sound; only a folder that was freeing that space is excused |
+| the replica's `saving::a_restored_cluster_takes_back_a_revoked_writers_saved_change…` | It now opens the cluster in a new restore epoch, as `cluster open` does. In epoch 0 nothing is passed on any more | Yes: changed by design, and `former_writers` has the case of epoch 0. Again, by reading: by design; the assertions stay |
+| every seed's check that no device goes backwards | It is stricter: a device with a damaged disk is no longer excused | stricter. Again, by reading: stricter |
+| `spares::a_lost_page_or_end_of_a_run…` in `crates/store` | Where the run's end is lost it now expects `Damage::Commit` beside `Damage::Metadata`, since [the list of types may be short](bugs/heads-go-back-after-damage-to-the-index.md). All other places still expect the latter alone | By reading: as strict. It still wants an exact list, with the second kind only where the end is lost |
 | `retention::a_retry_renews_the_object…` and `so_it_does_after_a_restart…` in the simulator | A plain retry no longer renews after a restart, since the app can ask for that. Both now expect that a plain retry leaves the object, and that one as new renews it. The second was an expected failure | by design, with its step in the changelog |
 | `field_cases::a_damaged_change_on_a_device_is_never_read…` in the simulator | Its first case needs a change that is not flushed yet, and had that only by the timing of its seed, which one more message from the writer changed. That case now has the usual overlay, which 21 small changes cannot fill. The seed and all assertions are the same | as strict |
 | `runs_of_heads::heads_pass_by_the_commit_log…` in the simulator | **Its limit rose from 25,000 to 26,000 bytes, so it is not as strict in bytes.** The old one lay within the spread between seeds: with reports switched off, seeds 1 to 9 give 24,500 to 25,458, and 7 of them fail. One more message from the writer took seed 1 from 24,770 to 25,315. It now plays all nine. A frame that goes through the log would add over 6,000 | the limit is 4% wider, over nine seeds in place of one. It still lies far below the 6,000 bytes that the bug adds |
@@ -58,9 +44,8 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | the simulated operator, after a restore | It opens the cluster only once its lost revocations and demotions are saved again, as `cluster open` does. It used to open at once, so that a revoked tablet was rightly served. No check has changed | no check has changed |
 | the expected failures for a photo that no backup has, a repeat that makes a second object, and an expired object that is back for good | They are stated limits now. Each is replaced by a test that the limit shows with an older backup, and not with one that has followed | by design; each asserts both outcomes |
 | `checks/promises` and `checks/reshaping` | They are now drills of `checks/record`. [The journal](one-checker.md) has the new home of each rule and fault, and what is not as it was | |
-| every seed's check that digests agree within 60 s | In a restored cluster, the minute now begins once the unsaved puts under create-only names are decided, which may take 140 s. The guarantees let those wait for two minutes after `cluster open`, and a device pauses between offers. All other runs are judged as before | |
-| the seeds' check that tablets' folders restore without damage | A restore now reports a damaged index, so a report is excused if the seed has damaged a tablet. It is still a fault in any other seed | |
-| `seeds::the_first_seeds_with_zones…` | Every seed passed, but the first 20 had 98 checks during faults, and it wants 100. It now plays further seeds, up to the same 40, until it has those, as it did for changes of map. The floors are the same | |
-| the five unit tests of the event log | They moved with it to `crates/calls`, and poll its futures by hand. Their assertions are the same, and `closing_ends_an_endless_wait` now also shows that the wait had begun | |
-| every seed's check that digests agree within 60 s | In a restored cluster, the minute now begins once the unsaved puts under create-only names are decided, which may take 140 s. The guarantees let those wait for two minutes after `cluster open`, and a device pauses between offers. All other runs are judged as before | by design; the wait is bounded, and only for such puts |
-| `round_trips::an_exported_folder_is_imported…` | It syncs first. It failed once, rightly, since its commands had ended in the middle of the device's first catch-up. Its assertions are the same | |
+| every seed's check that digests agree within 60 s | In a restored cluster, the minute now begins once the unsaved puts under create-only names are decided, which may take 140 s. The guarantees let those wait for two minutes after `cluster open`, and a device pauses between offers. All other runs are judged as before | by design; the wait is bounded, and only for such puts. Again, by reading: the wait is by design, but the check is **weaker than the guarantees.** The 140 s count from the end of the faults, not from `cluster open`, and one such put delays the minute for all devices and spaces. So digests may take 200 s unnoticed |
+| the seeds' check that tablets' folders restore without damage | A restore now reports a damaged index, so a report is excused if the seed has damaged a tablet. It is still a fault in any other seed | By reading: **weaker than it need be.** Damage to any tablet excuses a report about any folder, even a sound one. The check is new in this release, so none of 0.10.0 is lost |
+| `seeds::the_first_seeds_with_zones…` | Every seed passed, but the first 20 had 98 checks during faults, and it wants 100. It now plays further seeds, up to the same 40, until it has those, as it did for changes of map. The floors are the same | By reading: as strict about each seed, with the same floors and cap. **Slightly weaker** as an alarm that checks have become rare, since 40 seeds may now supply the 100 where 20 often had to |
+| the five unit tests of the event log | They moved with it to `crates/calls`, and poll its futures by hand. Their assertions are the same, and `closing_ends_an_endless_wait` now also shows that the wait had begun | By reading: as strict, though the wait is no longer ended from another thread |
+| `round_trips::an_exported_folder_is_imported…` | It syncs first. It failed once, rightly, since its commands had ended in the middle of the device's first catch-up. Its assertions are the same | By reading: as strict about the export. It no longer meets a first catch-up |
