@@ -629,6 +629,7 @@ def commands_fail_on_a_device_that_the_other_release_serves(site: Site) -> str:
             site.values[site.run("put", rows, "--type", "order", "--key", step, "--wait", *where)] = row
         for word in ("sync", "status", "ls", "changed", "conflicts", "unsaved", "refused"):
             site.run(word, *where)
+        site.run("refused", "--retry", *where)
         site.run("table", "asset", *where)
         _check(name in site.run("query", "SELECT name FROM asset", *where).split(), "a query lacks a row")
         _check(name in site.run("export", "--records", "-", "--type", "asset", *where), "an export lacks a row")

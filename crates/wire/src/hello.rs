@@ -40,7 +40,7 @@ impl Protocol {
 pub struct Capabilities(u64);
 
 impl Capabilities {
-    /// Those of 0.9.0, and of a peer whose hello has yet to come.
+    /// Those of a peer whose hello has yet to come.
     pub const NONE: Self = Self(0);
 
     /// Two bits that every device has had since 0.10.0. They are still sent, since nodes of that release go by them.

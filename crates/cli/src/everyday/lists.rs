@@ -230,7 +230,7 @@ impl Action for Refused {
         }
         if self.retry {
             let before = space.status()?;
-            let request = space.request(Method::POST, "/refused/retry").query("as_new", self.as_new);
+            let request = space.request(Method::POST, "/refused/retry").query_if("as_new", self.as_new.then_some(true));
             let status: Status = space.client.call(request)?;
             let queued = count(before.refused.saturating_sub(status.refused), "change");
             let printed = format.print(&status, format_args!("{queued} queued again"));
