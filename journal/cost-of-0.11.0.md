@@ -1,0 +1,61 @@
+# What the fixes of 0.11.0 cost the main job
+
+## At 533843bc
+
+Two pairs of runs show no cost beyond the noise. **That is two pairs, not three:** the third run of 533843bc was far slower,
+and does not count because it was short of cores. We did not play it again. No run had a violation, and each saved all that it offered.
+
+We played `tools/coming-back.sh headline SEED`, which is the main job's form of 90 s, with seeds 9711 to 9713 and no cache.
+The old build is 0.10.0 (ad5eec24). Both were built with
+`CARGO_PROFILE_RELEASE_DEBUG=false cargo build --release -p instep -p instep-fleet`. They took turns, the old one first and with
+no warm-up, on a virtual machine with 32 AMD EPYC cores that ran nothing else. Its host had other tenants.
+
+**Each build was driven by its own runner.** The workload is the same in both, but the runner changed between them, so a difference
+may come from the runner as well as the product. Changes after 533843bc are not in these figures.
+
+Each cell has the three seeds in order, and times are in milliseconds. The run that does not count is in bold.
+
+| | 0.10.0 (ad5eec24) | 533843bc |
+|---|---|---|
+| the run counts | yes, yes, yes | yes, yes, **no** |
+| getting in step, 28 real tablets, p50 | 5,529, 5,550, 5,317 | 5,187, 5,405, **7,185** |
+| the same, p90 | 5,881, 5,998, 5,657 | 5,493, 5,746, **8,269** |
+| the same, p99, which is the last of 28 | 6,051, 6,134, 6,003 | 5,630, 6,318, **8,916** |
+| the crowd of 1,000, real and light, p50 | 5,473, 5,462, 5,268 | 5,185, 5,326, **7,683** |
+| the same, p99 | 6,054, 6,118, 5,788 | 5,710, 5,900, **10,353** |
+| the same, the longest | 6,167, 6,358, 5,913 | 5,811, 6,048, **10,708** |
+| the slower of two tablets without a cursor | 5,718, 6,134, 6,003 | 5,414, 6,318, **8,176** |
+| saving, p50 | 19, 20, 21 | 21, 20, **24** |
+| saving, p99 | 278, 245, 286 | 216, 230, **3,112** |
+| saving, the longest | 550, 606, 687 | 525, 773, **3,431** |
+| content lag, p99 | 205, 226, 182 | 152, 189, **904** |
+| the nodes' core-seconds | 206, 211, 216 | 213, 207, **223** |
+| the largest node's memory in MB | 1,964, 1,522, 1,450 | 1,435, 1,504, **1,412** |
+| the runner's core-seconds | 433, 429, 435 | 432, 426, **476** |
+| how late the runner was at worst | 150, 103, 65 | 54, 40, **562** |
+| seconds that the machine waited for its host | 17, 12, 22 | 13, 26, **466** |
+
+### What differs
+
+- In the two pairs that count, the p99 of getting in step is 7.0% lower and 3.0% higher. The nodes' CPU is 3.4% higher and 1.9% lower, and within
+  0.10.0's range in both. Over all three runs, the median of that p99 is 6,318 against 6,051. That is 4.4% higher, and above 0.10.0's range.
+- In those two pairs the crowd's p99 is 4 to 6% lower, and the p99 of saving is lower too. But 0.10.0's own runs differ by 6% and 17% in these,
+  and its runner was later in both pairs, so we claim no gain.
+- With seed 9712, one tablet without a cursor took 6,318 ms, and one save took 773 ms. Both are single samples, and above all of 0.10.0's.
+- Only the third run differs by much more than the noise. Its machine waited about twenty times as long for the host as in the other runs, and its runner was
+  562 ms late while the crowd returned. The host is the likely cause, but without another run of seed 9713 we have not shown that.
+
+### Where the crowd's time went
+
+Only the new runner reports this. The times count from the crowd's first return, and its returns are spread over 5 s.
+The shares are those until all were in step. Those until half and 90% were in step are within 2 points of them.
+
+| 533843bc | 9711 | 9712 | 9713, which does not count |
+|---|---|---|---|
+| until half were in step | 7,740 | 7,881 | 10,674 |
+| until 90% | 9,724 | 9,873 | 12,513 |
+| until all | 10,646 | 10,791 | 13,447 |
+| the nodes' share of the machine's cores | 16% | 16% | 14% |
+| the cores that the nodes used | 5.2 | 5.0 | 4.6 |
+| the busiest saving thread | 30% | 29% | 32% |
+| the disk, with the requests of the nodes and the real tablets | 74% | 75% | 93% |
