@@ -11,7 +11,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Body, ChangeId, DeviceId, Digest, Kind, NodeIndex, Payload, RetentionRule, Root, TypeName, TypeRights,
+    Body, ChangeId, DeviceId, Digest, Kind, NodeIndex, Payload, RetentionRule, Root, Site, TypeName, TypeRights,
     members::{EditTag, Seen},
 };
 
@@ -70,6 +70,8 @@ pub enum Extension {
         /// The numbers of the nodes in each cluster that had saved the revocation.
         saved_by: Vec<RangeInclusive<NodeIndex>>,
     },
+    /// Marks a member as the box of a site, or takes that mark away. It is optional.
+    Site(Site),
 }
 
 /// An extension that this version cannot parse.
@@ -85,8 +87,8 @@ impl Extension {
 
     /// The extension as the payload of a change.
     pub fn payload(&self) -> Payload {
-        let first =
-            if matches!(self, Self::Label(_) | Self::Seal { .. } | Self::Repeat { .. }) { OPTIONAL } else { CRITICAL };
+        let is_optional = matches!(self, Self::Label(_) | Self::Seal { .. } | Self::Repeat { .. } | Self::Site(_));
+        let first = if is_optional { OPTIONAL } else { CRITICAL };
         let bytes = postcard::to_extend(self, vec![first]).expect("an extension has no part that fails to encode");
         Payload::Inline(bytes.into())
     }

@@ -163,6 +163,10 @@ pub(crate) enum Domain {
     DigestSum = 41,
     JournalLabel = 45,
     JournalContent = 46,
+    CutTypes = 50,
+    Cut = 51,
+    Challenges = 52,
+    Answer = 53,
 }
 
 impl Domain {

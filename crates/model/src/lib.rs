@@ -2,6 +2,7 @@
 //!
 //! Everything here is a pure function of its arguments. The crate depends on no other part of instep.
 
+mod attest;
 mod change;
 mod cluster;
 pub mod codec;
@@ -25,6 +26,7 @@ mod root;
 mod type_name;
 mod value;
 
+pub use attest::Attested;
 pub use change::{Body, Change, InvalidChange, Kind, Unsigned};
 pub use cluster::{
     ClusterMap, DiskUse, DraftedUnder, Group, GroupIndex, Heirs, MapError, NodeIndex, NodeInfo, OWNERS, Section,
@@ -39,7 +41,7 @@ pub use ids::{ChangeId, DeviceId, Digest, ParseIdError, PayloadHash, Prefix, Spa
 pub use json::{Json, Number};
 pub use keys::{SECRET_MARK, SecretKey, Signature, journal_hash, verify_changes};
 pub use mark::{Mark, Operation, OperationId, Operations};
-pub use members::{Ban, MemberEdit, Members};
+pub use members::{Ban, MemberEdit, Members, Site};
 pub use name::{InvalidName, Name};
 pub use order::{Replayable, parents_first, replay_order};
 pub use origin::Origin;

@@ -6,6 +6,7 @@
 mod bans;
 mod copies;
 mod repeats;
+mod sites;
 
 use std::{
     cmp::{Reverse, max_by_key},
@@ -15,6 +16,7 @@ use std::{
 
 pub use bans::Ban;
 use serde::{Deserialize, Serialize};
+pub use sites::Site;
 
 use crate::{
     Body, Change, ChangeId, Deletion, DeviceId, Extension, Grant, Kind, NodeIndex, Payload, Retention, Right, Role,
@@ -177,6 +179,9 @@ pub struct Members {
     /// The repeat of a revocation, and the first and the last node of a cluster that had saved that. They are known likewise.
     #[serde(skip)]
     repeats: BTreeSet<(EditTag, NodeIndex, NodeIndex)>,
+    /// Each after the time of its edit. The latest counts. They are known likewise.
+    #[serde(skip)]
+    sites: BTreeMap<DeviceId, (u64, Site)>,
 }
 
 impl Members {
@@ -199,6 +204,7 @@ impl Members {
             needs_upgrade: false,
             copies: BTreeSet::new(),
             repeats: BTreeSet::new(),
+            sites: BTreeMap::new(),
         }
     }
 
@@ -249,6 +255,7 @@ impl Members {
                 self.retention.entry(ty).or_default().seal(now_ms, end_ms);
             }
             Extension::Repeat { edit, saved_by } if change.author == self.admin => self.note_repeat(edit, saved_by),
+            Extension::Site(site) => self.note_site(change.time_ms, site),
             _ => {}
         }
         match Deletion::of(self.space, &TypeName::members(), change.tree(), change) {

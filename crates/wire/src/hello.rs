@@ -26,7 +26,7 @@ impl Protocol {
     /// What this release can do in it. Add each new constant of [`Capabilities`] here.
     pub const fn capabilities(self) -> Capabilities {
         match self {
-            Self::Device => Capabilities::SINCE_0_10,
+            Self::Device => Capabilities::SINCE_0_10.and(Capabilities::SIGNED_CUTS),
             Self::Node => Capabilities::NONE,
         }
     }
@@ -45,6 +45,9 @@ impl Capabilities {
 
     /// Two bits that every device has had since 0.10.0. They are still sent, since nodes of that release go by them.
     pub const SINCE_0_10: Self = Self::bit(0).and(Self::bit(8));
+
+    /// It signs cuts for subscriptions that ask, and takes `Challenge` and `Attend`.
+    pub const SIGNED_CUTS: Self = Self::bit(10);
 
     /// The capability with this number, which is below 64.
     pub const fn bit(number: u32) -> Self {

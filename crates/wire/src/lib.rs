@@ -25,6 +25,7 @@ mod record;
 mod report;
 mod sample;
 mod save_proof;
+mod signed;
 mod stamp;
 mod standing;
 mod to_device;
@@ -53,6 +54,9 @@ pub use report::DeviceReport;
 pub use sample::Sample;
 pub use save_proof::{SaveProof, SaveSignatures};
 use serde::{Serialize, de::DeserializeOwned};
+pub use signed::{
+    Answer, Challenge, ChallengeTree, CutUpdate, MerklePath, Seal, SignedCut, Signer, Signing, Unproven, Word,
+};
 pub use stamp::{NodeClock, Stamp};
 pub use standing::Standing;
 pub use to_device::{BackupNews, BackupRuns, BeatDigest, End, Refusal, ToDevice, TypeState, Verdict, Withheld};

@@ -261,6 +261,38 @@ pub enum ToDevice {
         /// The payload's object.
         tree: instep_model::TreeId,
     },
+    /// For a subscription that [asks](crate::Opening::signing). Until the next, each `Feed` with a state has its type's state at
+    /// this cut, and each `Beat` ends a round whose goal it is.
+    Signed {
+        /// The subscription.
+        channel: Channel,
+        /// The cut.
+        cut: Box<crate::CutUpdate>,
+    },
+    /// Answers [`crate::ToNode::Challenge`], ahead of all streams and whatever the credit.
+    Answer {
+        /// The subscription.
+        channel: Channel,
+        /// What it answers.
+        request: RequestId,
+        /// A node's answer to the challenge, or to the root of a tree that has it.
+        answer: Box<crate::Answer>,
+        /// The way to that root.
+        path: crate::MerklePath,
+    },
+    /// Answers [`crate::ToNode::Attend`].
+    Attending {
+        /// The subscription.
+        channel: Channel,
+    },
+    /// Comes each second while a stream waits for its turn on a [site's](crate::Opening::site) uplink. It still gets the members, and
+    /// answers to all but fetches. It holds until the next `Goal`, `Beat`, or `Feed` of another type.
+    Gated {
+        /// The subscription.
+        channel: Channel,
+        /// How many streams wait at this node.
+        waiting: u32,
+    },
 }
 
 impl ToDevice {
@@ -277,6 +309,10 @@ impl ToDevice {
             | Self::Lacked { channel, .. }
             | Self::PayloadLost { channel, .. }
             | Self::Located { channel, .. }
+            | Self::Signed { channel, .. }
+            | Self::Answer { channel, .. }
+            | Self::Attending { channel }
+            | Self::Gated { channel, .. }
             | Self::Ended { channel, .. } => Some(*channel),
             _ => None,
         }

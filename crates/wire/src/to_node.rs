@@ -217,6 +217,30 @@ pub enum ToNode {
         /// The new report.
         report: crate::DeviceReport,
     },
+    /// Asks for an `Answer`, after a read barrier of its own. It starts no round. While one waits, a channel's next replaces
+    /// any other that has come since, so only the oldest and the newest are sure to be answered.
+    Challenge {
+        /// The subscription. Its stream need not have begun.
+        channel: Channel,
+        /// Repeated in the answer.
+        request: RequestId,
+        /// What the answer is to cover.
+        challenge: crate::Challenge,
+    },
+    /// Opens a subscription with no stream, for a device that gets that from a site's box. It serves `LookUp`, `Locate`, `Members`,
+    /// `Challenge`, `Report`, pulls and payloads. After a read barrier the node answers `Attending` or `Ended`.
+    Attend {
+        /// A number not yet used on this connection.
+        channel: Channel,
+        /// The space.
+        space: SpaceId,
+        /// What the device selects, for the operator.
+        selection: Selection,
+        /// As in [`Opening`].
+        map_version: u64,
+        /// As in [`Opening`].
+        report: Option<crate::DeviceReport>,
+    },
 }
 
 /// How a subscription's first round begins.
@@ -248,6 +272,12 @@ pub struct Opening {
     /// What the operator is to know. It is noted even if the device has been revoked.
     #[serde(with = "crate::added")]
     pub report: Option<crate::DeviceReport>,
+    /// Asks for `Signed` ahead of every state and beat. A node without [the capability](crate::Capabilities::SIGNED_CUTS) sends none.
+    #[serde(with = "crate::added")]
+    pub signing: Option<crate::Signing>,
+    /// The box of the site whose uplink the device believes that it shares. Its stream then takes turns with the others there.
+    #[serde(with = "crate::added")]
+    pub site: Option<DeviceId>,
 }
 
 /// The things a device can ask for. The node keeps nothing about them once it has answered.

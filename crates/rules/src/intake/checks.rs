@@ -184,7 +184,12 @@ pub fn is_essential(record: &Record) -> bool {
 fn is_unsupported(space: SpaceId, record @ Record { ty, change, .. }: &Record) -> bool {
     let deletes_space = || Deletion::of(space, ty, change.tree(), change) == Some(Deletion::Space);
     let edits_members = || {
-        let is_known = |it| matches!(it, Ok(Extension::Grant { .. } | Extension::Label(_) | Extension::Repeat { .. }));
+        let is_known = |it| {
+            matches!(
+                it,
+                Ok(Extension::Grant { .. } | Extension::Label(_) | Extension::Repeat { .. } | Extension::Site(_))
+            )
+        };
         ty.is_members() && Extension::of(change).is_some_and(is_known)
     };
     change.kind == Kind::Extension

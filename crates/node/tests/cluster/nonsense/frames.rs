@@ -26,6 +26,8 @@ impl Babbler {
             map_version: self.number(),
             is_replica: self.one_in(2),
             report: self.one_in(2).then(|| instep_wire::DeviceReport { refused: self.number(), ..Default::default() }),
+            signing: self.one_in(3).then(Default::default),
+            site: self.one_in(3).then(|| instep_model::DeviceId([self.number() as u8; 32])),
         });
         let cursors = self.several(|it| (it.type_name(), it.cursor()));
         let (selection, beat_ms) = (self.selection(), self.number() as u32);
