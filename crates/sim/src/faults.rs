@@ -208,6 +208,9 @@ impl World {
         for (from, to) in self.network.cuts.clone() {
             self.set_cut(from, to, false);
         }
+        for site in self.sites() {
+            self.set_uplink_cut(site, false);
+        }
     }
 
     /// Whether a node may lose data now without the cluster having lost more than one machine.

@@ -11,6 +11,7 @@ mod batches;
 mod caches;
 mod checks;
 mod command;
+mod crowds;
 mod deletions;
 mod disk_copies;
 mod durability;
@@ -39,6 +40,7 @@ mod refusals;
 mod reports;
 mod retention;
 mod settle;
+mod slow_disks;
 mod wiretap;
 mod world;
 
@@ -48,6 +50,7 @@ pub use backups::{
     restore, restore_from_devices, restore_until,
 };
 pub use command::{During, Meanwhile, Stage};
+pub use crowds::{Backlog, Watched};
 pub use disk_copies::DiskCopy;
 pub use faults::Crash;
 pub use following::{Followed, LOSS_WINDOW, brisk_following, follow, follow_unchecked};
@@ -56,7 +59,8 @@ pub use keyed::KeyedWrite;
 pub use library::{Call, Library};
 pub use logs::{Holes, run_log_seed};
 pub use machine::{Host, ServingCost};
-pub use network::Link;
-pub use random::{Outcome, run_map_seed, run_mixed_seed, run_seed, run_zone_seed};
+pub use network::{Carried, Link, Radio, SharedLink, Site, Uplink};
+pub use random::{Outcome, run_crowd_seed, run_map_seed, run_mixed_seed, run_seed, run_zone_seed};
+pub use slow_disks::DiskSpeed;
 pub use wiretap::Traffic;
 pub use world::{Options, World, ms, secs};

@@ -20,6 +20,7 @@ use crate::{
     network::PipeId,
     process::{Action, Input, Process},
     secs,
+    slow_disks::SlowDisk,
     world::Event,
 };
 
@@ -92,6 +93,7 @@ pub(crate) struct Machine {
     pub(crate) held_inputs: Vec<Input>,
     /// The longest that a job takes.
     pub(crate) job_time: Duration,
+    pub(crate) slow_disk: Option<SlowDisk>,
     /// How long a node takes to serve its devices, and until when it is busy with that.
     pub(crate) serving_cost: Option<ServingCost>,
     busy_until: Now,
@@ -144,6 +146,7 @@ impl World {
             paused: false,
             held_inputs: Vec::new(),
             job_time: ms(2),
+            slow_disk: None,
             serving_cost: None,
             busy_until: self.now,
             disk_stalled: false,
@@ -434,7 +437,7 @@ impl World {
 
     pub(crate) fn start_job(&mut self, host: Host, job: Job) {
         let Machine { life, job_time, .. } = self.machines[host.0];
-        let at = self.now + self.jitter(0..job_time.as_micros() as u64 + 1);
+        let at = self.disk_is_done_at(host, &job) + self.jitter(0..job_time.as_micros() as u64 + 1);
         self.schedule(at, Event::RunJob { host, life, job });
     }
 
@@ -447,10 +450,14 @@ impl World {
             return machine.held_jobs.push(job);
         }
         self.trace(host, format_args!("job: {}", job.label()));
-        if job.label() == instep_store::PACK_JOB {
+        let (label, syncs) = (job.label(), self.disk(host).syncs());
+        if label == instep_store::PACK_JOB {
             self.check_packing(host, job);
         } else {
             job.run();
+        }
+        if self.disk(host).syncs() > syncs {
+            self.syncing_jobs.insert(label);
         }
         if !self.crash_if_due(host) {
             let at = self.now + self.jitter(0..300);

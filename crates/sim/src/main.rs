@@ -15,7 +15,7 @@ use std::{
 };
 
 use clap::Parser;
-use instep_sim::{Holes, Outcome, run_log_seed, run_map_seed, run_mixed_seed, run_seed, run_zone_seed};
+use instep_sim::{Holes, Outcome, run_crowd_seed, run_log_seed, run_map_seed, run_mixed_seed, run_seed, run_zone_seed};
 
 /// Runs instep's nodes and devices under faults made up from seeds, and checks every promise.
 #[derive(Parser)]
@@ -24,17 +24,20 @@ use instep_sim::{Holes, Outcome, run_log_seed, run_map_seed, run_mixed_seed, run
 )]
 struct Arguments {
     /// Run the family of seeds, in which nodes' logs are damaged where that hurts the most.
-    #[arg(long)]
+    #[arg(long, group = "family")]
     logs: bool,
     /// Run the family of seeds with a dozen nodes or more, in three zones that fail.
-    #[arg(long, conflicts_with = "logs")]
+    #[arg(long, group = "family")]
     zones: bool,
     /// Run the family of seeds in which such a cluster changes many nodes at once, and withdraws changes.
-    #[arg(long, conflicts_with_all = ["logs", "zones"])]
+    #[arg(long, group = "family")]
     maps: bool,
     /// Run the family of seeds that play retention, erasure, names, changes of role and backups all at once.
-    #[arg(long, conflicts_with_all = ["logs", "zones", "maps"])]
+    #[arg(long, group = "family")]
     mixed: bool,
+    /// Run the family of seeds in which a crowd brings its backlogs through a narrow place.
+    #[arg(long, group = "family")]
+    crowds: bool,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     first: u64,
@@ -92,6 +95,8 @@ fn run_all(arguments: &Arguments) -> Results {
         (run_map_seed, "--maps ")
     } else if arguments.mixed {
         (run_mixed_seed, "--mixed ")
+    } else if arguments.crowds {
+        (run_crowd_seed, "--crowds ")
     } else {
         (run_seed, "")
     };

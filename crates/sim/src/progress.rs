@@ -24,10 +24,6 @@ impl World {
         self.is_up(host) && !machine.disk_stalled && !machine.is_corrupted() && !machine.disk.is_limited()
     }
 
-    pub(crate) fn are_linked(&self, a: Host, b: Host) -> bool {
-        !self.network.cuts.contains(&(a, b)) && !self.network.cuts.contains(&(b, a))
-    }
-
     /// Whether two owners can save, and the tablet is a writer that can reach one of them.
     pub(crate) fn can_save(&self, tablet: Tablet) -> bool {
         let [a, b, c] = self.owners(tablet.space);

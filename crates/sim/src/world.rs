@@ -1,6 +1,12 @@
 //! The virtual clock, and the queue of everything that is going to happen.
 
-use std::{cell::Cell, collections::BTreeMap, fmt, ops::Range, time::Duration};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    ops::Range,
+    time::Duration,
+};
 
 use instep_disk::Job;
 use instep_model::{ClusterMap, MemberEdit, NodeIndex, NodeInfo, Role, SecretKey, SpaceId};
@@ -12,7 +18,7 @@ use crate::{
     app::App,
     logs::Tally,
     machine::{Kind, Machine},
-    network::{Network, PipeId},
+    network::{Network, Packet, PipeId, Step},
     record::Record,
     wiretap::Wiretap,
 };
@@ -109,6 +115,7 @@ pub(crate) enum Event {
     Handshake { from: Host, life: u64, dial: u64, to: Host, deadline: Now },
     Taken(PipeId, usize),
     Deliver(PipeId),
+    Packet(Packet, Step),
     Call(fn(&mut World)),
 }
 
@@ -134,6 +141,8 @@ pub struct World {
     pub(crate) tally: Option<Tally>,
     /// How many jobs that pack a log have changed its files.
     pub(crate) packs: usize,
+    /// The labels of the jobs that have made an fsync.
+    pub(crate) syncing_jobs: BTreeSet<&'static str>,
     /// How many of the checks' reads have failed on harmed disks.
     pub(crate) failed_reads: Cell<u64>,
 }
@@ -164,6 +173,7 @@ impl World {
             wiretap: Wiretap::default(),
             tally: None,
             packs: 0,
+            syncing_jobs: BTreeSet::new(),
             failed_reads: Cell::new(0),
         };
         world.add_machine("operator".into(), Kind::Operator, Link::LAN);
@@ -257,6 +267,7 @@ impl World {
                 Event::Handshake { from, life, dial, to, deadline } => self.handshake(from, life, dial, to, deadline),
                 Event::Taken(pipe, bytes) => self.report_taken(pipe, bytes),
                 Event::Deliver(pipe) => self.deliver(pipe),
+                Event::Packet(packet, step) => self.move_packet(packet, step),
                 Event::Call(step) => step(self),
             }
             self.count_holes();

@@ -45,6 +45,7 @@ struct State {
     lock: Weak<()>,
     reads: u64,
     writes: u64,
+    written_bytes: u64,
     syncs: u64,
     /// The count of `writes` at which the disk stops answering.
     crash_at: Option<u64>,
@@ -71,6 +72,7 @@ impl SimDisk {
             lock: Weak::new(),
             reads: 0,
             writes: 0,
+            written_bytes: 0,
             syncs: 0,
             crash_at: None,
             crashed: false,
@@ -102,6 +104,11 @@ impl SimDisk {
     /// How many of them were syncs of a file or a folder.
     pub fn syncs(&self) -> u64 {
         locked(&self.0).syncs
+    }
+
+    /// How many bytes have been written.
+    pub fn written_bytes(&self) -> u64 {
+        locked(&self.0).written_bytes
     }
 
     /// Lets `writes` more changing operations succeed. The next one fails, as does all else until a restart.
@@ -484,6 +491,7 @@ impl File for SimFile {
         let room = if state.copies_on_write { room.min(free) } else { room };
         let fits = room.min(bytes.len() as u64) as usize;
         content.write(offset as usize, &bytes[..fits]);
+        state.written_bytes += fits as u64;
         if fits < bytes.len() {
             return Err(io::Error::new(ErrorKind::StorageFull, "the simulated disk is full"));
         }

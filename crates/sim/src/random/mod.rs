@@ -5,6 +5,7 @@
 
 mod backups;
 mod behind;
+mod crowds;
 mod deletions;
 mod erasure;
 mod maps;
@@ -31,7 +32,7 @@ use instep_wire::Now;
 use rand::{Rng, seq::IndexedRandom};
 
 use self::strikes::FAULTS;
-pub use self::{maps::run_map_seed, mixed::run_mixed_seed, zones::run_zone_seed};
+pub use self::{crowds::run_crowd_seed, maps::run_map_seed, mixed::run_mixed_seed, zones::run_zone_seed};
 pub(crate) use self::{strikes::Fault, work::TYPES};
 use crate::{
     DiskCopy, Holes, Host, Link, Options, Tablet, World,
@@ -235,6 +236,28 @@ pub(crate) fn pledge_after(seed: u64) -> Option<Duration> {
 }
 
 impl Run {
+    /// A run with no spaces, devices or faults yet.
+    fn empty(world: World) -> Self {
+        Self {
+            world,
+            tablets: Vec::new(),
+            faults: Vec::new(),
+            large_payloads: false,
+            has_retention: false,
+            is_mixed: false,
+            bursts: 0,
+            stretch: 1,
+            undos: Vec::new(),
+            backups: BTreeMap::new(),
+            owed_in_backups: Vec::new(),
+            cluster_backup: Vec::new(),
+            struck: BTreeMap::new(),
+            went_on: 0,
+            waited: 0,
+            heads_first: 0,
+        }
+    }
+
     pub(crate) fn new(mut world: World) -> Self {
         let faults = FAULTS.into_iter().filter(|(_, percent, _)| world.random.random_ratio(*percent, 100));
         let mut faults: Vec<_> = faults.map(|(fault, _, weight)| (fault, weight)).collect();
@@ -257,25 +280,7 @@ impl Run {
         }
         let bursts = if world.random.random_ratio(1, 12) { 3 } else { 0 };
         let large_payloads = world.random.random_ratio(1, 3);
-        let (tablets, undos, backups, cluster_backup, struck, went_on, waited) = Default::default();
-        let mut run = Self {
-            world,
-            tablets,
-            faults,
-            large_payloads,
-            has_retention: false,
-            is_mixed: false,
-            bursts,
-            stretch: 1,
-            undos,
-            backups,
-            owed_in_backups: Vec::new(),
-            cluster_backup,
-            struck,
-            went_on,
-            waited,
-            heads_first: 0,
-        };
+        let mut run = Self { faults, large_payloads, bursts, ..Self::empty(world) };
         let spaces: Vec<_> = (0..run.pick(&[1, 1, 2])).map(|_| run.world.create_space()).collect();
         let devices: Vec<_> = (0..run.pick(&[2, 3, 3, 4])).map(|_| run.world.add_device(spaces[0]).host).collect();
         for space in spaces {

@@ -50,6 +50,7 @@ mod rights;
 mod rings;
 mod salvage;
 mod seeds;
+mod shared_links;
 mod stalls;
 mod syncing;
 mod thin_links;

@@ -1,4 +1,9 @@
 //! Connections that behave like TCP: ordered, shaped, with backpressure, and silent rather than broken in a partition.
+//!
+//! A connection with links of its own carries whole frames. One over [shared links](shared) carries [packets](flow).
+
+mod flow;
+mod shared;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -11,6 +16,9 @@ use instep_wire::{
     limits::{ARRIVING_EVERY, FRAMING_BYTES, LONGEST_DIAL, PACKET_BYTES},
 };
 
+pub(crate) use self::flow::{Packet, Step};
+pub use self::shared::{Carried, Radio, SharedLink, Site, Uplink};
+use self::{flow::Flow, shared::SharedLinks};
 use crate::{Host, World, ms, process::Input, world::Event};
 
 /// What a socket takes beyond the bytes that fill its path.
@@ -72,6 +80,8 @@ struct Pipe {
     delivery_scheduled: bool,
     /// One end has another address now, so nothing arrives any more, and nobody is told.
     is_astray: bool,
+    /// Over shared links. `flying` then has only what has got through those.
+    flow: Option<Box<Flow>>,
 }
 
 impl Pipe {
@@ -87,6 +97,7 @@ pub(crate) struct Network {
     pipes: Vec<Pipe>,
     /// Directions in which nothing passes.
     pub(crate) cuts: BTreeSet<(Host, Host)>,
+    shared: SharedLinks,
     /// The nodes of a rebuilt cluster, by the lost ones whose addresses they have.
     pub(crate) successors: BTreeMap<Host, Host>,
     /// What each machine has sent and been sent, see [`World::wire_bytes`].
@@ -104,6 +115,15 @@ impl World {
         Link { delay: a.delay + b.delay, jitter: a.jitter + b.jitter, bits_per_second }
     }
 
+    fn is_cut(&self, from: Host, to: Host) -> bool {
+        self.network.cuts.contains(&(from, to)) || self.network.shared.is_cut(from, to)
+    }
+
+    /// Whether `from` can open a connection to `to`.
+    pub(crate) fn are_linked(&self, from: Host, to: Host) -> bool {
+        !self.is_cut(from, to) && !self.is_cut(to, from) && self.network.shared.may_call(from, to)
+    }
+
     fn ends(&self, pipe: PipeId) -> (Host, Host) {
         (self.network.pipes[pipe.0].from, self.network.pipes[pipe.reverse().0].from)
     }
@@ -113,15 +133,18 @@ impl World {
         let (life, deadline) = (self.machines[from.0].life, self.now + LONGEST_DIAL);
         let path = self.path(from, to);
         let sending = Duration::from_secs_f64(8.0 * HANDSHAKE_BYTES as f64 / path.bits_per_second as f64);
-        self.schedule(self.now + 4 * path.delay + sending, Event::Handshake { from, life, dial, to, deadline });
+        let shared = self.network.shared.delay(from, to, self.now) + self.network.shared.delay(to, from, self.now);
+        self.schedule(
+            self.now + 4 * path.delay + 2 * shared + sending,
+            Event::Handshake { from, life, dial, to, deadline },
+        );
     }
 
     pub(crate) fn handshake(&mut self, from: Host, life: u64, dial: u64, to: Host, deadline: Now) {
         if self.machines[from.0].life != life || !self.machines[from.0].dials.contains(&dial) {
             return;
         }
-        let cut = self.network.cuts.contains(&(from, to)) || self.network.cuts.contains(&(to, from));
-        let silent = cut || self.machines[to.0].paused || self.machines[from.0].paused;
+        let silent = !self.are_linked(from, to) || self.machines[to.0].paused || self.machines[from.0].paused;
         if let Some(&(until, _)) = self.network.stalls.get(&from).filter(|(until, _)| self.now < *until) {
             let at = until + 2 * self.path(from, to).delay;
             return self.schedule(at, Event::Handshake { from, life, dial, to, deadline });
@@ -155,6 +178,7 @@ impl World {
                 buffer_full_until: self.now,
                 delivery_scheduled: false,
                 is_astray: false,
+                flow: None,
             });
             self.input(host, Input::Connected { conn, peer: self.machines[peer.0].key.id(), dial, protocol });
         }
@@ -190,7 +214,8 @@ impl World {
     pub fn queued_bytes(&self, host: Host) -> usize {
         let pipes = self.machines[host.0].conns.values();
         let pipes = pipes.map(|pipe| &self.network.pipes[pipe.0]);
-        pipes.map(|pipe| pipe.unreported_bytes + pipe.waiting.iter().map(Bytes::len).sum::<usize>()).sum()
+        let unreported = |pipe: &Pipe| pipe.unreported_bytes + pipe.flow.as_ref().map_or(0, |it| it.unreported_bytes());
+        pipes.map(|pipe| unreported(pipe) + pipe.waiting.iter().map(Bytes::len).sum::<usize>()).sum()
     }
 
     /// Has the frames that come to a machine take turns on its link, where each connection would have all of its rate.
@@ -200,6 +225,9 @@ impl World {
 
     /// Lets the socket take as many waiting frames as it has room for.
     fn transmit(&mut self, id: PipeId) {
+        if self.transmit_in_packets(id) {
+            return self.schedule_delivery(id, self.now);
+        }
         let (from, to) = self.ends(id);
         let path = self.path(from, to);
         let bytes_per_second = path.bits_per_second as f64 / 8.0;
@@ -282,7 +310,7 @@ impl World {
     pub(crate) fn deliver(&mut self, id: PipeId) {
         let (from, to) = self.ends(id);
         self.network.pipes[id.0].delivery_scheduled = false;
-        if self.network.cuts.contains(&(from, to)) || self.machines[to.0].paused || self.network.pipes[id.0].is_astray {
+        if self.is_cut(from, to) || self.machines[to.0].paused || self.network.pipes[id.0].is_astray {
             return;
         }
         let stall = [from, to].iter().filter_map(|host| self.network.stalls.get(host)).max().copied();
@@ -317,11 +345,17 @@ impl World {
     fn discard(&mut self, id: PipeId) {
         let pipe = &mut self.network.pipes[id.0];
         (pipe.waiting, pipe.flying, pipe.flying_bytes) = Default::default();
+        if let Some(flow) = &mut pipe.flow {
+            flow.discard();
+        }
     }
 
     fn end_stream(&mut self, id: PipeId) {
         let (from, to) = self.ends(id);
-        let at = self.now + self.path(from, to).delay;
+        if self.network.pipes[id.0].flow.as_mut().is_some_and(|flow| flow.end()) {
+            return;
+        }
+        let at = self.now + self.path(from, to).delay + self.network.shared.delay(from, to, self.now);
         self.network.pipes[id.0].flying.push_back((at, Arrival::End));
         self.schedule_delivery(id, at);
     }
