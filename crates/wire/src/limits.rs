@@ -44,6 +44,8 @@ pub const HUSHED_HEARTBEAT: Duration = Duration::from_secs(5);
 pub const HUSHED_FRAME_BYTES: usize = 24;
 /// A node gives up on a device from which no byte has come for this long: three of the longest round trips.
 pub const DEVICE_SILENCE: Duration = Duration::from_secs(15);
+/// For how long a [`Wait`](crate::ToDevice::Wait) holds, besides the link's lag. A node repeats it four times as often.
+pub const WAIT: Duration = Duration::from_secs(1);
 /// A dial may take this long: six of the longest round trips, for a name, a proxy, TCP, TLS and some loss.
 pub const LONGEST_DIAL: Duration = Duration::from_secs(30);
 /// While a frame is not whole, the transport tells of its bytes at most this often.

@@ -293,6 +293,15 @@ pub enum ToDevice {
         /// How many streams wait at this node.
         waiting: u32,
     },
+    /// The node holds this connection's offers in its line, and its co-owners would be no quicker. They will get their verdicts, so
+    /// offer them nowhere else. It is repeated, goes ahead of all streams, and lapses after [`WAIT`](crate::limits::WAIT).
+    Wait {
+        /// The space.
+        space: SpaceId,
+        /// Begin another batch only while fewer bytes wait for verdicts, unless it edits the members or deletes. With 0 the
+        /// node has no memory for more, and what it then calls [`Verdict::Crowded`] is to be offered here again later.
+        window_bytes: u32,
+    },
 }
 
 impl ToDevice {

@@ -373,6 +373,7 @@ impl Port {
         let is_urgent = matches!(
             message,
             ToDevice::Verdicts { .. }
+                | ToDevice::Wait { .. }
                 | ToDevice::Located { .. }
                 | ToDevice::LookedUp { .. }
                 | ToDevice::Sounding(_)
