@@ -12,7 +12,7 @@ Somebody who wrote none of this played it on real processes, with the rig of `ch
 | `verify` said that a backup lacked photos which had come since its last segment, so `--strict` failed on a sound one | fixed: it looks for the files |
 | A refused cutoff counted as saved work that a restore from the tablet's folder would bring back | [fixed](bugs/refused-cutoff-is-reported-as-lost-work.md) |
 | A revoked tablet was listed as never in step | the same |
-| An idle node on a file system that `fsfreeze` has frozen stays ready, since the fsync of a clean file returns. The first write shows it | left. Only a probe that writes could tell, every 2 s on each idle node |
+| An idle node on a file system that `fsfreeze` has frozen stays ready, since the fsync of a clean file returns. The first write shows it | [fixed later](bugs/idle-node-stays-ready-on-a-frozen-file-system.md) |
 
 ## Tried, with nothing wrong
 

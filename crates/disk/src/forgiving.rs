@@ -66,6 +66,10 @@ impl Disk for ForgivingDisk {
         self.0.is_backdated(path)
     }
 
+    fn wait_until_writable(&self) -> io::Result<()> {
+        self.0.wait_until_writable()
+    }
+
     fn sync_all(&self) -> io::Result<()> {
         self.0.sync_all()
     }

@@ -93,6 +93,11 @@ pub trait Disk: Debug + Send + Sync {
         Ok(())
     }
 
+    /// Waits while the file system holds up all writes, as a frozen one does. It writes nothing.
+    fn wait_until_writable(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Has a small file overwritten where it lies, so that a full disk still takes that. It may make the file, empty, or replace
     /// it with a copy, so call it before the file is opened.
     fn keep_in_place(&self, _path: &str) -> io::Result<()> {

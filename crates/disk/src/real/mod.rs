@@ -323,6 +323,11 @@ impl Disk for RealDisk {
         if is_replaced? { self.sync_dir(folder_of(path)) } else { Ok(()) }
     }
 
+    fn wait_until_writable(&self) -> io::Result<()> {
+        // Linux waits for leave to write before it looks for the name.
+        self.remove("no-such-file")
+    }
+
     fn sync_all(&self) -> io::Result<()> {
         whole::sync(&self.root).and_then(|()| self.claim.confirm())
     }

@@ -103,7 +103,11 @@ impl DiskWatch {
             return None;
         }
         let disk = self.disk.clone();
-        let (job, ticket) = Job::new("probe", move || disk.open(instep_store::FORMAT_PATH)?.sync());
+        let (job, ticket) = Job::new("probe", move || {
+            // The fsync of a clean file returns even on a frozen file system.
+            disk.open(instep_store::FORMAT_PATH)?.sync()?;
+            disk.wait_until_writable()
+        });
         self.probe = Some(ticket);
         self.probe_at = now + PROBE_AFTER;
         Some(self.time(job, LOG_PATIENCE, now))
