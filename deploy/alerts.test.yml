@@ -64,8 +64,8 @@ tests:
   - name: a backup that dies is a warning, but a node that alone has old news of it is none
     interval: 1m
     input_series:
-      - { series: 'instep_backup_lag_seconds{job="instep",instance="a"}', values: 1x5 61+60x5 }
-      - { series: 'instep_backup_lag_seconds{job="instep",instance="b"}', values: 1+60x11 }
+      - { series: 'instep_backup_complete_timestamp_seconds{job="instep",instance="a"}', values: 0+60x5 300x5 }
+      - { series: 'instep_backup_complete_timestamp_seconds{job="instep",instance="b"}', values: 0x11 }
       - { series: 'instep_backup_failing{job="instep",instance="a"}', values: 0x11 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS)
@@ -79,7 +79,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'instep_backup_failing{job="one",instance="a"}', values: 1x11 }
-      - { series: 'instep_backup_lag_seconds{job="one",instance="a"}', values: 1x11 }
+      - { series: 'instep_backup_complete_timestamp_seconds{job="one",instance="a"}', values: 0+60x11 }
       - { series: 'instep_backup_failing{job="two",instance="b"}', values: 0x11 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})

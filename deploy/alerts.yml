@@ -128,10 +128,14 @@ groups:
         annotations:
           summary: "Nodes have lost data together, so spaces admit no device. `instep cluster status` lists them, and says how to open them."
 
-      # Nodes count the lag on by themselves, so this also fires when the backup's process or machine is dead. If you run
+      # A node that was down or cut off has older news than the others.
+      - record: job:instep_backup_lag:seconds
+        expr: time() - max by (job) (instep_backup_complete_timestamp_seconds)
+
+      # This also fires when the backup's process or machine is dead, or its dates lie ahead of Prometheus's clock. If you run
       # `cluster backup` from a timer instead of with --follow, raise the limit to twice its interval.
       - alert: InstepBackupBehind
-        expr: min by (job) (instep_backup_lag_seconds) > 30
+        expr: abs(job:instep_backup_lag:seconds) > 30
         for: 2m
         labels: { severity: warning }
         annotations:
@@ -139,7 +143,7 @@ groups:
 
       # Only a backup that has never been complete has no lag.
       - alert: InstepBackupFailing
-        expr: min by (job) (instep_backup_failing) == 1 or (min by (job) (instep_backup_failing) unless min by (job) (instep_backup_lag_seconds))
+        expr: min by (job) (instep_backup_failing) == 1 or (min by (job) (instep_backup_failing) unless job:instep_backup_lag:seconds)
         for: 10m
         labels: { severity: warning }
         annotations:

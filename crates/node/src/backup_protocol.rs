@@ -30,12 +30,7 @@ pub enum BackupRequest {
         chunk: u32,
     },
     /// Says how far a backup that follows has got, for the node's status. It has no answer.
-    Progress {
-        /// How far.
-        progress: Progress,
-        /// When that was so, by the cluster's clock. A node that was paused or cut off reads it much later.
-        time_ms: u64,
-    },
+    Progress(Progress),
     /// [`Self::Begin`] for a backup that follows, answered by [`BackupReply::RoundBegun`]. It leaves out the spaces whose barriers
     /// hold up the others. `None` stands for the spaces and cuts with which the last round on this connection has ended.
     BeginRound(Option<Vec<(SpaceId, Cut)>>),
@@ -45,8 +40,8 @@ pub enum BackupRequest {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Progress {
-    /// It has all that was saved longer ago than this, large payloads included. `None` if no such time is known.
-    pub lag_ms: Option<u64>,
+    /// It has all that was saved before this time by the cluster's clock, large payloads included. `None` if no such time is known.
+    pub complete_to_ms: Option<u64>,
     /// What is wrong with the backup as a whole, such as a full disk.
     pub failure: Option<String>,
     /// How many spaces it has not got for some seconds, or has found to lack something in the cluster.
@@ -56,6 +51,13 @@ pub struct Progress {
 }
 
 instep_wire::extensible!(Progress);
+
+impl Progress {
+    /// How far it is behind when the cluster's clock shows `time_ms`.
+    pub fn lag_ms(&self, time_ms: u64) -> Option<u64> {
+        Some(time_ms.saturating_sub(self.complete_to_ms?))
+    }
+}
 
 /// What the node answers.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

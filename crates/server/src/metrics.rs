@@ -142,8 +142,8 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
     if let Some(backup) = &status.backup {
         let is_failing = backup.failure.is_some() || backup.troubled_spaces > 0;
         gauges.push(("backup_failing", "1 while the backup that follows reports a failure.", is_failing.into()));
-        let help = "The backup has all that was saved longer ago than this. It grows while no backup runs.";
-        gauges.extend(backup.lag_ms.map(|lag_ms| ("backup_lag_seconds", help, lag_ms.div_ceil(1000))));
+        let help = "The backup has all that was saved before this time. Its lag is the present less this.";
+        gauges.extend(backup.complete_to_ms.map(|time_ms| ("backup_complete_timestamp_seconds", help, time_ms / 1000)));
     }
     gauges
 }

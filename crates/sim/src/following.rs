@@ -31,6 +31,8 @@ pub const LOSS_WINDOW: Duration = Duration::from_secs(2);
 pub struct Followed {
     /// The last that it said.
     pub progress: Progress,
+    /// How far behind it was then.
+    pub lag_ms: Option<u64>,
     /// The damage that it found.
     pub damage: Vec<String>,
     /// How many changes it took out.
@@ -84,7 +86,8 @@ impl Surroundings for Machine {
         match news {
             News::Progress(progress) => {
                 shared.followed.progress = progress.clone();
-                if let Some(lag_ms) = progress.lag_ms {
+                shared.followed.lag_ms = progress.lag_ms(shared.time_ms);
+                if let Some(lag_ms) = shared.followed.lag_ms {
                     let disk = durable_part_of(&self.dest);
                     shared.claim = Some((shared.now.saturating_sub(Duration::from_millis(lag_ms + 1)), disk));
                 }

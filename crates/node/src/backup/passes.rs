@@ -16,10 +16,7 @@ use instep_rules::Reliance;
 use instep_store::{DurableLog, Entry, Error, Logged, Offset, Record};
 use instep_wire::{ConnId, Cut, Now, PayloadKey, PayloadPart, Position};
 
-use super::{
-    lag::{Lag, Moment},
-    parcels::ParcelBuilder,
-};
+use super::{news::News, parcels::ParcelBuilder};
 use crate::{
     backup_protocol::{
         BackupReply, BackupRequest, BySpace, Coverage, Horizon, OPEN_CHUNKS, OPEN_PIECES, Parcel, RoundBegun,
@@ -44,7 +41,7 @@ type Ranges = HashMap<SpaceId, Range<Offset>>;
 #[derive(Default)]
 pub(crate) struct Backups {
     commands: BTreeMap<ConnId, Command>,
-    pub lag: Lag,
+    pub news: News,
 }
 
 #[derive(Default)]
@@ -108,14 +105,7 @@ struct Read {
 
 impl Backups {
     /// Returns false if the command has asked for too much at once.
-    pub fn hear(
-        &mut self,
-        ready: &mut Ready,
-        files: &Files,
-        conn: ConnId,
-        request: BackupRequest,
-        moment: Moment,
-    ) -> bool {
+    pub fn hear(&mut self, ready: &mut Ready, files: &Files, conn: ConnId, request: BackupRequest) -> bool {
         let command = self.commands.entry(conn).or_default();
         match (request, &mut command.stage) {
             (BackupRequest::Begin(spaces), stage) => *stage = Stage::Asked(Kind::Plain, spaces),
@@ -135,7 +125,7 @@ impl Backups {
                 command.chunks.push_back((space, ticket));
                 ready.start(job);
             }
-            (BackupRequest::Progress { progress, time_ms }, _) => self.lag.hear_progress(progress, time_ms, moment),
+            (BackupRequest::Progress(progress), _) => self.news.hear_progress(progress),
         }
         true
     }

@@ -11,7 +11,6 @@ use instep_store::Shown;
 
 use super::Saver;
 use crate::{
-    backup::Moment,
     devices::{Question, roster},
     driver::Remote,
     durability::disk_watch::Health,
@@ -194,7 +193,7 @@ impl Report<'_> {
                 ..ready.counters
             },
             unremoved_payloads: self.saver.payloads.unremoved_count(),
-            backup: self.saver.backups.lag.progress(ledger.backups, self.saver.moment()),
+            backup: self.saver.backups.news.progress(ledger.backups),
         }
     }
 
@@ -294,10 +293,6 @@ impl Report<'_> {
 }
 
 impl Saver {
-    pub(super) fn moment(&self) -> Moment {
-        Moment { now: self.now, clock_ms: self.intake.wall_clock.time_ms(self.now) }
-    }
-
     /// Takes the size of the node's folder and the room on its disk, which the driver measures.
     pub fn set_disk_use(&mut self, bytes: u64, room: Room) {
         self.disk_room = room;
@@ -378,14 +373,13 @@ impl Saver {
                 .map(|()| status(self)),
             Ok(AdminRequest::Backup(_) | AdminRequest::Restore { .. }) => unreachable!("these are taken as they come"),
             Ok(AdminRequest::BackupRun { time_ms, is_complete }) => {
-                let moment = self.moment();
                 let runs = self.ledger.backups.get_or_insert_default();
                 if is_complete {
-                    self.backups.lag.hear_of_complete_run(time_ms, moment);
+                    self.backups.news.hear_of_complete_run();
                     runs.completed_ms = time_ms;
                     runs.begun_ms = runs.begun_ms.max(time_ms);
                 } else {
-                    self.backups.lag.hear_of_begun_run(time_ms, moment);
+                    self.backups.news.hear_of_begun_run(time_ms);
                     runs.begun_ms = time_ms;
                     runs.completed_ms = runs.completed_ms.min(time_ms);
                 }

@@ -146,8 +146,7 @@ impl Saver {
     fn hear_operator(&mut self, conn: ConnId, id: DeviceId, request: bytes::Bytes) -> bool {
         match (id == self.ledger.layout.map.admin).then(|| AdminRequest::read(&request)) {
             Some(Ok(AdminRequest::Backup(request))) => {
-                let moment = self.moment();
-                return self.backups.hear(&mut self.ready, &self.payloads.files, conn, request, moment);
+                return self.backups.hear(&mut self.ready, &self.payloads.files, conn, request);
             }
             Some(Ok(AdminRequest::Restore { close, lacking, unconfirmed })) => {
                 self.close_for_restore(close);

@@ -175,14 +175,14 @@ def test_metrics_pass_promtool_and_match_the_alerts_and_the_manual(cluster):
         try:
             for _ in range(600):
                 metrics = urllib.request.urlopen(cluster[0] + "metrics").read().decode()
-                if "instep_backup_lag_seconds" in metrics:
+                if "instep_backup_complete_timestamp_seconds" in metrics:
                     break
                 time.sleep(0.1)
         finally:
             backup.kill()
     subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
     samples = set(re.findall(r"^instep_\w+", metrics, re.MULTILINE))
-    assert set(re.findall(r"instep_\w+", (CHECKOUT / "deploy/alerts.yml").read_text())) <= samples
+    assert set(re.findall(r"(?<!:)instep_\w+", (CHECKOUT / "deploy/alerts.yml").read_text())) <= samples
     manual = (CHECKOUT / "docs/operating/monitoring.md").read_text().split("## Metrics")[1].split("\n## ")[0]
     documented = {
         name for row in re.findall(r"^\| (`.*?) \|", manual, re.MULTILINE) for name in re.findall(r"`(\w+)", row)

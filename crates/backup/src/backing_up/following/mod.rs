@@ -204,21 +204,22 @@ impl Follower<'_> {
 
     fn report(&mut self, session: &mut Session<'_>) {
         let complete_to = session.complete_to();
+        // In this order, a pause between the two makes the date too early, and not too late.
+        let time_ms = self.surroundings.clock().time_ms;
         let now = session.passes.network.now();
         let troubles = session.troubles();
         let failure = session.passes.payloads.no_room.as_ref().map(Error::to_string);
         let progress = Progress {
-            lag_ms: complete_to.map(|time| now.saturating_sub(time).as_millis() as u64),
+            complete_to_ms: complete_to.map(|time| time_ms.saturating_sub(now.saturating_sub(time).as_millis() as u64)),
             failure: failure.or_else(|| session.upkeep_failure.clone()),
             troubled_spaces: troubles.len() as u64,
             first_trouble: troubles.into_iter().next(),
         };
         self.surroundings.hear(News::Progress(&progress));
         let has_all = session.shortfalls.is_empty();
-        let time_ms = self.surroundings.clock().time_ms;
         let network = &mut *session.passes.network;
         self.reports.tell_of_runs(network, complete_to.filter(|_| has_all), time_ms, self.options.run_every);
-        self.reports.tell_progress(network, progress, time_ms);
+        self.reports.tell_progress(network, progress);
     }
 
     fn look_after_upkeep(&mut self, session: &mut Session<'_>) -> Result<()> {
@@ -282,7 +283,7 @@ impl Follower<'_> {
         close_all(network);
         let until = network.now() + FULL_DISK_PAUSE;
         while network.now() < until {
-            self.reports.tell_progress(network, progress.clone(), self.surroundings.clock().time_ms);
+            self.reports.tell_progress(network, progress.clone());
             if let Some((link, Err(_))) = network.receive_on_any(TICK)? {
                 network.close_link(link);
             }

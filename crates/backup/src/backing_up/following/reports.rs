@@ -31,10 +31,10 @@ struct ToldRun {
 }
 
 impl Reports {
-    pub fn tell_progress(&mut self, network: &mut dyn Network, progress: Progress, time_ms: u64) {
+    pub fn tell_progress(&mut self, network: &mut dyn Network, progress: Progress) {
         if self.progress_told_at.is_none_or(|last| network.now() >= last + PROGRESS_EVERY) {
             self.progress_told_at = Some(network.now());
-            tell_all(network, &AdminRequest::Backup(BackupRequest::Progress { progress, time_ms }));
+            tell_all(network, &AdminRequest::Backup(BackupRequest::Progress(progress)));
         }
     }
 

@@ -111,7 +111,7 @@ impl Terminal {
         let trouble = describe_trouble(progress, |space| space.to_string());
         let state = if trouble.is_some() {
             State::Failing { failure: progress.failure.clone(), spaces: progress.troubled_spaces }
-        } else if progress.lag_ms.is_some_and(|lag_ms| Duration::from_millis(lag_ms) < BEHIND) {
+        } else if progress.lag_ms(self.clock().time_ms).is_some_and(|lag_ms| Duration::from_millis(lag_ms) < BEHIND) {
             State::UpToDate
         } else {
             State::CatchingUp

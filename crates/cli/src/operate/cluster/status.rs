@@ -101,7 +101,9 @@ pub async fn run(show: Show) -> Result<()> {
         report.health.is_sound = false;
         report.health.healthy = false;
     }
-    report.reported_losses = ReportedLoss::list(&admin_client(&folder)?, &survey).await;
+    let client = admin_client(&folder)?;
+    report.reported_losses = ReportedLoss::list(&client, &survey).await;
+    report.backup = BackupStatus::of(&client, &survey).await;
     if show.json {
         writeln!(io::stdout(), "{}", serde_json::to_string(&report)?)?;
     } else {
@@ -147,7 +149,7 @@ impl Report {
             closed_spaces_recovering,
             kept_spaces: survey.kept_spaces(),
             journal: Vec::new(),
-            backup: BackupStatus::of(survey, &spaces),
+            backup: None,
             reported_losses: Vec::new(),
         })
     }

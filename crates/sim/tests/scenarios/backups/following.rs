@@ -136,7 +136,7 @@ fn it_takes_up_new_spaces_and_goes_on_through_changes_of_the_map_and_a_deletion(
     });
     assert!(world.is_map_in_force());
     assert_within_the_window(&mut world, &dest, &followed, &spaces);
-    assert!(followed.progress.lag_ms.is_some_and(|lag_ms| lag_ms < 2000) && followed.progress.troubled_spaces == 0);
+    assert!(followed.lag_ms.is_some_and(|lag_ms| lag_ms < 2000) && followed.progress.troubled_spaces == 0);
 }
 
 #[test]
@@ -249,14 +249,14 @@ fn it_reports_a_full_disk_and_goes_on_once_there_is_room() {
             match tenth {
                 50 if has_quota => dest.set_quota(dest.used_bytes()),
                 50 => dest.set_capacity(Some(dest.used_bytes())),
-                190 => while_full = world.node(node).status().backup,
+                190 => while_full = world.node(node).status().backup.zip(lag_ms(world, node)),
                 200 => dest.set_capacity(None),
                 _ => {}
             }
             write(world, writer, tenth);
         });
-        let while_full = while_full.unwrap();
-        assert!(while_full.failure.is_some() && while_full.lag_ms > Some(5000), "{while_full:?}");
+        let (while_full, lag_ms) = while_full.unwrap();
+        assert!(while_full.failure.is_some() && lag_ms > 5000, "{while_full:?}");
         assert!(matches!(followed.error, Some(Error::Interrupted)) && followed.progress.failure.is_none());
         assert_within_the_window(&mut world, &dest, &followed, &[space]);
     }
@@ -322,7 +322,7 @@ fn a_space_that_cannot_save_holds_up_no_other_and_is_named() {
         write(world, writer, tenth);
     });
     assert_within_the_window(&mut world, &dest, &followed, &[space]);
-    assert!(followed.progress.lag_ms > Some(9000) && followed.progress.troubled_spaces > 0, "{:?}", followed.progress);
+    assert!(followed.lag_ms > Some(9000) && followed.progress.troubled_spaces > 0, "{:?}", followed.progress);
 }
 
 #[test]
@@ -404,10 +404,15 @@ fn it_waits_for_a_closed_space_and_goes_on_after_the_cluster_is_opened() {
     assert_within_the_window(&mut world, &dest, &followed, &[space]);
 }
 
+/// The lag by what a node says, to a reader whose clock is right.
+fn lag_ms(world: &World, node: Host) -> Option<u64> {
+    world.node(node).status().backup?.lag_ms(world.true_time_ms())
+}
+
 #[test]
 fn the_lag_that_nodes_show_grows_once_it_is_dead() {
     let (mut world, _, [node, ..], _, dest) = site(Options::small(17));
-    let lag_ms = |world: &World| world.node(node).status().backup.and_then(|progress| progress.lag_ms);
+    let lag_ms = |world: &World| lag_ms(world, node);
     assert_eq!(lag_ms(&world), None);
     let time_ms = world.true_time_ms();
     let script = script(&world, secs(9), |_, _| ());
@@ -423,37 +428,47 @@ fn the_lag_that_nodes_show_grows_once_it_is_dead() {
 
 #[test]
 fn a_node_that_wakes_does_not_take_what_it_then_reads_for_news() {
-    let (mut world, _, [node, ..], _, dest) = site(Options::small(19));
-    let time_ms = world.true_time_ms();
-    let script = script(&world, secs(9), |world, tenth| {
-        if tenth == 70 {
-            world.set_paused(node, true);
-        }
-    });
-    follow(&mut During(&mut world, script), &dest, time_ms, &brisk_following(UNDO));
-    world.run_for(secs(8));
-    world.set_paused(node, false);
-    world.run_for(secs(1));
-    let lag_ms = world.node(node).status().backup.unwrap().lag_ms;
-    assert!(lag_ms.is_some_and(|lag_ms| (9000..15_000).contains(&lag_ms)), "{lag_ms:?}");
+    for behind_ms in [0, 3_600_000] {
+        let (mut world, _, [node, ..], _, dest) = site(Options::small(19));
+        let time_ms = world.true_time_ms();
+        set_clock_back(&mut world, node, behind_ms);
+        let script = script(&world, secs(9), |world, tenth| {
+            if tenth == 70 {
+                world.set_paused(node, true);
+            }
+        });
+        follow(&mut During(&mut world, script), &dest, time_ms, &brisk_following(UNDO));
+        world.run_for(secs(8));
+        world.set_paused(node, false);
+        world.run_for(secs(1));
+        let lag_ms = lag_ms(&world, node);
+        assert!(lag_ms.is_some_and(|lag_ms| (9000..15_000).contains(&lag_ms)), "{lag_ms:?}");
+    }
 }
 
 #[test]
 fn a_node_whose_clock_is_behind_does_not_call_a_dead_backup_fresh() {
-    let (mut world, _, [node, ..], _, dest) = site(Options::small(20));
-    let lag_ms = |world: &World| world.node(node).status().backup.unwrap().lag_ms;
-    let time_ms = world.true_time_ms();
-    world.set_wall_clock(node, time_ms - 3_600_000);
+    for behind_ms in [90_000, 3_600_000] {
+        let (mut world, _, [node, ..], _, dest) = site(Options::small(20));
+        let time_ms = world.true_time_ms();
+        set_clock_back(&mut world, node, behind_ms);
+        let script = script(&world, secs(9), |_, _| ());
+        follow(&mut During(&mut world, script), &dest, time_ms, &brisk_following(UNDO));
+        world.run_for(secs(100));
+        let before = lag_ms(&world, node);
+        assert!(before.is_some_and(|lag_ms| (100_000..103_000).contains(&lag_ms)), "{before:?}");
+        world.crash(node, Crash::PowerLoss);
+        world.start(node);
+        world.run_for(secs(1));
+        let after = lag_ms(&world, node);
+        assert!(after.is_some_and(|lag_ms| (100_000..120_000).contains(&lag_ms)), "{after:?}");
+    }
+}
+
+fn set_clock_back(world: &mut World, node: Host, behind_ms: u64) {
+    world.set_wall_clock(node, world.true_time_ms() - behind_ms);
     world.crash(node, Crash::Kill);
     world.start(node);
-    let script = script(&world, secs(9), |_, _| ());
-    follow(&mut During(&mut world, script), &dest, time_ms, &brisk_following(UNDO));
-    world.run_for(secs(100));
-    assert!(lag_ms(&world).is_some_and(|lag_ms| (100_000..103_000).contains(&lag_ms)), "{:?}", lag_ms(&world));
-    world.crash(node, Crash::PowerLoss);
-    world.start(node);
-    world.run_for(secs(1));
-    assert_eq!(lag_ms(&world), None, "only its clock could tell");
 }
 
 #[test]
