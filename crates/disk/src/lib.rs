@@ -21,6 +21,7 @@ mod real;
 mod room;
 mod shadow;
 mod simulated;
+mod subfolder;
 mod sys;
 
 use std::{fmt::Debug, io, sync::Arc};
@@ -36,6 +37,7 @@ pub use real::{
 pub use room::Room;
 pub use shadow::ShadowDisk;
 pub use simulated::{Misread, SimDisk};
+pub use subfolder::Subfolder;
 
 /// The kind of error for a file or folder that was removed, moved or replaced while it was in use.
 pub const GONE: io::ErrorKind = io::ErrorKind::StaleNetworkFileHandle;

@@ -34,6 +34,9 @@ pub struct Config {
     /// The driver's count of the threads that wait for the replica. With it, slices of work are long, and end early
     /// while it is not zero. Without it they are of one length, and the replica is deterministic.
     pub waiting: Option<Arc<AtomicUsize>>,
+    /// Whether it belongs to a site's box. It then follows only nodes, asks them for a signed cut at every flush whatever its
+    /// `beat`, and stands still at one when [told to](crate::Relayed::hold_cut).
+    pub relays: bool,
 }
 
 impl Config {
@@ -50,6 +53,7 @@ impl Config {
             reserve_bytes: 1 << 20,
             upload_lanes: 0,
             waiting: None,
+            relays: false,
         }
     }
 }

@@ -65,13 +65,14 @@ pub use outbox::{Keyed, LongWrite, Renewal, Retry, Stored};
 pub use pace::Pace;
 pub use problem::Problem;
 pub use read::{Changed, ChangedCursor, Passed, Snapshot};
-pub use replica::Replica;
+pub use replica::{Relayed, Replica};
 pub use stage::{
     Content, Edit, Overridden, PayloadReader, Put, Puts, Stager, Target, Written, row_of_first_put,
     write_key::{Staged, WriteKey},
 };
 pub use stream::{HEADS_JOB, PREPARE_JOB};
 pub use syncs::{Barrier, Passage};
+pub use trees::Unrelayed;
 pub use verify::verify;
 pub use view::{
     ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, Side, State, Status,

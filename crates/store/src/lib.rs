@@ -36,6 +36,7 @@ mod set_apart;
 mod side;
 mod spare;
 mod spot;
+mod stamped;
 mod store;
 mod stub;
 mod sums;

@@ -25,6 +25,7 @@ use crate::{
     scan::Scan,
     set_apart,
     side::Keeper,
+    stamped::Moves,
     stub::prefix_key,
     table::WARMED_KEYS,
 };
@@ -45,6 +46,7 @@ pub struct NodeLog {
     pub(crate) deletions: DeletionList,
     pub(crate) census: Arc<Mutex<Census>>,
     pub(crate) erased: Arc<Leads>,
+    pub(crate) moves: Arc<Moves>,
     /// Whether a pack omits records under a deletion that the log has lost.
     pub(crate) has_lost_a_deletion: bool,
     /// Whether an earlier version has repaired a history in it.
@@ -67,6 +69,7 @@ pub struct NodeLog {
 pub struct DurableLog {
     pub(crate) log: Log<NodeFiles>,
     pub(crate) omissions: Omissions,
+    moves: Arc<Moves>,
 }
 
 impl DurableLog {
@@ -92,7 +95,8 @@ impl DurableLog {
     }
 
     /// The heads that the tree of `stub` had when the log was indexed up to `offset`, and where its last change then ended. `None`
-    /// if it had none, or they lie hundreds of thousands of its changes back.
+    /// if it had none, or they lie hundreds of thousands of its changes back. For a stamped tree whose heads of then are
+    /// forgotten, it is [`Error::Invalid`].
     #[inline]
     pub fn heads_at(
         &self,
@@ -103,6 +107,9 @@ impl DurableLog {
     ) -> Result<Option<(Heads, Offset)>> {
         if stub.changed <= offset {
             return Ok(Some((stub.known, stub.changed)));
+        }
+        if stub.held.last.is_none() {
+            return self.moves.heads_at(&stub, offset);
         }
         Walk::apart(self.log.view(), space, ty, stub.id, stub.held.last).heads_at(&stub.held.heads, offset)
     }
@@ -148,6 +155,7 @@ fn open(folder: &Folder, index: Result<(Index, bool)>) -> Result<(Index, NodeLog
             deletions,
             census: Arc::default(),
             erased: erased.into(),
+            moves: Arc::default(),
             has_lost_a_deletion: false,
             has_repairs,
             marked,
@@ -223,7 +231,8 @@ impl NodeLog {
     /// A copy for reading the histories of durable changes.
     pub(crate) fn durable_part(&self) -> Self {
         let (deletions, census, erased) = (self.deletions.clone(), self.census.clone(), self.erased.clone());
-        Self { log: self.log.durable_part(), deletions, census, erased, syncing: None, error: None, ..*self }
+        let moves = self.moves.clone();
+        Self { log: self.log.durable_part(), deletions, census, erased, moves, syncing: None, error: None, ..*self }
     }
 
     fn collect(&mut self) {
@@ -383,7 +392,7 @@ impl Store {
 
     /// The part of the log that is durable now, to be read on any thread.
     pub fn durable_log(&self) -> DurableLog {
-        DurableLog { log: self.side.log.durable_part(), omissions: self.omissions() }
+        DurableLog { log: self.side.log.durable_part(), omissions: self.omissions(), moves: self.side.moves.clone() }
     }
 
     /// Speeds up looking up these trees next. It changes nothing, and is worth it for up to [`WARMED_TREES`].

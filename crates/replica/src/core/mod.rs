@@ -41,6 +41,8 @@ pub(crate) struct Core {
     pub store: Store,
     pub txn: Txn,
     pub files: Files,
+    /// See [`Replica::take_news_for_box`](crate::Replica::take_news_for_box).
+    pub has_news_for_box: bool,
     pub stager: Stager,
     pub fetcher: Fetcher,
     /// Large payloads that reads have found missing or damaged.
@@ -89,6 +91,7 @@ impl Core {
             txn: Txn::default(),
             fetcher: Fetcher::new(files.clone()),
             files,
+            has_news_for_box: false,
             lost_payloads: Mutex::default(),
             lately_saved: LatelySaved::default(),
             taken_back: BTreeMap::new(),
@@ -109,7 +112,7 @@ impl Core {
 
     /// How often nodes are asked to send the heads of skipped types.
     pub fn beat(&self) -> Duration {
-        self.pace.beat(self.config.beat)
+        self.pace.beat(if self.config.relays { instep_wire::limits::SHORTEST_BEAT } else { self.config.beat })
     }
 
     pub fn tell(&mut self, mut event: Event) {

@@ -169,6 +169,10 @@ impl Local {
         (&mut self.outbox, self.trees.members())
     }
 
+    pub fn take_unrelayed(&mut self) -> crate::Unrelayed {
+        std::mem::take(&mut self.trees.unrelayed)
+    }
+
     /// They hold no stub and no content, so the outbox need not hear of them.
     pub fn downloads_mut(&mut self) -> &mut Downloads {
         self.trees.downloads_mut()

@@ -5,6 +5,7 @@ mod drive;
 mod heal;
 mod leave;
 mod reads;
+mod relaying;
 mod wiping;
 mod writes;
 
@@ -21,6 +22,7 @@ use instep_store::device::Store;
 use instep_wire::{Now, limits::CHANNELS};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
+pub use self::relaying::Relayed;
 use self::{agenda::Agenda, leave::Leaving};
 use crate::{
     Barrier, Commit, Config, Error, LargeWrite, Pace, Passage, Result, SyncToken,

@@ -105,6 +105,10 @@ impl Space {
         &self.stream
     }
 
+    pub fn stream_mut(&mut self) -> &mut Stream {
+        &mut self.stream
+    }
+
     pub fn syncs_mut(&mut self) -> &mut Syncs {
         &mut self.syncs
     }
@@ -418,6 +422,10 @@ impl Space {
                 self.syncs.take_finding(core, &mut self.local, request, finding);
                 receipt.needs_turn = true;
             }
+            ToDevice::Answer { request, answer, .. } if core.config.relays => {
+                self.stream.relay.answer = Some((request, *answer));
+                core.has_news_for_box = true;
+            }
             ToDevice::PayloadLost { tree, .. } => self.syncs.note_loss(core, &self.local, &self.stream, tree),
             ToDevice::Withheld { .. } | ToDevice::Lacked { .. } => {}
             message => {
@@ -441,6 +449,8 @@ impl Space {
             return false;
         };
         self.monitor.note_current(current_at);
+        self.stream.relay.note_beat();
+        self.stream.relay.look(core, self.local.id());
         true
     }
 
@@ -456,6 +466,7 @@ impl Space {
         if self.stream.mismatches() > mismatches {
             self.start_over(core);
         }
+        self.stream.relay.look(core, self.local.id());
     }
 
     pub fn remap(&mut self, core: &Core) {

@@ -68,7 +68,10 @@ impl Stream {
                     core.clock.again();
                     let is_beat = matches!(arrival.message, ToDevice::Beat { .. });
                     self.finish(core, local, arrival)?;
-                    if is_beat && is_awaited {
+                    if is_beat {
+                        self.relay.note_beat();
+                    }
+                    if is_beat && (is_awaited || core.config.relays) {
                         break;
                     }
                 }
@@ -91,6 +94,11 @@ impl Stream {
         self.subscription().inbox.places.end_frame();
         match (&mut self.phase, message) {
             (_, ToDevice::Ended { why, .. }) => self.ended(core, local, why)?,
+            (_, ToDevice::Signed { cut, .. }) if core.config.relays => {
+                if let Err(why) = self.relay.take_update(core, self.space, *cut) {
+                    self.fail_session(core, &why.to_string());
+                }
+            }
             (Phase::Opening(_), ToDevice::Started { types, .. }) => self.start(core, local, types),
             (Phase::Opening(opening), ToDevice::WantSamples { types, .. }) => {
                 opening.subscription.send_samples(core, self.space, types);

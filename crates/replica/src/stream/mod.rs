@@ -7,6 +7,7 @@
 //! | `denial` | what follows if the cluster says that the device is no member |
 //! | `recheck` | whether the owners are still out of reach when the app asks |
 //! | `reporting` | what the operator is told of the device |
+//! | `relaying` | on a site's box, signed cuts and standing still at one |
 //! | `inbox` | queues frames; `steps`, `signatures`, `resolve` and `brief` read and check them |
 //! | `apply` | gives their items to the trees; `cover` and `doubts` work out what heads cover |
 //! | `following` | a stream that has begun: each type's state, and the `requests` that are open |
@@ -31,6 +32,7 @@ mod lacking;
 mod phase;
 mod position;
 mod recheck;
+mod relaying;
 mod reporting;
 mod requests;
 mod resolve;
@@ -53,6 +55,7 @@ use self::{
     phase::{Line, Phase},
     position::Position,
     recheck::Recheck,
+    relaying::Relay,
     reporting::Reporter,
 };
 pub(crate) use self::{
@@ -93,6 +96,7 @@ pub(crate) struct Stream {
     sent_bytes: u64,
     mismatches: u64,
     notices: VecDeque<Notice>,
+    pub relay: Relay,
 }
 
 /// # What it is doing
@@ -112,6 +116,7 @@ impl Stream {
             sent_bytes: 0,
             mismatches: 0,
             notices: VecDeque::new(),
+            relay: Relay::default(),
         }
     }
 
@@ -296,6 +301,7 @@ impl Stream {
     /// Takes in finished jobs, and says whether a slice would find something to apply.
     pub fn has_work(&mut self) -> bool {
         self.phase.subscription_mut().is_some_and(|subscription| subscription.inbox.has_work())
+            && self.relay.held().is_none()
     }
 
     /// Takes in the node's answer to the oldest question about places.

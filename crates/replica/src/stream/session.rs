@@ -97,7 +97,9 @@ impl Stream {
         self.token += 1;
         let terms = instep_wire::Opening {
             token: self.token,
-            is_awaited,
+            // A box can use only whole cuts, so heads must not run ahead of content.
+            is_awaited: is_awaited || core.config.relays,
+            signing: core.config.relays.then(|| self.relay.begin()),
             goal: self.position.goal.clone(),
             failed_relays: self.route.failed_relays(core.clock.now),
             is_far: core.links.round_trip() > instep_wire::limits::FAR_ROUND_TRIP,

@@ -84,6 +84,10 @@ impl Stash {
         self.downloading(ty) >= DOWNLOADS / 2
     }
 
+    pub fn changes_of(&self, tree: TreeId) -> &[Change] {
+        self.trees.get(&tree).map_or(&[], |waiting| &waiting.changes)
+    }
+
     pub fn is_busy(&self, tree: TreeId) -> bool {
         self.trees.get(&tree).is_some_and(|waiting| waiting.changes.len() >= BUSY)
     }

@@ -1,0 +1,134 @@
+//! The calls of a site's box, whose replica has [`Config::relays`](crate::Config::relays) set.
+
+use std::sync::Arc;
+
+use instep_model::{Change, Members, Selection, SpaceId, TreeId, TypeName};
+use instep_payload::Files;
+use instep_store::device::Store;
+use instep_wire::{Answer, Challenge, Now, RequestId, Seal, SignedCut, ToNode};
+
+use super::Replica;
+use crate::{Unrelayed, space::Space, trees::Trees};
+
+/// One joined space, as a box uses it.
+#[derive(Debug)]
+pub struct Relayed<'a> {
+    replica: &'a mut Replica,
+    id: SpaceId,
+}
+
+impl Replica {
+    /// A space, unless it has not been joined.
+    pub fn relayed(&mut self, space: SpaceId, now: Now) -> Option<Relayed<'_>> {
+        self.core.clock.now = self.core.clock.now.max(now);
+        self.spaces.contains_key(&space).then_some(Relayed { replica: self, id: space })
+    }
+
+    /// Whether a space has come to stand at a cut or has had an answer, since the last call.
+    pub fn take_news_for_box(&mut self) -> bool {
+        std::mem::take(&mut self.core.has_news_for_box)
+    }
+
+    /// The large payloads, for any thread to read.
+    pub fn payload_files(&self) -> Files {
+        self.core.files.clone()
+    }
+}
+
+/// # Looking
+impl Relayed<'_> {
+    fn space(&self) -> &Space {
+        &self.replica.spaces[&self.id]
+    }
+
+    fn trees(&self) -> &Trees {
+        self.space().local().trees()
+    }
+
+    /// The store, which other spaces share.
+    pub fn store(&self) -> &Store {
+        &self.replica.core.store
+    }
+
+    /// The types whose content is kept.
+    pub fn selection(&self) -> &Selection {
+        self.trees().selection()
+    }
+
+    /// The members, by the edits that are held.
+    pub fn members(&self) -> &Members {
+        self.trees().members()
+    }
+
+    /// Whether the cluster says that this device is no member, or that the space has been deleted.
+    pub fn is_shut_out(&self) -> bool {
+        self.space().stream().is_shut_out() || self.members().is_deleted()
+    }
+
+    /// Names the subscription, if there is one. An answer comes only on the subscription that has asked.
+    pub fn channel(&self) -> Option<instep_wire::Channel> {
+        self.space().stream().channel()
+    }
+
+    /// The checked changes of a tree that wait for large payloads, parents first.
+    pub fn waiting(&self, tree: TreeId) -> &[Change] {
+        self.trees().downloads().stash().changes_of(tree)
+    }
+
+    /// Whether each tree of a type is present, or waits only for large payloads.
+    pub fn has_all_changes(&self, ty: &TypeName) -> bool {
+        let summary = self.store().summary(self.id, ty);
+        summary.present + self.trees().downloads().stash().downloading(ty) as u64 >= summary.trees
+    }
+}
+
+/// # Cuts and challenges
+impl Relayed<'_> {
+    fn parts(&mut self) -> (&mut Space, &mut crate::core::Core) {
+        let space = self.replica.spaces.get_mut(&self.id).expect("it was joined when the replica was borrowed");
+        (space, &mut self.replica.core)
+    }
+
+    /// Has the cuts that follow include this one, which the box has from before it was opened.
+    pub fn follow_on_from(&mut self, seal: &Seal) {
+        self.parts().0.stream_mut().relay.seal.get_or_insert_with(|| seal.clone());
+    }
+
+    /// The signed cut at which the index stands still. If there is none yet, it will stand still at the next.
+    pub fn hold_cut(&mut self) -> Option<Arc<SignedCut>> {
+        let (id, (space, core)) = (self.id, self.parts());
+        let relay = &mut space.stream_mut().relay;
+        relay.want();
+        relay.look(core, id);
+        relay.held().cloned()
+    }
+
+    /// What has changed since the last call.
+    pub fn take_changed(&mut self) -> Unrelayed {
+        self.parts().0.local_mut().take_unrelayed()
+    }
+
+    /// Lets the index move on.
+    pub fn release_cut(&mut self) {
+        self.parts().0.stream_mut().relay.release();
+        self.replica.stirred = true;
+    }
+
+    /// Sends a challenge, if there is a subscription. With `wants_round`, a cut that includes the answer follows at once.
+    pub fn challenge(&mut self, challenge: Challenge, wants_round: bool) -> Option<RequestId> {
+        let channel = self.channel()?;
+        let (space, core) = self.replica.enter(self.id, Now::ZERO).ok()?;
+        let stream = space.stream_mut();
+        let request = stream.next_request()?;
+        stream.send(core, &ToNode::Challenge { channel, request, challenge });
+        if wants_round {
+            stream.ask_barrier(core);
+        }
+        Some(request)
+    }
+
+    /// The last answer that has come, once.
+    pub fn take_answer(&mut self) -> Option<(RequestId, Answer)> {
+        self.parts().0.stream_mut().relay.answer.take()
+    }
+}
