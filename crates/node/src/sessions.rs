@@ -150,6 +150,9 @@ pub(crate) struct Served<'a> {
     /// Whether the node needs a turn.
     pub stirred: &'a mut bool,
     pub strangers: &'a mut BTreeSet<ConnId>,
+    /// The node's key, and the time by its clock.
+    pub key: Option<&'a instep_model::SecretKey>,
+    pub clock_ms: u64,
 }
 
 impl Served<'_> {
@@ -240,6 +243,15 @@ impl Source for Served<'_> {
 
     fn cut(&self, space: SpaceId, offset: Offset) -> Cut {
         self.replication.links().cut(self.ledger, space, offset)
+    }
+
+    fn signer(&self) -> Option<(instep_wire::Signer<'_>, u64)> {
+        let (node, era) = (self.ledger.me(), self.ledger.layout.map.era());
+        Some((instep_wire::Signer { key: self.key?, node, era }, self.clock_ms))
+    }
+
+    fn is_site(&mut self, space: SpaceId, device: &DeviceId) -> bool {
+        self.membership(space).is_ok_and(|membership| membership.saved.site(device).is_some())
     }
 
     fn locate(&self, cursor: &Cut) -> Option<Offset> {

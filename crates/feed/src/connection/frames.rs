@@ -68,7 +68,10 @@ impl Connection {
             let is_waiting = request.is_waiting
                 || self.is_in_line && request.is_comparison()
                 || request.is_pull() && self.pulling.contains(&request.rank);
-            !is_waiting && self.sessions.following(request.channel).is_some_and(Following::is_flowing)
+            // What the app does not wait for is a part of catching up.
+            let may_pass =
+                |session: &Following| !session.is_gated() || request.rank == Rank::Awaited || request.is_payload();
+            !is_waiting && self.sessions.following(request.channel).is_some_and(|it| it.is_flowing() && may_pass(it))
         })
     }
 
@@ -105,6 +108,10 @@ impl Connection {
         }
         match outcome {
             Ok(message) => {
+                let session = self.sessions.get_mut(&channel).and_then(Session::following_mut);
+                if let Some(proof) = session.and_then(Following::take_proof) {
+                    self.port.push_made(channel, Frame::of(&proof), false);
+                }
                 let frame = message.map(|message| Frame::of(&self.first_piece(means.desk, channel, message)));
                 let bytes = frame.as_ref().map_or(0, Frame::len) as isize;
                 self.round_lead = match step {

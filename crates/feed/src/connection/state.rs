@@ -8,7 +8,7 @@ use std::{
 
 use instep_model::{ClusterMap, DeviceId, SpaceId};
 use instep_wire::{
-    Channel, ConnId, End, Fetch, LookUp, Now, PayloadMessage, RequestId, ToDevice, ToNode, limits::CHANNELS,
+    Challenge, Channel, ConnId, End, Fetch, LookUp, Now, PayloadMessage, RequestId, ToDevice, ToNode, limits::CHANNELS,
 };
 
 use super::{depth::Depth, sessions::Sessions};
@@ -40,6 +40,18 @@ pub(crate) enum Topic {
         request: RequestId,
         what: LookUp,
     },
+    Challenge {
+        channel: Channel,
+        request: RequestId,
+        challenge: Challenge,
+    },
+}
+
+impl Question {
+    /// The subscription that it is a challenge of, if it is one.
+    pub fn challenger(&self) -> Option<Channel> {
+        if let Topic::Challenge { channel, .. } = self.topic { Some(channel) } else { None }
+    }
 }
 
 #[derive(Debug)]
@@ -272,6 +284,7 @@ impl Connection {
     pub fn remove_session(&mut self, rings: &mut Rings, desk: &mut Desk, channel: Channel) {
         self.alight(rings, channel, Now::ZERO);
         self.sessions.remove(&channel);
+        self.questions.retain(|question| question.challenger() != Some(channel));
         self.answers.retain(|(asking, _)| *asking != channel);
         for request in std::mem::take(&mut self.requests) {
             if request.channel != channel {

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use instep_model::{ChangeId, DeviceId, Selection, TreeId, TypeName};
 use instep_wire::{
-    Channel, ConnId, End, Fetch, LookUp, PayloadKey, PayloadMessage, PayloadPart, RequestId, Sample, ToDevice, ToNode,
-    limits::{ASKED_MEMBERS, LOCATED_CHANGES, OPEN_REQUESTS, PULL_TREES},
+    Channel, ConnId, End, Fetch, LookUp, Opening, PayloadKey, PayloadMessage, PayloadPart, RequestId, Sample, ToDevice,
+    ToNode,
+    limits::{ASKED_MEMBERS, DEFAULT_BEAT, LOCATED_CHANGES, OPEN_REQUESTS, PULL_TREES},
 };
 
 use super::{state::Feed, waiting::Waiter};
@@ -56,8 +57,19 @@ impl Feed {
                 let beat = Duration::from_millis(beat_ms.into());
                 self.subscribe(
                     source,
-                    Subscription { conn, device, channel, space, selection, beat, cursors, opening },
+                    Subscription { conn, device, channel, space, selection, beat, cursors, opening, has_stream: true },
                 )?;
+            }
+            ToNode::Attend { channel, space, selection, map_version, report } => {
+                let opening = Box::new(Opening { map_version, report, ..Opening::default() });
+                let (beat, cursors) = (DEFAULT_BEAT, Vec::new());
+                self.subscribe(
+                    source,
+                    Subscription { conn, device, channel, space, selection, beat, cursors, opening, has_stream: false },
+                )?;
+            }
+            ToNode::Challenge { channel, request, challenge } => {
+                self.take_challenge(source, conn, channel, request, challenge);
             }
             ToNode::Cursors { channel, cursors } => self.take_cursors(conn, channel, cursors),
             ToNode::Samples { channel, samples } => self.take_samples(source, conn, channel, samples),
@@ -75,6 +87,11 @@ impl Feed {
             ToNode::Locate { channel, ty, trees } => self.tell_places(source, conn, channel, &ty, &trees),
             ToNode::LookUp { channel, request, what } => self.look_up(source, conn, channel, request, what),
             ToNode::Sound { space, bytes } => self.ask_for_sounding(source, conn, space, bytes),
+            ToNode::Fetch { channel, what: Fetch::Compare(_), .. }
+                if self.session(conn, channel).is_some_and(|session| !session.has_stream()) =>
+            {
+                return Err("a comparison without a stream");
+            }
             ToNode::Fetch { channel, request, ty, what } => {
                 self.queue_request(conn, Request::new(channel, request, Want::Fetch(ty, what)));
             }

@@ -19,7 +19,9 @@ impl Feed {
 
     pub(crate) fn device_counts(&self) -> BTreeMap<SpaceId, usize> {
         let mut counts = BTreeMap::new();
-        for session in self.connections.values().flat_map(|connection| connection.sessions.values()) {
+        for session in
+            self.connections.values().flat_map(|connection| connection.sessions.values()).filter(|it| it.has_stream())
+        {
             *counts.entry(session.space()).or_default() += 1;
         }
         counts

@@ -4,6 +4,7 @@ mod asking;
 mod erasure;
 mod expiry;
 mod figures;
+mod gate;
 mod outcomes;
 mod pooling;
 mod questions;

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use instep_model::SpaceId;
-use instep_wire::{ConnId, ToDevice, limits::SOUNDING_BYTES};
+use instep_wire::{Answer, Challenge, Channel, ConnId, MerklePath, RequestId, ToDevice, limits::SOUNDING_BYTES};
 
 use super::{state::Feed, waiting::Waiter};
 use crate::{
-    connection::{Question, Topic},
+    connection::{Connection, Question, Topic},
     origin::{Reader, origin_of},
     relay::Forwarded,
     requests::{Asker, Read, Subject},
@@ -38,13 +38,32 @@ impl Feed {
         }
     }
 
-    /// Has a question wait for its barrier.
+    /// Takes a challenge. A subscription's oldest stays, so that a box that asks without pause still gets answers.
+    pub(super) fn take_challenge(
+        &mut self,
+        source: &mut impl Source,
+        conn: ConnId,
+        channel: Channel,
+        request: RequestId,
+        challenge: Challenge,
+    ) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        let Some(space) = connection.sessions.get(&channel).map(|session| session.space()) else { return };
+        let mut is_first = true;
+        connection.questions.retain(|it| it.challenger() != Some(channel) || std::mem::take(&mut is_first));
+        self.await_barrier(source, conn, space, Topic::Challenge { channel, request, challenge });
+    }
+
+    /// Has a question wait for its barrier, unless its connection has too many.
     pub(super) fn ask(&mut self, source: &mut impl Source, conn: ConnId, space: SpaceId, topic: Topic) {
-        let Some(connection) =
-            self.connections.get_mut(&conn).filter(|it| it.questions.len() + it.look_ups < MOST_QUESTIONS)
-        else {
-            return;
-        };
+        let open = |it: &Connection| it.questions.iter().filter(|it| it.challenger().is_none()).count() + it.look_ups;
+        if self.connections.get(&conn).is_some_and(|connection| open(connection) < MOST_QUESTIONS) {
+            self.await_barrier(source, conn, space, topic);
+        }
+    }
+
+    fn await_barrier(&mut self, source: &mut impl Source, conn: ConnId, space: SpaceId, topic: Topic) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
         let barrier = origin_of(space, source, &mut self.relays).barrier();
         connection.questions.push(Question { space, barrier, topic });
         self.waiting.add(space, barrier, Waiter::Questions(conn));
@@ -72,6 +91,15 @@ impl Feed {
                 _ if !is_admitted => {}
                 Topic::Sounding(bytes) => {
                     connection.push(&ToDevice::Sounding(vec![0; bytes as usize].into()));
+                }
+                Topic::Challenge { channel, request, challenge } => {
+                    let origin = origin_of(space, source, &mut self.relays);
+                    let followed = self.spaces.follow(|_| origin.last_changes(), space, self.now);
+                    let place = origin.take_cut(followed, self.now).ok().and_then(|mark| mark.cut.0.first().copied());
+                    if let Some(((signer, _), place)) = origin.signer().zip(place) {
+                        let answer = Box::new(Answer::sign(signer, space, challenge, place));
+                        connection.push(&ToDevice::Answer { channel, request, answer, path: MerklePath::default() });
+                    }
                 }
                 Topic::LookUp { channel, request, what } => {
                     let max_bytes = self.config.page_bytes.min(connection.gauge.frame_bytes);

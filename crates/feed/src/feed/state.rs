@@ -10,7 +10,7 @@ use instep_disk::{Disk, Job};
 use instep_model::{ClusterMap, DeviceId, NodeIndex, OWNERS, SpaceId};
 use instep_wire::{Channel, ConnId, End, Now, ToDevice, ToNode};
 
-use super::{sightings::Sightings, waiting::Waiting};
+use super::{gate::Gates, sightings::Sightings, waiting::Waiting};
 use crate::{
     config::Config,
     connection::{Connection, Scheduler, Slack},
@@ -79,6 +79,7 @@ pub struct Feed {
     pub(super) is_stirred: bool,
     pub(super) waiting: Waiting,
     pub(super) doubts: Doubts,
+    pub(super) gates: Gates,
     pub(super) sightings: Sightings,
     pub(super) outputs: VecDeque<Output>,
     /// The time of the last input that told it.
@@ -120,6 +121,7 @@ impl Feed {
             is_stirred,
             waiting,
             doubts: Doubts::default(),
+            gates: Gates::default(),
             sightings: Sightings::default(),
             outputs,
             awake,

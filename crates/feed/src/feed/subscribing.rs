@@ -19,10 +19,19 @@ fn keep_within_limit(cursors: &mut Vec<(TypeName, Cursor)>) {
 }
 
 impl Feed {
-    pub(super) fn subscribe(&mut self, source: &mut impl Source, subscription: Subscription) -> Result<(), Violation> {
+    pub(super) fn subscribe(
+        &mut self,
+        source: &mut impl Source,
+        mut subscription: Subscription,
+    ) -> Result<(), Violation> {
+        if let Some(signing) = &mut subscription.opening.signing {
+            signing.after.take_if(|seal| seal.check(subscription.space, &self.map).is_err());
+        }
         let Subscription { conn, device, channel, space, ref cursors, ref opening, .. } = subscription;
         let is_far = opening.is_far && self.keep_far_device(conn, channel);
-        let welcome = if opening.is_at_home && !is_far && self.has_outgrown_home(space) {
+        let welcome = if subscription.needs_owner() {
+            Welcome::Serve
+        } else if opening.is_at_home && !is_far && self.has_outgrown_home(space) {
             Welcome::Spread
         } else {
             let guest = Guest { device, failed_relays: &opening.failed_relays, is_far };
@@ -42,6 +51,9 @@ impl Feed {
             return Err("too many groups of types");
         }
         match welcome {
+            _ if subscription.needs_owner() && self.relays.get(space).is_some() => {
+                self.turn_away(conn, channel, End::Redirect(self.map.owners(&space).into()));
+            }
             Welcome::Redirect(relay) => self.turn_away(conn, channel, End::Redirect(vec![relay])),
             Welcome::Spread => self.turn_away(conn, channel, End::Spread),
             Welcome::Serve | Welcome::Hold => {

@@ -78,6 +78,7 @@ impl Feed {
     /// needed.
     pub(super) fn flush(&mut self) {
         self.spread_map();
+        self.tend_gates();
         let (now, mut next) = (self.now, None::<Now>);
         for conn in std::mem::take(&mut self.awake) {
             let Some(connection) = self.connections.get_mut(&conn) else { continue };
@@ -92,7 +93,7 @@ impl Feed {
                 }
                 next = next.into_iter().chain([session.next_flush(now)]).min();
                 is_flushed = true;
-                is_awake = is_awake || !session.is_under_way(now);
+                is_awake = is_awake || session.needs_flushes(now);
             });
             if is_flushed {
                 self.schedule(conn);

@@ -81,21 +81,27 @@ impl Feed {
         if let Some(elapsed) = self.time_to_tidy() {
             self.measure_loads(source.me(), elapsed);
             self.tell_how_late();
-            self.turn_away_revoked_without_room(source);
+            self.turn_away_revoked_without_turns(source);
         }
         self.tend_relays(source, is_flush);
     }
 
-    /// A session finds its device revoked at its next turn. It gets none without room on its link, which a full disk keeps from it.
-    fn turn_away_revoked_without_room(&mut self, source: &mut impl Source) {
+    /// A session finds its device revoked at its next turn. It gets none without a stream, or without room on its link, which a full
+    /// disk keeps from it.
+    fn turn_away_revoked_without_turns(&mut self, source: &mut impl Source) {
         let mut revoked = Vec::new();
-        for connection in self.connections.values().filter(|connection| !connection.gauge.has_room) {
+        for connection in self.connections.values() {
             for (channel, session) in connection.sessions.iter() {
-                if let Some(following) = session.following()
-                    && let Some(space) = self.spaces.peek(following.space)
-                    && following.is_revoked(&mut *origin_of(space.id, source, &mut self.relays), space)
+                if let Some(following) =
+                    session.following().filter(|it| !connection.gauge.has_room || it.is_attending())
+                    && let Some(space) = self.spaces.get(following.space)
                 {
-                    revoked.push((connection.id, *channel));
+                    if following.is_attending() {
+                        space.note_followed(self.now);
+                    }
+                    if following.is_revoked(&mut *origin_of(space.id, source, &mut self.relays), space) {
+                        revoked.push((connection.id, *channel));
+                    }
                 }
             }
         }
@@ -122,6 +128,9 @@ impl Feed {
                 }
                 for message in &messages {
                     connection.push(message);
+                }
+                if !messages.is_empty() {
+                    self.enter_gate(conn, channel);
                 }
             }
             Err(why) => self.turn_away(conn, channel, why),

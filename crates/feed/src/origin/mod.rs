@@ -11,7 +11,7 @@ use bytes::Bytes;
 use instep_compare::{Question, Snapshot};
 use instep_model::{ChangeId, DeviceId, Selection, SpaceId, TreeId, TypeName};
 use instep_store::{Offset, StoredChange};
-use instep_wire::{Cursor, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart, ToDevice};
+use instep_wire::{Cursor, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart, Signer, ToDevice};
 
 use self::{owned::Owned, relayed::Relayed};
 use crate::{
@@ -46,6 +46,16 @@ pub(crate) trait Origin {
 
     /// Sees to it that the newest cut has all that devices may be shown.
     fn update_cuts(&self, space: &mut Space, now: Now) -> Result<(), End>;
+
+    /// [`Source::signer`], if the cuts are its own.
+    fn signer(&self) -> Option<(Signer<'_>, u64)> {
+        None
+    }
+
+    /// [`Source::is_site`], if it has a gate.
+    fn is_site(&mut self, _device: &DeviceId) -> bool {
+        false
+    }
 
     /// Where an `offset` lies in the owners' logs, as far as the origin knows by itself.
     fn positions(&self, offset: Offset) -> Cut;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use instep_compare::{Question, Snapshot, StoredType};
 use instep_model::{ChangeId, DeviceId, Selection, SpaceId, TreeId, TypeName};
 use instep_store::{Offset, StoredChange};
-use instep_wire::{Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart, ToDevice};
+use instep_wire::{Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart, Signer, ToDevice};
 
 use super::{Origin, Reader};
 use crate::{
@@ -56,6 +56,14 @@ impl Origin for Owned<'_> {
 
     fn update_cuts(&self, space: &mut Space, now: Now) -> Result<(), End> {
         space.take_cut(self.node, now)
+    }
+
+    fn signer(&self) -> Option<(Signer<'_>, u64)> {
+        self.node.signer()
+    }
+
+    fn is_site(&mut self, device: &DeviceId) -> bool {
+        self.node.is_site(self.space, device)
     }
 
     fn positions(&self, offset: Offset) -> Cut {

@@ -36,6 +36,7 @@ impl KnownKeys {
         let is_member = match message {
             ToDevice::Verdicts { verdicts, .. } => verdicts.iter().any(|(_, verdict)| *verdict == Verdict::Saved),
             ToDevice::Started { .. }
+            | ToDevice::Attending { .. }
             | ToDevice::LookedUp { .. }
             | ToDevice::Sounding(_)
             | ToDevice::Payload(PayloadMessage::Want { .. }) => true,

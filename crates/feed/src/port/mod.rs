@@ -8,6 +8,7 @@ mod beats;
 mod hush;
 mod known;
 mod load;
+mod proofs;
 mod seat;
 mod slot;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use instep_wire::{
 };
 pub use known::KnownKeys;
 pub use load::Load;
+pub(crate) use proofs::Proofs;
 pub(crate) use seat::{Pass, Seat};
 pub(crate) use slot::{Audience, Lead, Piece, Slot, beat_digest};
 
@@ -376,6 +378,7 @@ impl Port {
                 | ToDevice::Wait { .. }
                 | ToDevice::Located { .. }
                 | ToDevice::LookedUp { .. }
+                | ToDevice::Answer { .. }
                 | ToDevice::Sounding(_)
                 | ToDevice::Ended { why: instep_wire::End::NotAMember | instep_wire::End::Deleted(_), .. }
                 | ToDevice::Map(_)

@@ -7,6 +7,7 @@ use instep_wire::{Channel, Codebook, Frame, Now, ToDevice};
 
 use super::{
     load::Load,
+    proofs::Proofs,
     slot::{Audience, Piece, Slot, beat_digest},
 };
 
@@ -25,6 +26,8 @@ pub(crate) struct Pass {
     pub selected: Vec<bool>,
     /// The name of the last one that the device has been sent for each.
     pub codebooks: Vec<Option<[u8; 4]>>,
+    /// The signed cuts that it has been sent, if it wants those.
+    pub proofs: Option<Proofs>,
     /// The first of the ring's rounds that it gets.
     pub first_round: u64,
 }
@@ -96,9 +99,14 @@ impl Seat {
                 }
             }
         };
-        let (Pass { channel, device, token, selected, codebooks, .. }, before) = (&mut self.pass, load.bytes());
+        let (Pass { channel, device, token, selected, codebooks, proofs, .. }, before) = (&mut self.pass, load.bytes());
+        let (Piece::Feed { proof, .. } | Piece::Beat { proof, .. }) = piece;
+        if let Some(signed) = proofs.as_mut().zip(proof.as_ref()).and_then(|(sent, cut)| sent.ahead_of(*channel, cut)) {
+            load.add_frame(Frame::of(&signed));
+            return Some(load.bytes() - before);
+        }
         match *piece {
-            Piece::Feed { ref frame, ref writers, ref codebook } => {
+            Piece::Feed { ref frame, ref writers, ref codebook, .. } => {
                 let needed = codebook.as_ref().zip(audience.place());
                 let lacked = needed.filter(|(codebook, place)| codebooks[*place] != Some(codebook.name()));
                 let unsent = lacked.filter(|(codebook, _)| !codebooks.contains(&Some(codebook.name())));
@@ -115,7 +123,7 @@ impl Seat {
                     None => load.add_piece(&self.slot, self.passed, *channel),
                 }
             }
-            Piece::Beat { age, is_level, at_goal, ref leads } => {
+            Piece::Beat { age, is_level, at_goal, ref leads, .. } => {
                 let age = age + now.saturating_sub(self.slot.made_at);
                 self.in_step_at = Some(now.saturating_sub(age));
                 let (age_ms, stamp) = (age.as_millis().try_into().unwrap_or(u32::MAX), instep_wire::Stamp::of(now));

@@ -6,7 +6,7 @@ use std::{
 };
 
 use instep_model::{DigestSum, TypeName};
-use instep_wire::{BeatDigest, Codebook, Frame, Now};
+use instep_wire::{BeatDigest, Codebook, Frame, Now, SignedCut};
 
 use crate::writers::Writers;
 
@@ -36,9 +36,11 @@ pub(crate) enum Piece {
         writers: Writers,
         /// What its readers must have. A seat that lacks it makes a frame of its own that brings it.
         codebook: Option<Arc<Codebook>>,
+        /// On a box, the signed cut that has its state, if it has one.
+        proof: Option<Arc<SignedCut>>,
     },
     /// Each seat adds its own token, the time that the piece has waited, and the leads of the types that it selects.
-    Beat { age: Duration, is_level: bool, at_goal: DigestSum, leads: Vec<Lead> },
+    Beat { age: Duration, is_level: bool, at_goal: DigestSum, leads: Vec<Lead>, proof: Option<Arc<SignedCut>> },
 }
 
 /// How a type that has been sent beyond a round's goal changes the digest of its beat.

@@ -30,7 +30,12 @@ fn verdicts() -> ToDevice {
 
 /// Publishes a piece of so many bytes for each audience.
 fn publish(last: &Slot, pieces: &[(Audience, usize)]) -> Arc<Slot> {
-    let piece = |bytes| Piece::Feed { frame: Frame::of(&feed(0, bytes)), writers: Default::default(), codebook: None };
+    let piece = |bytes| Piece::Feed {
+        frame: Frame::of(&feed(0, bytes)),
+        writers: Default::default(),
+        codebook: None,
+        proof: None,
+    };
     let slot = Slot::new(last.end(), pieces.iter().map(|(to, bytes)| (*to, piece(*bytes))).collect(), NOW);
     last.next.set(slot.clone()).unwrap();
     slot
@@ -40,6 +45,7 @@ fn publish(last: &Slot, pieces: &[(Audience, usize)]) -> Arc<Slot> {
 fn seated(channel: Channel) -> (Arc<Port>, Arc<Slot>) {
     let (port, first) = (Ports::new(1 << 20).open(NOW), Slot::new(0, Vec::new(), NOW));
     let pass = Pass {
+        proofs: None,
         channel,
         device: DeviceId::default(),
         token: 0,

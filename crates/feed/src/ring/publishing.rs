@@ -114,7 +114,18 @@ impl Ring {
         self.conns = None;
         let Rider { channel, token, .. } = *rider;
         let codebooks = rider.tracks.iter().map(|track| track.codebook).collect();
-        Some((Pass { channel, device, token, selected, codebooks, first_round: stop.round + 1 }, last.clone()))
+        Some((
+            Pass {
+                channel,
+                device,
+                token,
+                selected,
+                codebooks,
+                proofs: rider.proofs.cloned(),
+                first_round: stop.round + 1,
+            },
+            last.clone(),
+        ))
     }
 
     pub(super) fn leave(&mut self, conn: ConnId, seat: &Seat) -> Ridden {
@@ -125,6 +136,7 @@ impl Ring {
         Ridden {
             effects: self.trail.effects_on(seat).cloned().collect(),
             codebooks: seat.pass.codebooks.clone(),
+            proofs: seat.pass.proofs.clone(),
             furthest,
         }
     }
@@ -234,7 +246,13 @@ impl Ring {
         let Stop { content, heads, round, next_round } = &self.stop;
         let (at_goal, leads) = digest_and_leads(space, heads.offset, |place| self.streams.content_track(place))?;
         let is_level = content.offset <= heads.offset;
-        let beat = Piece::Beat { age: space.age_of_heads(heads, now), is_level, at_goal, leads };
+        let beat = Piece::Beat {
+            age: space.age_of_heads(heads, now),
+            is_level,
+            at_goal,
+            leads,
+            proof: heads.signed.get().cloned(),
+        };
         Ok(((Audience::Round(*round), beat), Effect::Beat { goal: heads.offset, next_round: *next_round }))
     }
 
@@ -286,7 +304,9 @@ impl Ring {
         let Some(stream) = stream.filter(|it| it.track.has_news(&turn.space.types[place], goal.offset, aim)) else {
             return Ok(None);
         };
+        let proof = stream.track.next_cut(goal).signed.get().cloned();
         let fed = stream.track.frame(turn, (place, goal, aim), piece_bytes)?;
+        let proof = proof.filter(|_| fed.state.is_some());
         let (writers, codebook) =
             fed.content.as_ref().map(|run| (run.writers.clone(), run.codebook.clone())).unwrap_or_default();
         let frame = Frame::of(&fed.message(0, &turn.space.types[place].ty));
@@ -294,7 +314,7 @@ impl Ring {
         draft.bytes += bytes;
         draft.sent_bytes += bytes * stream.seats;
         draft.pieces.push((
-            (audience, Piece::Feed { frame, writers, codebook }),
+            (audience, Piece::Feed { frame, writers, codebook, proof }),
             Effect::Track(place, stream.track.clone().into()),
         ));
         Ok(Some(bytes))

@@ -6,7 +6,7 @@ use instep_store::Offset;
 use instep_wire::{Channel, Now};
 
 use super::trail::Effect;
-use crate::stream::Track;
+use crate::{port::Proofs, stream::Track};
 
 /// A session that is between rounds, has had its last flush, and is a member as of the whole membership.
 #[derive(Debug)]
@@ -16,6 +16,7 @@ pub(crate) struct Rider<'a> {
     pub beat: Duration,
     pub next_round: Now,
     pub tracks: &'a [Track],
+    pub proofs: Option<&'a Proofs>,
     /// The cuts of its last flush and of its last round.
     pub flushed: Offset,
     pub rounded: Offset,
@@ -27,6 +28,7 @@ pub(crate) struct Ridden {
     pub effects: Vec<Effect>,
     /// For each type, the name of the one that the device has.
     pub codebooks: Vec<Option<[u8; 4]>>,
+    pub proofs: Option<Proofs>,
     /// No piece has gone beyond this cut.
     pub furthest: Offset,
 }

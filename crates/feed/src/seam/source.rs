@@ -1,9 +1,11 @@
 //! What the feed needs from the rest of the node.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use instep_model::{DeviceId, Members, NodeIndex, Role, SpaceId, TypeName};
 use instep_store::{Offset, Store};
-use instep_wire::{BootId, ConnId, Cut, End, Now, PayloadKey, PayloadPart};
+use instep_wire::{BootId, ConnId, Cut, End, Now, PayloadKey, PayloadPart, SignedCut, Signer};
 
 use super::notice::Recorder;
 
@@ -77,6 +79,21 @@ pub trait Source {
     /// The cut for an `offset` at or before the frontier: this node's position, and each co-owner's latest position
     /// up to which all its changes of `space` are in this log by `offset`.
     fn cut(&self, space: SpaceId, offset: Offset) -> Cut;
+
+    /// On a node: what signs its cuts and answers, and the time by its clock in milliseconds since 1970.
+    fn signer(&self) -> Option<(Signer<'_>, u64)> {
+        None
+    }
+
+    /// On a box: the signed cut that has all types' states at `offset`, which is the frontier.
+    fn signed_cut(&self, _space: SpaceId, _offset: Offset) -> Option<Arc<SignedCut>> {
+        None
+    }
+
+    /// Whether the members of `space` have `device` as the box of a site.
+    fn is_site(&mut self, _space: SpaceId, _device: &DeviceId) -> bool {
+        false
+    }
 
     /// The offset that `cursor` gives for this node, if its boot is in this node's chain and got that far.
     fn locate(&self, cursor: &Cut) -> Option<Offset>;

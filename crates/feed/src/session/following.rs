@@ -4,9 +4,12 @@ use std::{sync::Weak, time::Duration};
 
 use instep_model::{DeviceId, Selection, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::{Channel, ConnId, End, Now, limits::SHORTEST_BEAT};
+use instep_wire::{
+    Channel, ConnId, End, Now,
+    limits::{DEFAULT_BEAT, SHORTEST_BEAT},
+};
 
-use super::{comparing::Compared, pausing::Pause, state::Subscription};
+use super::{comparing::Compared, passage::Passage, pausing::Pause, signing::Signing, state::Subscription};
 use crate::{
     config::Config,
     history::History,
@@ -65,6 +68,8 @@ pub(crate) struct Following {
     pub(super) echo_until: Option<Now>,
     pub(super) echoed: u64,
     pub(super) pause: Option<Pause>,
+    pub(super) passage: Passage,
+    pub(super) signing: Option<Signing>,
     /// One for each place of the space, as of this layout.
     pub(super) tracks: Vec<Track>,
     pub(super) layout: Layout,
@@ -107,13 +112,16 @@ pub(crate) struct Following {
 impl Following {
     /// One that has no tracks yet.
     pub(super) fn new(subscription: &Subscription, config: &Config) -> Self {
+        let signing = subscription.opening.signing.as_ref().map(|_| Signing::new(subscription.beat));
+        // A stream in lockstep gets its rounds as the space changes. Its beat is for the time in which nothing does.
+        let is_in_lockstep = signing.as_ref().is_some_and(|signing| signing.is_in_lockstep);
         Self {
             conn: subscription.conn,
             device: subscription.device,
             channel: subscription.channel,
             space: subscription.space,
             selection: subscription.selection.clone(),
-            beat: subscription.beat.max(SHORTEST_BEAT),
+            beat: if is_in_lockstep { DEFAULT_BEAT } else { subscription.beat.max(SHORTEST_BEAT) },
             long_round_changes: config.long_round_changes,
             token: 0,
             told_token: None,
@@ -121,6 +129,8 @@ impl Following {
             echo_until: None,
             echoed: 0,
             pause: None,
+            passage: Passage::Free,
+            signing,
             tracks: Vec::new(),
             layout: Layout::default(),
             foreseen_types: 0,
@@ -254,7 +264,13 @@ impl Following {
         space.note_followed(now);
         self.end_standstill_by(now);
         let Some(newest) = space.cuts.newest().cloned() else { return };
+        if self.is_held() {
+            return;
+        }
         let has_news = newest.offset > self.flushed;
+        if has_news && self.is_in_lockstep() && self.pause.is_none() {
+            self.next_round = NextRound::irregular(self.next_round.at.min(now));
+        }
         if let Some(round) = &mut self.round {
             round.flush(now);
         }
@@ -265,6 +281,7 @@ impl Following {
             self.round = Some(self.begin_round(space, newest.clone(), now));
         }
         let may_flush = match &self.round {
+            _ if self.is_in_lockstep() => false,
             _ if self.pause.is_some() && self.content_owed_since.is_none() => false,
             Some(round) if round.is_awaited || round.walk.aim == Aim::Content => false,
             Some(round) => round.is_paced() || now >= round.began + config.content_patience,
@@ -288,7 +305,9 @@ impl Following {
     /// returning crowd's syncs wait too, so a long round does not count. Nor is any soon over on a thin link.
     pub fn is_live(&self) -> bool {
         let is_short = |round: &Round| !round.is_long && round.sent_bytes < SHORT_ROUND_BYTES;
-        !self.behind || self.is_awaited && !self.is_known_thin && self.round.as_ref().is_none_or(is_short)
+        !self.behind
+            || self.is_held()
+            || self.is_awaited && !self.is_known_thin && self.round.as_ref().is_none_or(is_short)
     }
 
     /// Whether it is in a round that goes on as fast as it gets turns, whatever the time.
@@ -296,9 +315,20 @@ impl Following {
         !self.stands_still() && self.round.as_ref().is_some_and(|round| !round.is_paced() && round.is_due(now))
     }
 
+    /// Whether a flush can do anything for it before its connection is next scheduled.
+    pub fn needs_flushes(&self, now: Now) -> bool {
+        !self.is_held() && !self.is_under_way(now)
+    }
+
     /// When a flush is next needed if nothing changes.
     pub fn next_flush(&self, now: Now) -> Now {
-        if self.round.is_some() || self.stands_still() || self.content_owed_since.is_some() || self.pause.is_some() {
+        if self.is_held() {
+            now + self.beat
+        } else if self.round.is_some()
+            || self.stands_still()
+            || self.content_owed_since.is_some()
+            || self.pause.is_some()
+        {
             now
         } else {
             self.next_round.at
@@ -312,7 +342,7 @@ impl Following {
 
     /// Whether they have changes that share the link with the round.
     pub fn has_content_due(&self) -> bool {
-        self.flushing.is_some() && self.is_flowing() && !self.stands_still()
+        self.flushing.is_some() && self.is_flowing() && !self.stands_still() && !self.is_held()
     }
 
     /// Whether its heads have waited long, in a space whose writes have stopped. Digests are then promised to agree, and the
@@ -334,6 +364,9 @@ impl Following {
     }
 
     pub fn has_round_due(&self, now: Now) -> bool {
+        if self.is_held() {
+            return self.is_flowing() && self.has_gate_notice();
+        }
         let is_next_due =
             self.pause.as_ref().is_some_and(Pause::has_news) || now >= self.next_round.at && !self.is_routine();
         self.is_flowing() && !self.stands_still() && self.round.as_ref().map_or(is_next_due, |round| round.is_due(now))

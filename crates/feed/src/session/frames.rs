@@ -42,7 +42,7 @@ impl Following {
             turn.visit.origin(self.space)?.admit(&self.device)?;
             self.admitted_at = changed;
         }
-        if !self.tracks[MEMBERS].has_news(history, changed, Aim::Content) {
+        if self.is_attending() || !self.tracks[MEMBERS].has_news(history, changed, Aim::Content) {
             return Ok(None);
         }
         let goal = turn.take_cut()?;
@@ -83,6 +83,9 @@ impl Following {
 
     /// The next frame of the round, which begins if it is time.
     pub fn round_frame(&mut self, turn: &mut Turn<'_, '_>) -> Framed {
+        if self.is_held() {
+            return Ok(self.take_gate_notice());
+        }
         if let Some(what) = self.pause.as_mut().and_then(Pause::take_news).filter(|_| self.round.is_none()) {
             return Ok(Some(ToDevice::Withheld { channel: self.channel, what }));
         }
@@ -95,9 +98,10 @@ impl Following {
         };
         let mut frame = self.advance(turn, &mut round);
         if matches!(frame, Ok(None)) && round.walk.aim == Aim::Heads && round.walk.is_through {
-            match turn.is_ready() {
-                Ok(is_ready) => {
+            match turn.is_ready().and_then(|is_ready| Ok((is_ready, self.proof_for(turn, &round.walk.goal)?))) {
+                Ok((is_ready, proof)) => {
                     self.end_round(turn, &round, is_ready);
+                    self.prove_by(proof.filter(|_| is_ready));
                     return Ok(is_ready.then(|| self.closing_beat(turn, &round)).transpose()?);
                 }
                 Err(failure) => frame = Err(failure),
@@ -111,7 +115,7 @@ impl Following {
         self.flushing = None;
         self.flushed = goal.offset;
         let mut round = self.new_round(space, self.token, goal, now);
-        if self.next_round.is_regular && !self.is_awaited {
+        if self.next_round.is_regular && !self.is_awaited && !self.is_in_lockstep() {
             round.pace(self.changes_to(space, &round.walk.goal), self.beat);
             round.is_to_share = false;
         }
@@ -215,7 +219,9 @@ impl Following {
     fn is_content_overdue(&mut self, turn: &Turn<'_, '_>, round: &Round) -> bool {
         let since = self.content_owed_since.unwrap_or(round.began);
         let is_quiet = turn.now >= stopped_at(turn.space, turn.config);
-        let is_overdue = turn.now >= since + self.content_patience(turn.config) && (is_quiet || !round.is_awaited);
+        let is_overdue = turn.now >= since + self.content_patience(turn.config)
+            && (is_quiet || !round.is_awaited)
+            && self.signing.is_none();
         if is_overdue {
             self.content_owed_since = Some(since);
         }
@@ -241,6 +247,9 @@ impl Following {
         if round.token == self.token && !round.is_resumed && (round.is_awaited || !self.is_awaited) {
             self.next_round = match self.pause {
                 Some(_) => NextRound::irregular(now + QUIET),
+                None if self.is_in_lockstep() && turn.space.changed_since(goal.offset).next().is_some() => {
+                    NextRound::irregular(now)
+                }
                 None => NextRound { at: due, is_regular: now < due },
             };
             self.is_awaited &= self.content_owed_since.is_some() || !is_ready;
@@ -253,12 +262,14 @@ impl Following {
     fn closing_beat(&self, turn: &Turn<'_, '_>, round: &Round) -> Result<ToDevice, End> {
         let goal = &round.walk.goal;
         let (at_goal, leads) = digest_and_leads(turn.space, goal.offset, |place| self.tracks.get(place))?;
+        // A signed cut has the members too.
+        let do_members_lead = self.signing.is_some() && leads.iter().any(|lead| lead.place == MEMBERS);
         Ok(ToDevice::Beat {
             channel: self.channel,
             token: round.token,
             age_ms: turn.space.age_of_heads(goal, turn.now).as_millis().try_into().unwrap_or(u32::MAX),
             stamp: Stamp::of(turn.now),
-            is_level: self.furthest <= goal.offset,
+            is_level: self.furthest <= goal.offset && !do_members_lead,
             digest: Some(beat_digest(at_goal, &leads)),
         })
     }
@@ -271,7 +282,10 @@ impl Following {
         piece_bytes: usize,
     ) -> Framed {
         let earlier = self.kept_cut(place).filter(|kept| kept.offset < goal.offset);
-        let (goal, track) = (earlier.as_ref().unwrap_or(goal), &mut self.tracks[place]);
+        let goal = earlier.as_ref().unwrap_or(goal);
+        let proof = self.proof_for(turn, self.tracks[place].next_cut(goal))?;
+        let track = &mut self.tracks[place];
+        let aim = if proof.is_some() && track.selected { Aim::Content } else { aim };
         if place != MEMBERS {
             self.furthest = self.furthest.max(goal.offset);
         }
@@ -280,6 +294,12 @@ impl Following {
                 if track.trailing.is_some() {
                     self.content_owed_since.get_or_insert(turn.now);
                 }
+                let proof = proof.filter(|_| fed.state.is_some());
+                // Its reader would take an honest box for a liar.
+                if proof.as_ref().is_some_and(|cut| Some(cut.state(&turn.space.types[place].ty)) != fed.state) {
+                    return Err(End::Unavailable.into());
+                }
+                self.prove_by(proof);
                 fed.bring_codebook(&mut self.tracks, place);
                 self.stand_still_at_kept_cut(turn.space, place, turn.now);
                 *(if self.behind { &mut self.late_bytes } else { &mut self.live_bytes }) += fed.batch.len();

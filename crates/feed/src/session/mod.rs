@@ -13,15 +13,18 @@ mod frames;
 mod grouping;
 mod ordering;
 mod overtaking;
+mod passage;
 mod pausing;
 mod renewing;
 mod riding;
 mod sighting;
+mod signing;
 mod starting;
 mod state;
 
 pub(crate) use comparing::Instant;
 pub(crate) use doubt::Doubts;
 pub(crate) use following::Following;
+pub(crate) use passage::Claim;
 pub use sighting::Sighting;
 pub(crate) use state::{Distance, Session, Subscription};

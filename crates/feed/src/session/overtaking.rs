@@ -21,6 +21,7 @@ impl Following {
     /// The next frame of a type that goes beyond the goal, if it is the turn of one.
     pub(super) fn overtaking_frame(&mut self, turn: &mut Turn<'_, '_>, round: &mut Round) -> Framed {
         if round.walk.aim != Aim::Content
+            || self.is_in_lockstep()
             || round.overtaking.lead_bytes >= turn.config.frame_bytes
             || !self.is_slow(turn, round)
         {

@@ -80,6 +80,7 @@ impl Following {
         let (track, history) = (&self.tracks[place], &space.types[place]);
         let bytes = || history.excerpt(track.heads, goal.offset).iter().map(Entry::content_bytes).sum::<usize>();
         track.selected
+            && self.signing.is_none()
             && (track.is_at_rest() || !track.shared)
             && track.heads >= history.only_light_from
             && history.reaches(track.heads, Detail::Content)

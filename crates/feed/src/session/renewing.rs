@@ -21,7 +21,7 @@ impl Following {
                 && !history.reaches(goal, Detail::Heads)
         };
         // The round has to end, so it moves only once. A thin link would pay more for that than the node saves.
-        let may_move = round.is_long && !round.is_renewed && !self.is_thin;
+        let may_move = round.is_long && !round.is_renewed && !self.is_thin && self.signing.is_none();
         let later = if goal < space.log.base && types().any(|(track, history)| track.is_before(history)) {
             // A relay can no longer ask for what lay before a cut of its last stream.
             space.cuts.newest()

@@ -17,7 +17,9 @@ impl Following {
 
     /// Whether it has no frame of its own to make, however much time passes.
     pub fn is_at_rest(&self) -> bool {
-        !self.is_flowing() || self.flushing.is_none() && self.round.is_none() && self.is_routine()
+        !self.is_flowing()
+            || self.is_attending()
+            || self.flushing.is_none() && self.round.is_none() && self.is_routine() && !self.is_gated()
     }
 
     /// What a ring needs to know of it, if it has nothing to do but to follow the space.
@@ -26,7 +28,10 @@ impl Following {
         let is_idle = self.is_flowing() && self.round.is_none() && self.flushing.is_none();
         let is_in_step =
             self.is_routine() && self.next_round.is_regular && !self.behind && self.content_owed_since.is_none();
+        // A ring signs nothing itself.
         let is_free = self.pause.is_none()
+            && !self.is_held()
+            && (self.signing.is_none() || space.has_signed_source && !self.is_in_lockstep())
             && self.compared.is_none()
             && self.echo_until.max(self.rests_until).is_none_or(|time| now >= time);
         let has_members = || !self.tracks[MEMBERS].has_news(members, members.changed, Aim::Content);
@@ -36,6 +41,7 @@ impl Following {
             beat: self.beat,
             next_round: self.next_round.at,
             tracks: &self.tracks,
+            proofs: self.signing.as_ref().map(|signing| &signing.proofs),
             flushed: self.flushed,
             rounded: self.rounded,
         })
@@ -52,10 +58,13 @@ impl Following {
     }
 
     /// Goes on from where its seat has left it. It takes no other before `rests_until`.
-    pub fn alight(&mut self, Ridden { effects, codebooks, furthest }: Ridden, rests_until: Now) {
+    pub fn alight(&mut self, Ridden { effects, codebooks, proofs, furthest }: Ridden, rests_until: Now) {
         assert!(self.ring.take().is_some(), "it had a seat");
         self.furthest = self.furthest.max(furthest);
         self.rests_until = Some(rests_until);
+        if let Some((signing, proofs)) = self.signing.as_mut().zip(proofs) {
+            signing.proofs = proofs;
+        }
         for effect in effects {
             match effect {
                 Effect::Track(place, track) => self.tracks[place] = *track,

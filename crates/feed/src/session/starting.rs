@@ -3,7 +3,14 @@
 use instep_model::TypeName;
 use instep_wire::{Cursor, Cut, End, Goal, Now, Sample, ToDevice};
 
-use super::{doubt::Doubt, following::Following, grouping::Agreed, pausing::Pause, state::Subscription};
+use super::{
+    doubt::Doubt,
+    following::Following,
+    grouping::Agreed,
+    passage::{Passage, Stage},
+    pausing::Pause,
+    state::Subscription,
+};
 use crate::{
     config::Config,
     history::{Detail, History},
@@ -135,6 +142,14 @@ impl Starting {
     ) -> Result<Start, End> {
         let channel = self.subscription.channel;
         let space = spaces.follow(|_| origin.last_changes(), self.subscription.space, now);
+        if !self.subscription.has_stream {
+            let mut attending = Box::new(Following::new(&self.subscription, config));
+            attending.passage = Passage::Attending;
+            return Ok(Start::Begins(attending, vec![ToDevice::Attending { channel }]));
+        }
+        if let Some(seal) = self.subscription.opening.signing.as_mut().and_then(|signing| signing.after.take()) {
+            space.present(&seal);
+        }
         let groups = std::mem::take(&mut self.subscription.opening.groups);
         if !groups.is_empty() {
             let newest = origin.take_cut(space, now)?;
@@ -159,7 +174,11 @@ impl Starting {
         let mut following = Box::new(Following::new(&self.subscription, config));
         following.pause = self.pause.take();
         self.place_tracks(&mut following, origin, space, &newest);
-        let goal = self.subscription.opening.goal.as_ref();
+        if let Some(site) = self.subscription.opening.site.filter(|site| origin.is_site(site)) {
+            following.passage = Passage::Shared(site, Stage::Passing);
+        }
+        // An older cut would not be known to include the seal that a box has presented.
+        let goal = self.subscription.opening.goal.as_ref().filter(|_| following.signing.is_none());
         following.round = goal.and_then(|goal| following.resumed_round(space, goal, now));
         let mut messages = vec![ToDevice::Started { channel, types: self.listed_types(space, &newest) }];
         if self.sampling == Sampling::Answered {

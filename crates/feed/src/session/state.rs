@@ -31,6 +31,15 @@ pub(crate) struct Subscription {
     pub beat: Duration,
     pub cursors: Vec<(TypeName, Cursor)>,
     pub opening: Box<Opening>,
+    /// Otherwise the device only attends, to ask questions.
+    pub has_stream: bool,
+}
+
+impl Subscription {
+    /// Whether only an owner can serve it. A relay has no gate, signs nothing, and passes most questions on.
+    pub fn needs_owner(&self) -> bool {
+        !self.has_stream || self.opening.signing.is_some() || self.opening.site.is_some()
+    }
 }
 
 /// What a move to another node would cost a device.
@@ -65,6 +74,7 @@ pub(crate) struct Session {
     barriers: VecDeque<Barrier>,
     failed_relays: Vec<NodeIndex>,
     pub distance: Distance,
+    needs_owner: bool,
     pub(super) sighted: Option<Sighted>,
     /// What the device has last said of itself.
     pub(super) report: Option<DeviceReport>,
@@ -73,8 +83,10 @@ pub(crate) struct Session {
 /// # What it is
 impl Session {
     pub fn new(mut subscription: Subscription, barrier: u64, doubt: Option<Doubt>, distance: Distance) -> Self {
+        let needs_owner = subscription.needs_owner();
         let opening = &mut subscription.opening;
         Self {
+            needs_owner,
             barriers: VecDeque::from([Barrier { token: opening.token, number: barrier }]),
             failed_relays: std::mem::take(&mut opening.failed_relays).iter().take(FAILED_RELAYS).copied().collect(),
             distance,
@@ -134,7 +146,15 @@ impl Session {
 
     /// Whether the device is catching up, or has yet to begin that.
     pub fn is_behind(&self) -> bool {
-        self.following().is_none_or(|following| following.behind)
+        self.following().is_none_or(|following| following.behind && !following.is_held())
+    }
+
+    /// Whether it has a stream, or is about to. The others cost next to nothing.
+    pub fn has_stream(&self) -> bool {
+        match &self.phase {
+            Phase::Starting(starting) => starting.subscription.has_stream,
+            Phase::Following(following) => !following.is_attending(),
+        }
     }
 
     /// Whether it has no frame of its own to make, however much time passes.
@@ -145,6 +165,7 @@ impl Session {
     /// Its device, as a pool sees it.
     pub fn guest(&self) -> Guest<'_> {
         let is_far = match self.distance {
+            _ if self.needs_owner => true,
             Distance::Near => false,
             Distance::FarUnmatched => true,
             Distance::Far => !self.is_at_rest(),

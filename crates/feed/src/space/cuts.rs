@@ -3,10 +3,14 @@
 //! A cut is taken at each flush after a change, and whenever a barrier or a comparison needs one. It never lies inside a
 //! batch, and each type's history has the type's state there.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use instep_store::Offset;
-use instep_wire::{Cut, Now};
+use instep_wire::{Cut, Now, Position, SignedCut};
 
 /// Changes to selected types gather for at most this long, so that a busy space costs few frames.
 pub(crate) const FLUSH: Duration = Duration::from_millis(60);
@@ -17,11 +21,15 @@ const LINGER: Duration = Duration::from_secs(120);
 /// A round that outlasts this many cuts is given up.
 const MOST_CUTS: usize = 1 << 16;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Mark {
     pub offset: Offset,
     pub cut: Cut,
     pub taken_at: Now,
+    /// As in its [seal](instep_wire::Seal::earlier).
+    pub earlier: Vec<Position>,
+    /// On a box it comes with the cut. A node signs only the cuts that some device wants signed.
+    pub signed: OnceLock<Arc<SignedCut>>,
 }
 
 #[derive(Debug)]
@@ -36,9 +44,9 @@ struct Times {
 pub(crate) struct Cuts(VecDeque<(Arc<Mark>, Times)>);
 
 impl Cuts {
-    pub fn push(&mut self, offset: Offset, cut: Cut, now: Now) {
-        let times = Times { used_at: now, current_at: self.current_at(offset) };
-        self.0.push_back((Arc::new(Mark { offset, cut, taken_at: now }), times));
+    pub fn push(&mut self, mark: Mark) {
+        let times = Times { used_at: mark.taken_at, current_at: self.current_at(mark.offset) };
+        self.0.push_back((Arc::new(mark), times));
     }
 
     /// Takes in that the newest has all that was saved before `time`.

@@ -2,12 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use instep_model::{DigestSum, SetHash, SpaceId, TypeName};
 use instep_store::Offset;
-use instep_wire::{Cut, End, Now, TypeState};
+use instep_wire::{Cut, End, Now, Position, Seal, SignedCut, Signer, TypeState};
 
 use super::{
     cuts::{Cuts, Mark},
@@ -39,6 +40,10 @@ pub(crate) struct Space {
     changed_in: Vec<Layout>,
     pub cuts: Cuts,
     sum: Sum,
+    /// The places that boxes have presented since the last cut. The next includes them.
+    presented: Vec<Position>,
+    /// Whether its cuts come signed, as on a box.
+    pub has_signed_source: bool,
     /// As of the newest cut.
     pub log: SourceLog,
     /// The types that have changed since the last cut, and when one last did.
@@ -65,6 +70,8 @@ impl Space {
             changed_in: Vec::new(),
             cuts,
             sum: Sum::default(),
+            presented: Vec::new(),
+            has_signed_source: false,
             log: SourceLog::default(),
             unstated,
             changed_at: now,
@@ -91,9 +98,15 @@ impl Space {
     /// On an owner, sees to it that the newest cut has all the changes shown so far.
     pub fn take_cut(&mut self, source: &dyn Source, now: Now) -> Result<(), End> {
         let (store, offset) = (source.store(self.id)?, source.frontier(self.id));
-        if self.unstated.is_empty()
-            && self.cuts.newest().is_some_and(|last| last.taken_at + CUT_LIFE > now || last.offset >= offset)
-        {
+        let signed = source.signed_cut(self.id, offset);
+        if self.has_signed_source && signed.is_none() {
+            return Err(End::Unavailable);
+        }
+        let is_current = |last: &Arc<Mark>| match &signed {
+            Some(signed) => last.signed.get().is_some_and(|last| last.seal().word == signed.seal().word),
+            None => self.presented.is_empty() && (last.taken_at + CUT_LIFE > now || last.offset >= offset),
+        };
+        if self.unstated.is_empty() && self.cuts.newest().is_some_and(is_current) {
             return Ok(());
         }
         for place in std::mem::take(&mut self.unstated) {
@@ -105,9 +118,31 @@ impl Space {
         if let Some(own) = cut.position(source.me()) {
             self.log.id = LogId { node: own.node, boot: own.boot };
         }
-        self.cuts.push(offset, cut, now);
+        let presented = std::mem::take(&mut self.presented);
+        let before = self.cuts.newest().into_iter().flat_map(|last| last.cut.0.iter().chain(&last.earlier));
+        let earlier = Seal::earlier_of(&cut, presented.iter().chain(before));
+        self.has_signed_source = signed.is_some();
+        self.cuts.push(Mark {
+            offset,
+            cut,
+            taken_at: now,
+            earlier,
+            signed: signed.map_or_else(OnceLock::new, Into::into),
+        });
         self.vouch(source.current_at(self.id).unwrap_or(now));
         Ok(())
+    }
+
+    /// Has the next cut include a `seal` that has been checked. A barrier that began after it came must have passed.
+    pub fn present(&mut self, seal: &Seal) {
+        self.presented = Seal::earlier_of(&Cut::default(), seal.positions().chain(&self.presented));
+    }
+
+    /// Signs the states of all types at a cut.
+    pub fn sign(&self, mark: &Mark, signer: Signer<'_>, time_ms: u64) -> Result<SignedCut, End> {
+        let state = |(ty, place): (&TypeName, &usize)| Some((ty.clone(), self.types[*place].state_at(mark.offset)?));
+        let types: Vec<_> = self.places.iter().map(state).collect::<Option<_>>().ok_or(End::Unavailable)?;
+        Ok(SignedCut::sign(signer, self.id, (mark.cut.clone(), mark.earlier.clone()), time_ms, types))
     }
 
     /// Notes a type's state with all its entries so far.
@@ -138,7 +173,7 @@ impl Space {
         if self.types.iter().any(|history| self.cuts.newest().is_none_or(|last| history.changed > last.offset)) {
             self.changed_at = now;
         }
-        self.cuts.push(offset, cut, now);
+        self.cuts.push(Mark { offset, cut, taken_at: now, ..Mark::default() });
     }
 
     /// How many changes it had had at `offset`, from any start.

@@ -109,6 +109,11 @@ impl Track {
         }
     }
 
+    /// The cut at which it next has a state, on its way to `goal`.
+    pub fn next_cut<'a>(&'a self, goal: &'a Mark) -> &'a Mark {
+        self.span.as_ref().map_or(goal, |span| &span.goal)
+    }
+
     /// Lets the heads that are on their way go on to a later goal, as they would on another node.
     pub fn drop_goal(&mut self) {
         self.span = None;

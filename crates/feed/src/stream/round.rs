@@ -180,7 +180,7 @@ mod tests {
 
     #[test]
     fn a_round_that_was_paced_too_slowly_still_ends_within_its_beat() {
-        let goal = Arc::new(Mark { offset: 0, cut: Default::default(), taken_at: Now::ZERO });
+        let goal = Arc::new(Mark::default());
         let mut round = Round::new(0, goal.clone(), Now::ZERO);
         round.aim_at(goal, Aim::Heads);
         round.pace(10, Duration::from_secs(1));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use instep_model::DeviceId;
-use instep_wire::{Cut, Now};
+use instep_wire::{Cut, End, Now, SignedCut};
 
 use crate::{
     config::Config,
@@ -37,6 +37,17 @@ impl Turn<'_, '_> {
     /// A cut that has all the changes shown so far.
     pub fn take_cut(&mut self) -> Result<Arc<Mark>, Failure> {
         Ok(self.visit.origin(self.space.id)?.take_cut(self.space, self.now)?)
+    }
+
+    /// The signed cut at `mark`. A node signs it when it is first wanted.
+    pub fn signed(&mut self, mark: &Mark) -> Result<Arc<SignedCut>, Failure> {
+        if let Some(signed) = mark.signed.get() {
+            return Ok(signed.clone());
+        }
+        let origin = self.visit.origin(self.space.id)?;
+        let (signer, time_ms) = origin.signer().ok_or(End::Unavailable)?;
+        let signed = self.space.sign(mark, signer, time_ms)?;
+        Ok(mark.signed.get_or_init(|| Arc::new(signed)).clone())
     }
 
     /// Whether the space may be served. A yes holds for one flush.

@@ -122,7 +122,7 @@ impl Saver {
 
     pub(super) fn source(&mut self) -> Served<'_> {
         let now = self.now;
-        let Self { log, ledger, replication, barriers, payloads, serving, stirred, strangers, .. } = self;
+        let Self { log, ledger, replication, barriers, payloads, serving, stirred, strangers, intake, .. } = self;
         Served {
             log,
             ledger,
@@ -133,6 +133,8 @@ impl Saver {
             recorder: &mut serving.recorder,
             stirred,
             strangers: &mut strangers.refused,
+            key: intake.answers.key.as_ref(),
+            clock_ms: intake.wall_clock.time_ms(now),
         }
     }
 

@@ -34,6 +34,7 @@ mod salvage;
 mod saving;
 mod shuffled;
 mod single_files;
+mod sites;
 mod soundings;
 mod streams;
 mod third_copies;

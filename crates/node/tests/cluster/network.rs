@@ -155,6 +155,7 @@ impl Cluster {
     pub fn add_machine(&mut self) -> usize {
         let index = self.machines.len();
         let mut config = Config::new(info(index).id, self.map.clone());
+        config.key = Some(key(index as u8));
         config.overlay_bytes = Some(64 << 10);
         // So a flipped byte stands for damage that is more than parity can mend.
         config.parity_after = None;

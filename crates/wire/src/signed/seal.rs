@@ -48,9 +48,14 @@ impl Seal {
 
     /// The [`Seal::earlier`] places of a later `cut`, which the caller knows to have all that this one has.
     pub fn handed_on_to(&self, cut: &Cut) -> Vec<Position> {
+        Self::earlier_of(cut, self.positions())
+    }
+
+    /// The [`Seal::earlier`] places of a `cut` that includes these `places`. If they are too many, the first count.
+    pub fn earlier_of<'a>(cut: &Cut, places: impl Iterator<Item = &'a Position>) -> Vec<Position> {
         let is_implied = |old: &Position| cut.0.iter().any(|new| new.is_in_log_of(old) && new.offset >= old.offset);
         let mut earlier = Vec::<Position>::new();
-        for old in self.positions().filter(|old| !is_implied(old)) {
+        for old in places.filter(|old| !is_implied(old)) {
             match earlier.iter_mut().find(|kept| kept.is_in_log_of(old)) {
                 Some(kept) => kept.offset = kept.offset.max(old.offset),
                 None => earlier.push(*old),
@@ -60,7 +65,8 @@ impl Seal {
         earlier
     }
 
-    fn positions(&self) -> impl Iterator<Item = &Position> {
+    /// The latest place that it includes in each log.
+    pub fn positions(&self) -> impl Iterator<Item = &Position> {
         self.cut.0.iter().chain(&self.earlier)
     }
 }

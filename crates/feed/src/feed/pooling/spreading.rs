@@ -45,7 +45,8 @@ impl Feed {
     /// The devices' sessions with `space`, those of the newest connections first. They are the likeliest to be catching up.
     pub(super) fn device_sessions(&self, space: SpaceId) -> impl Iterator<Item = DeviceSession<'_>> {
         self.connections.iter().rev().flat_map(move |(&conn, connection)| {
-            let sessions = connection.sessions.iter().filter(move |(_, session)| session.space() == space);
+            let sessions =
+                connection.sessions.iter().filter(move |(_, session)| session.space() == space && session.has_stream());
             sessions.map(move |(&channel, session)| DeviceSession { conn, channel, session, connection })
         })
     }
@@ -80,6 +81,9 @@ impl Feed {
         let mut meters: BTreeMap<_, _> = self.relays.pools.keys().map(|space| (*space, Meter::default())).collect();
         for connection in self.connections.values_mut() {
             connection.sessions.edit_each(|_, session| {
+                if !session.has_stream() {
+                    return;
+                }
                 let is_behind = session.is_behind();
                 let (live, late) = session.following_mut().map_or((0, 0), Following::take_bytes);
                 meters.entry(session.space()).or_default().add(is_behind, live, late);

@@ -1,0 +1,76 @@
+//! The gate: when a site's box is away, its devices all come to the owners over one uplink, which has no room for them all.
+//!
+//! So only a few of a site's streams catch up at a time. One that is in step needs no place, and one that falls behind joins the
+//! line again. A fat uplink therefore takes all devices in, and a thin one keeps a short queue for saves.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use instep_model::DeviceId;
+use instep_wire::{Channel, ConnId};
+
+use super::state::Feed;
+use crate::session::{Claim, Session};
+
+/// How many of a site's streams catch up at a time on one node. With two, one slow device does not hold up the line.
+const PLACES: usize = 2;
+/// A stream that a `sync` waits for goes ahead of the others, unless they have waited this much longer.
+const SYNC_LEAD: Duration = Duration::from_secs(600);
+
+/// The streams of each site, by its box. Those that have ended stay until the next look.
+#[derive(Debug, Default)]
+pub(crate) struct Gates(BTreeMap<DeviceId, BTreeSet<(ConnId, Channel)>>);
+
+impl Feed {
+    /// Takes in a stream that has just begun, before it has sent anything.
+    pub(super) fn enter_gate(&mut self, conn: ConnId, channel: Channel) {
+        if let Some(site) = self.session(conn, channel).and_then(|session| session.following()?.site()) {
+            self.gates.0.entry(site).or_default().insert((conn, channel));
+            self.tend_gate(site);
+        }
+    }
+
+    pub(super) fn tend_gates(&mut self) {
+        for site in Vec::from_iter(self.gates.0.keys().copied()) {
+            self.tend_gate(site);
+        }
+    }
+
+    fn tend_gate(&mut self, site: DeviceId) {
+        let (now, mut free, mut line) = (self.now, PLACES, Vec::new());
+        let mut streams = self.gates.0.remove(&site).unwrap_or_default();
+        streams.retain(|&(conn, channel)| {
+            let session = self.connections.get_mut(&conn).and_then(|it| it.sessions.get_mut(&channel));
+            let Some(stream) = session.and_then(Session::following_mut).filter(|it| it.site() == Some(site)) else {
+                return false;
+            };
+            match self.spaces.peek(stream.space).map(|space| stream.review_passage(space, now)) {
+                Some(Claim::Holds) => free = free.saturating_sub(1),
+                Some(Claim::Wants { since, is_awaited }) => {
+                    line.push((if is_awaited { since } else { since + SYNC_LEAD }, conn, channel));
+                }
+                Some(Claim::Nothing) | None => {}
+            }
+            true
+        });
+        if !streams.is_empty() {
+            self.gates.0.insert(site, streams);
+        }
+        line.sort_unstable();
+        let waiting = line.len().saturating_sub(free) as u32;
+        if !line.is_empty() {
+            self.flush_by(now);
+        }
+        for (number, (_, conn, channel)) in line.into_iter().enumerate() {
+            let Some(stream) = self.session(conn, channel).and_then(Session::following_mut) else { continue };
+            if number < free {
+                stream.admit(now);
+            } else if !stream.keep_waiting(waiting, now) {
+                continue;
+            }
+            self.schedule(conn);
+        }
+    }
+}
