@@ -19,10 +19,15 @@ So a node that turns a subscription away notes its report, if some grant has eve
 **A dropped stub is often not lost.** After a restore, a tablet that skips photos usually connects before the one that holds them. A plain counter would stay too high for good. So the device stores the ids, and
 takes one off when the index has it again. That costs a look-up in a small map for each new tree.
 
-**What is not counted.**
+**Lost edits of stubs.** When a stub's heads move, the device cannot tell back from forward. It keeps the heads that are replaced between a restore and the next match of all digests, and asks the node for their places, 256 at a time.
 
-- A change does not say which batch it was in, so a device that has brought back one half cannot tell that there was another. If the other half was a new object, it is counted as that. Only a batch that is still in its author's
-  outbox is known as one, and all of that is offered again.
-- When a stub's heads move during a comparison, the device cannot tell back from forward without asking the node about each. So a lost edit of a skipped object goes uncounted.
+| option | result |
+|---|---|
+| ask only about what a comparison moves | nearly every such move is a loss, so it is cheap. But it misses an object that was edited again before the device returned, which the busiest all are |
+| ask about every move | 64 bytes up and a look-up on the node for each. A tablet that returns a day after the restore would send over 100 MB |
+| ask before the heads are applied, as for held content | needs no stored record. But a lost edit can come back at any time under later heads, so a busy object would hold the stream up for a round trip at every beat, for good |
+| keep 4,096 moves of the feed and 65,536 of comparisons, and ask once the digests match | chosen. It takes one table, and one growing pause between passes over the trees that have moved again |
+
+**What cannot be told** is which batch a lost change was in, since changes do not say. The lost half of a batch is counted as a lost object or edit. A batch that is still in its author's outbox is offered again whole.
 
 **Reports decide nothing.** Any member can claim anything, so they do not count against health and raise no alert.

@@ -70,7 +70,7 @@ pub struct Status {
     pub refused: u64,
     /// Those of them that were saved before a restore. The operator can still restore them from this folder.
     pub refused_after_restore: u64,
-    /// Objects that a restore has lost, and that this device knew only as skipped or pending. Another device may bring them back.
+    /// Objects that a restore has lost or has taken edits from, and that this device knew only as skipped or pending. Another device may bring them back.
     pub lost_objects: u64,
     /// Bytes on the wire, TLS included, since the device was opened, over all its spaces.
     pub bytes_received: u64,

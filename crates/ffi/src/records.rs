@@ -544,7 +544,7 @@ pub struct Status {
     /// The refused changes that were saved before a restore. The operator can still restore them from this folder.
     #[uniffi(default = 0)]
     pub refused_after_restore: u64,
-    /// Objects that a restore has lost, and that this device knew only as skipped or pending. Another device may bring them back.
+    /// Objects that a restore has lost or has taken edits from, and that this device knew only as skipped or pending. Another device may bring them back.
     #[uniffi(default = 0)]
     pub lost_objects: u64,
 }

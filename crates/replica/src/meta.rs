@@ -98,6 +98,8 @@ pub(crate) enum Table {
     Alibis = b'A',
     /// An object that a restore has lost, and that was only a stub here; its type.
     LostObjects = b'H',
+    /// A tree and a head of it that was replaced after a restore; its type, and whether the cluster is known to lack that head.
+    OldHeads = b'I',
     /// No name. Only 0.8.0 has written it, and it is only ever removed.
     Born = b'y',
 }
@@ -118,7 +120,7 @@ impl Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 35] = [
+    pub const OF_A_SPACE: [Self; 36] = [
         Self::Spaces,
         Self::Cursors,
         Self::Pins,
@@ -153,6 +155,7 @@ impl Table {
         Self::UncheckedPuts,
         Self::Alibis,
         Self::LostObjects,
+        Self::OldHeads,
         Self::Born,
     ];
 

@@ -86,7 +86,7 @@ pub struct Reported {
     pub refused: Option<u64>,
     /// Those of them that were saved before a restore.
     pub refused_after_restore: Option<u64>,
-    /// The objects that a restore has lost, and that it knew only as stubs.
+    /// The objects that a restore has lost or has taken edits from, and that it knew only as stubs.
     pub lost_objects: Option<u64>,
 }
 

@@ -17,7 +17,7 @@ pub struct ReportedLoss {
     pub id: SpaceId,
     /// Its name.
     pub name: Option<String>,
-    /// The most objects that any one device knew as stubs, and has had to drop.
+    /// The most objects that any one device knew as stubs, and that are gone or lack edits.
     pub lost_objects: u64,
     /// The devices that hold saved changes which the restored cluster has refused, each with their number.
     pub refused_after_restore: BTreeMap<DeviceId, u64>,

@@ -12,7 +12,7 @@ pub struct DeviceReport {
     pub refused: u64,
     /// Those of them that were saved before a restore.
     pub refused_after_restore: u64,
-    /// The objects that a restore has lost, and that it knew only as stubs.
+    /// The objects that a restore has lost or has taken edits from, and that it knew only as stubs.
     pub lost_objects: u64,
 }
 

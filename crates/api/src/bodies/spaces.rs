@@ -142,7 +142,7 @@ pub struct Status {
     #[serde(default)]
     #[schema(required)]
     pub refused_after_restore: u64,
-    /// Objects that a restore has lost, and that this device knew only as skipped or pending. Another device may bring them back.
+    /// Objects that a restore has lost or has taken edits from, and that this device knew only as skipped or pending. Another device may bring them back.
     #[serde(default)]
     #[schema(required)]
     pub lost_objects: u64,

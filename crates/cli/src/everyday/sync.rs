@@ -149,7 +149,9 @@ fn describe(status: &Status) -> String {
     if status.lost_objects > 0 || status.refused_after_restore > 0 {
         let (lost, refused) =
             (count(status.lost_objects, "object"), count(status.refused_after_restore, "saved change"));
-        lines.push(format!("restore   has lost {lost}, and refused {refused} that this folder still has"));
+        lines.push(format!(
+            "restore   has lost all or part of {lost}, and refused {refused} that this folder still has"
+        ));
     }
     if let Some(progress) = status.progress {
         let left = progress.seconds_left.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());

@@ -185,7 +185,7 @@ impl Space {
         self.local.clear_unfinished(core)?;
         self.local.drop_receipts(core)?;
         self.deletions.ask(core, &mut self.local, &mut self.stream);
-        self.save_checks.ask(core, &mut self.stream);
+        self.save_checks.ask(core, &mut self.local, &mut self.stream)?;
         self.advance_syncs(core)
     }
 
@@ -402,7 +402,7 @@ impl Space {
                 receipt.needs_turn = true;
             }
             ToDevice::Located { channel, places: Ok(places) } if self.save_checks.has_asked(channel) => {
-                self.save_checks.take_answer(core, self.local.id(), &places);
+                self.guarded(core, |space, core| space.save_checks.take_answer(core, &mut space.local, &places));
                 receipt.needs_turn = true;
             }
             ToDevice::Located { places, .. } => {

@@ -3,7 +3,7 @@
 //! A frame's cursor is written with its last item, so the cursor never describes data that is not there. A frame that is
 //! cut off halfway comes again, and applying an item twice changes nothing.
 
-use instep_model::{Change, Heads, TypeName};
+use instep_model::{Change, Heads, Prefix, TypeName};
 use instep_store::{Foreseen, HeadsRun};
 use instep_wire::{ToDevice, Told, TreeRef};
 
@@ -165,6 +165,7 @@ fn apply(
         }
         Setback::OfContent => true,
     };
+    let is_restored = position.is_from_before(core.config.map.era()) && source != Source::Content && !ty.is_members();
     let mut batch = Batch { local, following, ty: &ty, source, cover };
     while slice.lasts() {
         if has_doubts && source != Source::Content && steps.len() > 0 {
@@ -193,6 +194,9 @@ fn apply(
         }
         let Some(step) = steps.next() else {
             let Some(run) = run.take() else { break };
+            if is_restored {
+                batch.keep_old_heads(core, run.trees().iter().map(|(tree, _)| tree.prefix()))?;
+            }
             if batch.install_heads(core, &run)? {
                 slice.spent += run.trees().len() / HEADS_INSTALLED_PER_COST;
             } else {
@@ -202,6 +206,9 @@ fn apply(
             }
             continue;
         };
+        if is_restored {
+            batch.keep_old_heads(core, step.prefix().into_iter())?;
+        }
         let (found, stale) = (foreseen.next().flatten(), batch.local.outbox().stale.len());
         if source == Source::Feed && batch.move_skipped(core, &step, found.as_ref())? {
             slice.spent += 1;
@@ -247,6 +254,13 @@ impl Batch<'_> {
             }
         }
         self.move_heads(core, Move::Run(run))
+    }
+
+    /// [`Trees::keep_old_heads`](crate::trees::Trees::keep_old_heads).
+    fn keep_old_heads(&mut self, core: &mut Core, mut trees: impl Iterator<Item = Prefix>) -> Result<()> {
+        self.local.change_trees(core, |kept, core| {
+            trees.try_for_each(|tree| kept.keep_old_heads(core, self.ty, TreeRef::Prefix(tree), self.source))
+        })
     }
 
     /// The short way for most of the feed: new heads for a skipped tree that a job has found. Says whether it served.

@@ -81,6 +81,11 @@ impl Position {
         self.proven_era == Some(era)
     }
 
+    /// Whether the cluster has been restored since all digests last matched.
+    pub fn is_from_before(&self, era: u64) -> bool {
+        self.proven_era.unwrap_or(0) < era
+    }
+
     pub fn prove(&mut self, store: &mut Store, era: u64) -> Result<()> {
         Table::ProvenEra.put(store, self.space, &[], &era)?;
         self.proven_era = Some(era);

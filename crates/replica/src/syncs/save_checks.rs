@@ -1,11 +1,12 @@
-//! Asking the node whether it has a change, where only the history of a skipped object would tell that it was saved.
+//! Asking the node whether it has a change, where only the history of a skipped object would tell that it was saved, or that a
+//! restore has lost it.
 
 use std::collections::VecDeque;
 
-use instep_model::{ChangeId, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, TreeId, TypeName};
 use instep_wire::{Channel, Now, ToNode};
 
-use crate::{Event, core::Core, stream::Stream};
+use crate::{Event, Result, core::Core, outbox::Local, stream::Stream};
 
 /// The most questions that wait, and the most that are remembered to have found nothing.
 const REMEMBERED: usize = 1024;
@@ -20,7 +21,9 @@ struct Question {
 #[derive(Debug, Default)]
 pub(crate) struct SaveChecks {
     waiting: VecDeque<Question>,
-    /// The subscription on which the first of those has been asked.
+    /// The heads from before a restore that the open question is about. With none, it is about the first that waits.
+    old_heads: Vec<(TreeId, ChangeId)>,
+    /// The subscription on which that has been asked.
     asked_on: Option<Channel>,
     in_vain: VecDeque<Question>,
     /// The time of the last call that waits for one.
@@ -43,16 +46,42 @@ impl SaveChecks {
     }
 
     /// Answers do not name their questions. So it asks only while no other is open, and the next answer is its own.
-    pub fn ask(&mut self, core: &mut Core, stream: &mut Stream) {
-        let Some(Question { ty, tree, change }) = self.waiting.front() else { return };
-        stream.recheck(core, self.called_at);
-        if let Some(channel) = stream.channel().filter(|channel| !self.has_asked(*channel))
-            && stream.following().is_some()
-            && stream.inbox().is_some_and(|inbox| inbox.is_empty() || inbox.waits_since().is_some())
-        {
-            stream.send(core, &ToNode::Locate { channel, ty: ty.clone(), trees: vec![(*tree, vec![*change])] });
-            self.asked_on = Some(channel);
+    pub fn ask(&mut self, core: &mut Core, local: &mut Local, stream: &mut Stream) -> Result<()> {
+        if !self.waiting.is_empty() {
+            stream.recheck(core, self.called_at);
         }
+        let (Some(channel), Some(following)) = (stream.channel(), stream.following()) else { return Ok(()) };
+        let is_quiet = stream.inbox().is_some_and(|inbox| inbox.is_empty() || inbox.waits_since().is_some());
+        if self.has_asked(channel) || !is_quiet {
+            return Ok(());
+        }
+        self.drop_old_heads(core, local)?;
+        let (ty, changes) = if let Some(Question { ty, tree, change }) = self.waiting.front() {
+            (ty.clone(), vec![(*tree, *change)])
+        } else if following.covers(0)
+            && let Some((ty, heads)) = local.change_trees(core, |trees, core| Ok(trees.old_heads_to_ask(core)))?
+        {
+            self.old_heads = heads.clone();
+            (ty, heads)
+        } else {
+            return Ok(());
+        };
+        let by_tree = changes.chunk_by(|one, next| one.0 == next.0);
+        let trees = by_tree.map(|of_tree| (of_tree[0].0, of_tree.iter().map(|(_, id)| *id).collect())).collect();
+        stream.send(core, &ToNode::Locate { channel, ty, trees });
+        self.asked_on = Some(channel);
+        Ok(())
+    }
+
+    /// Leaves the old heads that have got no answer to a later question.
+    fn drop_old_heads(&mut self, core: &mut Core, local: &mut Local) -> Result<()> {
+        for (tree, _) in self.old_heads.drain(..) {
+            local.change_trees(core, |trees, _| {
+                trees.ask_again(tree);
+                Ok(())
+            })?;
+        }
+        Ok(())
     }
 
     pub fn has_asked(&self, channel: Channel) -> bool {
@@ -65,15 +94,26 @@ impl SaveChecks {
         self.waiting.clear();
     }
 
-    pub fn take_answer(&mut self, core: &mut Core, space: SpaceId, places: &[Option<u64>]) {
+    pub fn take_answer(&mut self, core: &mut Core, local: &mut Local, places: &[Option<u64>]) -> Result<()> {
         self.asked_on = None;
-        let Some(question) = self.waiting.pop_front() else { return };
+        if !self.old_heads.is_empty() {
+            // A disk with no room takes no note, so they are asked about again.
+            if places.len() != self.old_heads.len() || core.room.is_tight() || core.is_blocked() {
+                return Ok(());
+            }
+            let mut answers = self.old_heads.drain(..).zip(places);
+            return local.change_trees(core, |trees, core| {
+                answers.try_for_each(|((tree, head), place)| trees.note_old_head(core, tree, head, place.is_none()))
+            });
+        }
+        let Some(question) = self.waiting.pop_front() else { return Ok(()) };
         if let [Some(_)] = places {
-            core.lately_saved.add(space, question.tree, question.change);
+            core.lately_saved.add(local.id(), question.tree, question.change);
         } else {
             self.in_vain.truncate(REMEMBERED - 1);
             self.in_vain.push_front(question);
         }
-        core.tell(Event::Barrier { space });
+        core.tell(Event::Barrier { space: local.id() });
+        Ok(())
     }
 }

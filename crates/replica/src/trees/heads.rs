@@ -90,6 +90,7 @@ impl Trees {
     fn note_entry(&mut self, core: &mut Core, ty: &TypeName, stub: &Stub) -> Result<()> {
         self.note_changed(ty, stub.id);
         self.pins.note(stub.id, Some(stub));
+        self.doubt_old_heads(core, stub)?;
         if stub.is_present() {
             self.downloads.note_present(core, ty, stub.id);
         }

@@ -2,7 +2,7 @@
 
 mod runs_of_heads;
 
-use instep_model::{ChangeId, Heads, Role, SpaceId};
+use instep_model::{ChangeId, Heads, Role, SpaceId, TreeId};
 use instep_replica::SaveState;
 use instep_sim::{Crash, Host, Link, Options, Tablet, World, ms, secs};
 
@@ -448,6 +448,49 @@ fn a_tree_that_survives_a_restore_only_as_stubs_is_dropped() {
     world.crash(reader, Crash::Kill);
     world.start(reader);
     assert_eq!(world.status(reader).lost_objects, 2);
+}
+
+#[test]
+fn lost_edits_of_skipped_objects_count_until_another_device_brings_them_back() {
+    let (mut world, space, _) = cluster(Options::small(9));
+    let [writer, other] = [(); 2].map(|()| world.join(space, &["photo"]));
+    let reader = world.join(space, &[]);
+    let photos = fill(&mut world, writer, "photo", 600, None);
+    world.settle();
+    let backup = world.back_up_cluster();
+    world.isolate(other);
+    let edit = |world: &mut World, tablet, photos: &[TreeId]| {
+        photos.iter().for_each(|photo| _ = world.edit(tablet, *photo));
+        world.sync(tablet);
+    };
+    edit(&mut world, writer, &photos[..300]);
+    world.sync(reader);
+
+    world.isolate(writer);
+    world.isolate(reader);
+    world.restore_closed_cluster(&backup);
+    world.open_in_new_era();
+    world.reconnect(other);
+    // The first hundred have lost an edit and gained another. The last hundred have only gone forward.
+    edit(&mut world, other, &photos[200..400]);
+    world.reconnect(reader);
+    world.sync(reader);
+    world.run_for(secs(2));
+    assert_eq!(world.status(reader).lost_objects, 300);
+    world.crash(reader, Crash::Kill);
+    world.start(reader);
+    assert_eq!(world.status(reader).lost_objects, 300);
+    world.sync(reader);
+
+    // The reader never sees the lost edits as heads again.
+    world.isolate(reader);
+    world.reconnect(writer);
+    world.sync(writer);
+    edit(&mut world, writer, &photos[..300]);
+    world.reconnect(reader);
+    world.settle();
+    world.run_for(secs(5));
+    assert_eq!([writer, other, reader].map(|tablet| world.status(tablet).lost_objects), [0; 3]);
 }
 
 #[test]

@@ -255,7 +255,10 @@ fn print_reported_losses(out: &mut impl Write, losses: &[ReportedLoss]) -> io::R
     for ReportedLoss { id, name, lost_objects, refused_after_restore } in losses {
         let space = name.as_ref().map_or(id.to_string(), |name| format!("{name:?}"));
         if *lost_objects > 0 {
-            lines.push(format!("{space} lacks {} that devices knew only as stubs", count(*lost_objects, "object")));
+            lines.push(format!(
+                "{space} lacks all or part of {} that devices knew only as stubs",
+                count(*lost_objects, "object")
+            ));
         }
         for (device, changes) in refused_after_restore {
             lines.push(format!("{space} has refused {} that {device} still holds", count(*changes, "saved change")));
