@@ -50,6 +50,9 @@ pub struct Options {
     /// writes or goes online.
     #[doc(hidden)]
     pub puts_off_sync: bool,
+    /// Makes it the upstream half of a site's box. This is called, under the device's lock, whenever the replica has news for that.
+    #[doc(hidden)]
+    pub site_news: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
 /// An open device folder. Clones share it; it closes when the last clone and [`Space`] is dropped.
@@ -106,6 +109,7 @@ impl Device {
             config.upload_lanes = if copes { 0 } else { UPLOAD_LANES };
             // What a reader writes stays in its memory.
             config.reserve_bytes = if options.read_only { 0 } else { config.reserve_bytes };
+            config.relays = options.site_news.is_some();
             config.waiting = Some(Arc::clone(&waiting));
             let disk = ImpatientDisk::new(disk, OPENING_PATIENCE, "store");
             let open = || Replica::open(Arc::new(disk.clone()), config.clone(), instep_net::fresh_random(), Now::ZERO);
@@ -138,6 +142,18 @@ impl Device {
     #[doc(hidden)]
     pub fn sync_folder(&self) -> Result<()> {
         folder::sync_once(&self.unsynced)
+    }
+
+    /// Lends the replica to a site's box, with the time by the replica's clock.
+    #[doc(hidden)]
+    pub fn lend_replica<T>(&self, work: impl FnOnce(&mut Replica, Now) -> T) -> Result<T> {
+        self.driver.update_core(|core, now| Ok(work(&mut core.replica, now)))
+    }
+
+    /// How much has come from the cluster since the device was opened.
+    #[doc(hidden)]
+    pub fn bytes_received(&self) -> u64 {
+        self.driver.inspect_core(|core, _| Ok(core.bytes_received())).unwrap_or(0)
     }
 
     /// The public key, which a space's admin grants access to.

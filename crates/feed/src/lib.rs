@@ -33,7 +33,7 @@ mod writers;
 pub use config::Config;
 pub use feed::{Feed, Output};
 pub use port::{KnownKeys, Load, Port, Ports};
-pub use seam::{Notice, Recorder, Shown, Source, Standing, last_changes};
+pub use seam::{Cuts, Notice, Recorder, Shown, Source, Standing, last_changes};
 pub use session::Sighting;
 pub use stats::{Stats, StoredRuns, Totals};
 pub use switchboard::{Action, Switchboard};

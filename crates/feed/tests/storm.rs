@@ -73,7 +73,7 @@ impl Source for Node {
         Cut::default()
     }
 
-    fn locate(&self, _: &Cut) -> Option<Offset> {
+    fn locate(&self, _: SpaceId, _: &Cut) -> Option<Offset> {
         None
     }
 

@@ -173,6 +173,14 @@ impl Selection {
         }
     }
 
+    /// Whether it has every type of `other`.
+    pub fn covers(&self, other: &Self) -> bool {
+        match other {
+            Self::All => *self == Self::All,
+            Self::Only(types) => types.iter().all(|ty| self.contains(ty)),
+        }
+    }
+
     /// How many types come before `ty`. Those that are not named have no order.
     pub fn rank(&self, ty: &TypeName) -> usize {
         match self {

@@ -254,7 +254,7 @@ impl Source for Served<'_> {
         self.membership(space).is_ok_and(|membership| membership.saved.site(device).is_some())
     }
 
-    fn locate(&self, cursor: &Cut) -> Option<Offset> {
+    fn locate(&self, _: SpaceId, cursor: &Cut) -> Option<Offset> {
         self.ledger.resolve(&cursor.position(self.ledger.me())?, self.log.end())
     }
 

@@ -17,6 +17,7 @@ mod movable;
 mod quiet;
 mod saving;
 mod serving;
+mod site;
 mod slices;
 mod sockets;
 mod state;
@@ -38,7 +39,9 @@ use instep_model::{ClusterMap, SecretKey};
 use instep_net::{Client, Dialer, Endpoint, TcpDialer};
 pub use instep_node::Config;
 use instep_node::{Report, Saver};
+pub use instep_site::{Config as SiteConfig, Status as SiteStatus};
 pub use instep_survey::condition;
+pub use site::{SiteError, SiteOptions, SiteServer};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 

@@ -1,5 +1,7 @@
 //! What the driver's lock guards, and how the replica's inputs and outputs are passed on.
 
+use std::sync::Arc;
+
 use instep_calls::{Access, Waiters};
 use instep_disk::Job;
 use instep_model::SpaceId;
@@ -18,6 +20,8 @@ pub(crate) struct Core {
     pub(crate) replica: Replica,
     pub(crate) waiters: Waiters,
     pub(crate) clock: Clock,
+    /// [`Options::site_news`](crate::Options::site_news).
+    pub(super) site_news: Option<Arc<dyn Fn() + Send + Sync>>,
     links: Links,
     cluster_file: ClusterFile,
     jobs: Jobs,
@@ -27,7 +31,16 @@ pub(crate) struct Core {
 
 impl Core {
     pub(super) fn new(replica: Replica, links: Links, cluster_file: ClusterFile, waiters: Waiters, jobs: Jobs) -> Self {
-        Self { replica, waiters, clock: Clock::start(), links, cluster_file, jobs, own_jobs: Vec::new() }
+        Self {
+            replica,
+            waiters,
+            clock: Clock::start(),
+            site_news: None,
+            links,
+            cluster_file,
+            jobs,
+            own_jobs: Vec::new(),
+        }
     }
 
     /// The time. After a sleep, the links are given up before anything that waited in them is taken for news.
@@ -57,6 +70,10 @@ impl Core {
         Ok(Status::new(status, self.links.traffic(), failure.as_deref()))
     }
 
+    pub(crate) fn bytes_received(&self) -> u64 {
+        self.links.traffic().bytes_received()
+    }
+
     /// Takes in what the links reported, does one slice of work, and says when to come back.
     pub(super) fn step(&mut self, arrived: impl Iterator<Item = Input>, now: Now) -> Option<Now> {
         for input in arrived {
@@ -83,6 +100,9 @@ impl Core {
         let has_only_news = self.replica.has_only_news();
         while let Some(job) = self.next_job(now) {
             if has_only_news && job.label() == PREPARE_JOB { self.own_jobs.push(job) } else { self.jobs.spawn(job) }
+        }
+        if let Some(tell) = self.site_news.as_ref().filter(|_| self.replica.take_news_for_box()) {
+            tell();
         }
         self.replica.next_wake()
     }

@@ -93,7 +93,11 @@ impl Feed {
                 return Err("a comparison without a stream");
             }
             ToNode::Fetch { channel, request, ty, what } => {
-                self.queue_request(conn, Request::new(channel, request, Want::Fetch(ty, what)));
+                if self.session(conn, channel).is_some_and(|session| !source.has_content(session.space(), &ty)) {
+                    self.turn_away(conn, channel, End::Unavailable);
+                } else {
+                    self.queue_request(conn, Request::new(channel, request, Want::Fetch(ty, what)));
+                }
             }
             ToNode::Payload(PayloadMessage::Want { request, key, part }) => {
                 self.ask_for_payload(source, conn, request, key, part);
@@ -104,13 +108,13 @@ impl Feed {
     }
 
     fn select(&mut self, source: &mut impl Source, conn: ConnId, channel: Channel, selection: Selection) {
-        let Some(session) = self.connections.get_mut(&conn).and_then(|it| it.sessions.get_mut(&channel)) else {
-            return;
-        };
-        if session.is_doubted() {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        let Some(session) = connection.sessions.get_mut(&channel) else { return };
+        if session.is_doubted()
+            || origin_of(session.space(), source, &mut self.relays).carry(connection.device, &selection).is_some()
+        {
             return self.turn_away(conn, channel, End::Unavailable);
         }
-        origin_of(session.space(), source, &mut self.relays).carry(&selection);
         session.select(self.spaces.get(session.space()), selection);
     }
 

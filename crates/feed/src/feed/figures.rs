@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use instep_model::SpaceId;
+use instep_model::{Selection, SpaceId};
+use instep_wire::{Channel, ConnId};
 
 use super::state::Feed;
 use crate::stats::{Stats, Totals};
@@ -15,6 +16,17 @@ impl Feed {
             *counts.entry(space).or_default() += 1;
         }
         counts
+    }
+
+    /// What each of the devices that are served in a space selects.
+    pub fn selections(&self, space: SpaceId) -> Vec<&Selection> {
+        let sessions = self.connections.values().flat_map(|connection| connection.sessions.values());
+        sessions.filter(|it| it.space() == space && it.following().is_some()).map(|it| it.selection()).collect()
+    }
+
+    /// Whether a subscription is open.
+    pub fn has_subscription(&self, conn: ConnId, channel: Channel) -> bool {
+        self.connections.get(&conn).is_some_and(|connection| connection.sessions.contains_key(&channel))
     }
 
     pub(crate) fn device_counts(&self) -> BTreeMap<SpaceId, usize> {

@@ -11,7 +11,7 @@ use crate::{
     origin::{Reader, origin_of},
     relay::Forwarded,
     requests::{Asker, Read, Subject},
-    seam::{Source, Standing},
+    seam::{Cuts, Source, Standing},
 };
 
 /// The least time between two soundings on one connection.
@@ -49,6 +49,9 @@ impl Feed {
     ) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
         let Some(space) = connection.sessions.get(&channel).map(|session| session.space()) else { return };
+        if matches!(source.cuts(space), Cuts::Relayed(_)) {
+            return source.pass_on_challenge(space, (conn, channel, request), challenge);
+        }
         let mut is_first = true;
         connection.questions.retain(|it| it.challenger() != Some(channel) || std::mem::take(&mut is_first));
         self.await_barrier(source, conn, space, Topic::Challenge { channel, request, challenge });

@@ -287,7 +287,7 @@ impl Feed {
 
     /// Whether the session that a request came from is still open.
     pub(crate) fn has_session(&self, request: &Forwarded) -> bool {
-        self.connections.get(&request.conn).is_some_and(|connection| connection.sessions.contains_key(&request.channel))
+        self.has_subscription(request.conn, request.channel)
     }
 
     /// Queues a request that had been passed on, as what is now wanted for it. Says whether its session is still open.

@@ -80,8 +80,7 @@ impl Feed {
         if !is_known && doubt.is_none() {
             return connection.push(&ToDevice::Ended { channel, why: End::Unavailable });
         }
-        origin.carry(&subscription.selection);
-        let barrier = origin.barrier();
+        let barrier = origin.carry(device, &subscription.selection).unwrap_or_else(|| origin.barrier());
         let mut session = Session::new(subscription, barrier, doubt, distance);
         if let Some(starting) = session.starting_mut().filter(|_| welcome == Welcome::Hold) {
             starting.hold();

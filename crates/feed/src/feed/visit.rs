@@ -3,6 +3,7 @@
 //! Before a visit the feed hears every notice, so its histories end where the index does. Between visits it works on its own
 //! memory alone, exactly as if it had done that just after the last notice that it has heard.
 
+use instep_model::SpaceId;
 use instep_wire::{Channel, ConnId, End, Now};
 
 use super::{
@@ -58,6 +59,15 @@ impl Feed {
         self.tend_reads(source);
         self.tend_runs(source);
         self.spaces.tell(source.recorder());
+    }
+
+    /// On a site's box, takes over the signed cut that the index of `space` has come to. Give it every notice first.
+    pub fn take_relayed_cut(&mut self, source: &impl Source, space: SpaceId, now: Now) {
+        if let Some(space) = self.spaces.get(space) {
+            // If the space is closed, its sessions are about to end.
+            space.take_cut(source, now).ok();
+        }
+        self.is_stirred = true;
     }
 
     /// Looks at the barriers, the relays and the timers.

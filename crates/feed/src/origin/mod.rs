@@ -41,8 +41,8 @@ pub(crate) trait Origin {
     /// The types with which the space's histories begin, the members first, each with where its last change ends.
     fn last_changes(&self) -> Vec<(TypeName, Offset)>;
 
-    /// Takes in that a device wants the content of these types.
-    fn carry(&mut self, selection: &Selection);
+    /// [`Source::carry`].
+    fn carry(&mut self, device: DeviceId, selection: &Selection) -> Option<u64>;
 
     /// Sees to it that the newest cut has all that devices may be shown.
     fn update_cuts(&self, space: &mut Space, now: Now) -> Result<(), End>;

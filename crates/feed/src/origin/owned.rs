@@ -11,7 +11,7 @@ use crate::{
     failure::Failure,
     relay::Forwarded,
     requests::Read,
-    seam::{Source, Standing},
+    seam::{Cuts, Source, Standing},
     space::Space,
 };
 
@@ -51,8 +51,9 @@ impl Origin for Owned<'_> {
         self.node.last_changes(self.space)
     }
 
-    /// An owner has all content.
-    fn carry(&mut self, _: &Selection) {}
+    fn carry(&mut self, device: DeviceId, selection: &Selection) -> Option<u64> {
+        self.node.carry(self.space, device, selection)
+    }
 
     fn update_cuts(&self, space: &mut Space, now: Now) -> Result<(), End> {
         space.take_cut(self.node, now)
@@ -74,11 +75,14 @@ impl Origin for Owned<'_> {
         // Co-owners read this log while it waits for a copy, and put their places in it into cursors. The whole space
         // follows such a place, however much the device has.
         let copy = self.node.store(self.space).ok().and_then(|store| store.extent_of(self.space));
-        self.node.locate(cursor).filter(|offset| copy.is_none_or(|copy| *offset > copy.start))
+        self.node.locate(self.space, cursor).filter(|offset| copy.is_none_or(|copy| *offset > copy.start))
     }
 
     fn refer_to_owner(&mut self, _: DeviceId) -> Result<(), End> {
-        Ok(())
+        match self.node.cuts(self.space) {
+            Cuts::Own => Ok(()),
+            Cuts::Relayed(_) => Err(End::Unavailable),
+        }
     }
 
     fn has_trees(&self, ty: &TypeName, least: u64) -> bool {
@@ -113,6 +117,7 @@ impl Origin for Owned<'_> {
         ty: &TypeName,
         trees: &[(TreeId, Vec<ChangeId>)],
     ) -> Result<Vec<Option<Offset>>, End> {
+        self.refer_to_owner(asker)?;
         if !self.is_member(&asker)? {
             // The stream says so, after its barrier.
             return Err(End::Unavailable);

@@ -55,8 +55,9 @@ impl Origin for Relayed<'_> {
         vec![(TypeName::members(), 0)]
     }
 
-    fn carry(&mut self, selection: &Selection) {
+    fn carry(&mut self, _: DeviceId, selection: &Selection) -> Option<u64> {
         self.mirror.carry(selection, self.outbox);
+        None
     }
 
     /// Its cuts are those that the owner has told of.

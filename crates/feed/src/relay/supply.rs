@@ -148,7 +148,7 @@ impl Supply {
     /// Finds where each type goes on. A new copy `begins` at an offset, or as near to it as the histories reach.
     pub fn start(&mut self, source: &mut dyn Source, space: &Space, begins: Offset) -> Result<(), End> {
         let after = self.opening.take().flatten();
-        let from = after.map(|cut| source.locate(&cut).ok_or(End::Unavailable)).transpose()?;
+        let from = after.map(|cut| source.locate(space.id, &cut).ok_or(End::Unavailable)).transpose()?;
         let begins = from.unwrap_or(begins);
         let cursor = |history: &History| from.unwrap_or_else(|| history.earlier(begins, SPARE_ENTRIES, Detail::Heads));
         self.add_cursors(space, cursor);

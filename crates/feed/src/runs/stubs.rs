@@ -61,7 +61,11 @@ pub(crate) fn plan(
                 continue;
             }
             // A tree whose past cannot be read is left to a comparison.
-            let past = log.heads_at(space, &ty, stub, to).ok().flatten();
+            let past = match log.heads_at(space, &ty, stub, to) {
+                // A device does not compare with a box, and would take the gap for a lie.
+                Err(forgotten @ instep_store::Error::Invalid(_)) => return Err(forgotten),
+                past => past.ok().flatten(),
+            };
             let Some((heads, changed)) = past.filter(|(_, changed)| *changed > from) else { continue };
             let root = if created > from { Some(roots.root(id)?) } else { None };
             let root = root.map(|root| OldRoot { created, author: root.author, nonce: root.nonce });

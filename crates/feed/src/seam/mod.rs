@@ -6,4 +6,4 @@ mod source;
 #[cfg(test)]
 pub(crate) use notice::LARGE_TYPE_TREES;
 pub use notice::{Notice, Recorder, Shown};
-pub use source::{Source, Standing, last_changes};
+pub use source::{Cuts, Source, Standing, last_changes};

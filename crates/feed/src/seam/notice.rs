@@ -3,11 +3,12 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use instep_model::{ClusterMap, NodeIndex, SpaceId, TypeName};
-use instep_store::{Logged, Store};
+use instep_compare::StoredType;
+use instep_model::{ClusterMap, Heads, NodeIndex, Root, SpaceId, TreeId, TypeName};
+use instep_store::{Logged, Offset, Store};
 use instep_wire::{ConnId, ToDevice};
 
-use crate::history::Entry;
+use crate::history::{Entry, Tips, find};
 
 /// A device would have to wait for the scan of a type with this many trees, so a change to it starts its space's history.
 pub(crate) const LARGE_TYPE_TREES: u64 = 100_000;
@@ -88,6 +89,23 @@ impl Recorder {
             self.shown.large.insert(logged.space);
         }
         is_recorded
+    }
+
+    /// [`Recorder::showing`], just before [`Store::stamp_heads`].
+    pub fn stamping(
+        &mut self,
+        store: &Store,
+        (space, ty, tree): (SpaceId, &TypeName, TreeId),
+        root: Option<&Root>,
+        heads: &Heads,
+        stamp: Offset,
+    ) {
+        if self.spaces.contains(&space) {
+            let is_ambiguous = find(StoredType { store, space, ty }, tree).map_or(true, |(_, ambiguous)| ambiguous);
+            let root = root.map(|root| Arc::new((root.author, root.nonce)));
+            let entry = Entry { root, ..Entry::new(tree, (None, stamp), Tips::all(heads), is_ambiguous) };
+            self.shown.entries.push((space, ty.clone(), entry));
+        }
     }
 
     /// One for another thread, to be shown the changes of some types and then [joined](Recorder::join).

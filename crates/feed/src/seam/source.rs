@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use instep_model::{DeviceId, Members, NodeIndex, Role, SpaceId, TypeName};
+use instep_model::{DeviceId, Members, NodeIndex, Role, Selection, SpaceId, TypeName};
 use instep_store::{Offset, Store};
-use instep_wire::{BootId, ConnId, Cut, End, Now, PayloadKey, PayloadPart, SignedCut, Signer};
+use instep_wire::{
+    BootId, Challenge, Channel, ConnId, Cut, End, Now, PayloadKey, PayloadPart, RequestId, SignedCut, Signer,
+};
 
 use super::notice::Recorder;
 
@@ -18,6 +20,15 @@ pub enum Standing {
     Ready,
     /// It may not: it is no owner, is recovering, or has passed no barrier for too long.
     Ended(End),
+}
+
+/// Whose cuts a source has.
+#[derive(Debug, Clone, Copy)]
+pub enum Cuts<'a> {
+    /// It is an owner, and a cut can be taken at its frontier.
+    Own,
+    /// It is a site's box, which can show only what an owner has signed. Its index is at this cut, or else between two.
+    Relayed(Option<&'a Arc<SignedCut>>),
 }
 
 /// The types of a space, the members first, each with where its last change ends.
@@ -57,6 +68,21 @@ pub trait Source {
         None
     }
 
+    /// Takes in that a `device` wants the content of these types. If some is not here, it names a barrier that passes once it is.
+    fn carry(&mut self, _space: SpaceId, _device: DeviceId, _selection: &Selection) -> Option<u64> {
+        None
+    }
+
+    /// Whether the store has a type's content, and not only its heads.
+    fn has_content(&self, _space: SpaceId, _ty: &TypeName) -> bool {
+        true
+    }
+
+    /// Where the cuts of `space` come from.
+    fn cuts(&self, _space: SpaceId) -> Cuts<'_> {
+        Cuts::Own
+    }
+
     /// Whether the node has found that no owner has a large payload.
     fn has_lost(&self, _key: &PayloadKey) -> bool {
         false
@@ -85,10 +111,8 @@ pub trait Source {
         None
     }
 
-    /// On a box: the signed cut that has all types' states at `offset`, which is the frontier.
-    fn signed_cut(&self, _space: SpaceId, _offset: Offset) -> Option<Arc<SignedCut>> {
-        None
-    }
+    /// On a box: takes a device's challenge, which it answers itself with [`crate::Notice::Send`].
+    fn pass_on_challenge(&mut self, _space: SpaceId, _asker: (ConnId, Channel, RequestId), _challenge: Challenge) {}
 
     /// Whether the members of `space` have `device` as the box of a site.
     fn is_site(&mut self, _space: SpaceId, _device: &DeviceId) -> bool {
@@ -96,7 +120,7 @@ pub trait Source {
     }
 
     /// The offset that `cursor` gives for this node, if its boot is in this node's chain and got that far.
-    fn locate(&self, cursor: &Cut) -> Option<Offset>;
+    fn locate(&self, space: SpaceId, cursor: &Cut) -> Option<Offset>;
 
     /// The boots that [`Source::locate`] knows, the present one last, each with how far its log is still this one.
     fn boots(&self) -> Vec<(BootId, Offset)> {

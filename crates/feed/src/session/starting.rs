@@ -141,6 +141,9 @@ impl Starting {
         now: Now,
     ) -> Result<Start, End> {
         let channel = self.subscription.channel;
+        if origin.carry(self.subscription.device, &self.subscription.selection).is_some() {
+            return Err(End::Unavailable);
+        }
         let space = spaces.follow(|_| origin.last_changes(), self.subscription.space, now);
         if !self.subscription.has_stream {
             let mut attending = Box::new(Following::new(&self.subscription, config));

@@ -15,7 +15,10 @@ use super::{
     log::{LogId, SourceLog},
     sum::Sum,
 };
-use crate::{history::History, seam::Source};
+use crate::{
+    history::History,
+    seam::{Cuts as Whose, Source},
+};
 
 /// A cut of a quiet space is taken anew after this time, so that cursors name the owners as they are.
 const CUT_LIFE: Duration = Duration::from_secs(1);
@@ -98,10 +101,12 @@ impl Space {
     /// On an owner, sees to it that the newest cut has all the changes shown so far.
     pub fn take_cut(&mut self, source: &dyn Source, now: Now) -> Result<(), End> {
         let (store, offset) = (source.store(self.id)?, source.frontier(self.id));
-        let signed = source.signed_cut(self.id, offset);
-        if self.has_signed_source && signed.is_none() {
-            return Err(End::Unavailable);
-        }
+        let signed = match source.cuts(self.id) {
+            Whose::Own => None,
+            Whose::Relayed(Some(signed)) => Some(signed.clone()),
+            // Devices get the last cut until the box has come to the next.
+            Whose::Relayed(None) => return Ok(()),
+        };
         let is_current = |last: &Arc<Mark>| match &signed {
             Some(signed) => last.signed.get().is_some_and(|last| last.seal().word == signed.seal().word),
             None => self.presented.is_empty() && (last.taken_at + CUT_LIFE > now || last.offset >= offset),

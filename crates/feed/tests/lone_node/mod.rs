@@ -77,7 +77,7 @@ impl Source for Node {
         Cut((0..3).map(|node| Position { node, boot: BootId(1), offset }).collect())
     }
 
-    fn locate(&self, cursor: &Cut) -> Option<Offset> {
+    fn locate(&self, _: SpaceId, cursor: &Cut) -> Option<Offset> {
         Some(cursor.position(0)?.offset)
     }
 

@@ -29,6 +29,11 @@ impl Replica {
         std::mem::take(&mut self.core.has_news_for_box)
     }
 
+    /// The device's key, with which a box also answers its callers.
+    pub fn key(&self) -> &instep_model::SecretKey {
+        &self.core.config.key
+    }
+
     /// The large payloads, for any thread to read.
     pub fn payload_files(&self) -> Files {
         self.core.files.clone()

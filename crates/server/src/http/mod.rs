@@ -11,7 +11,10 @@ use std::time::Duration;
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::{Json, Router, routing::get};
+use axum::{
+    Json, Router,
+    routing::{MethodRouter, get},
+};
 use instep_model::SpaceId;
 use instep_net::Traffic;
 use instep_node::Report;
@@ -53,10 +56,14 @@ impl View {
 }
 
 /// A status, a code and a message.
-struct Failure(StatusCode, &'static str, String);
+pub(crate) struct Failure(StatusCode, &'static str, String);
 
 impl Failure {
-    fn unavailable(why: impl ToString) -> Self {
+    pub(crate) fn no_route() -> Self {
+        Self(StatusCode::NOT_FOUND, "not_found", "no such route".into())
+    }
+
+    pub(crate) fn unavailable(why: impl ToString) -> Self {
         Self(StatusCode::SERVICE_UNAVAILABLE, "unavailable", why.to_string())
     }
 }
@@ -67,18 +74,18 @@ impl IntoResponse for Failure {
     }
 }
 
+/// The route for one of a status page's files.
+pub(crate) fn page_file<S: Clone + Send + Sync + 'static>(kind: &'static str, text: &'static str) -> MethodRouter<S> {
+    get(move || async move { ([(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, PAGE_POLICY)], text) })
+}
+
 pub(crate) async fn serve(listener: TcpListener, view: View) {
-    let file = |kind: &'static str, text: &'static str| {
-        get(
-            move || async move { ([(header::CONTENT_TYPE, kind), (header::CONTENT_SECURITY_POLICY, PAGE_POLICY)], text) },
-        )
-    };
     let routes = Router::new()
-        .route("/", file("text/html; charset=utf-8", include_str!("status.html")))
-        .route("/status.css", file("text/css; charset=utf-8", include_str!("status.css")))
-        .route("/status.js", file("text/javascript; charset=utf-8", include_str!("status.js")))
-        .route("/cluster.js", file("text/javascript; charset=utf-8", include_str!("cluster.js")))
-        .route("/drawing.js", file("text/javascript; charset=utf-8", include_str!("drawing.js")))
+        .route("/", page_file("text/html; charset=utf-8", include_str!("status.html")))
+        .route("/status.css", page_file("text/css; charset=utf-8", include_str!("status.css")))
+        .route("/status.js", page_file("text/javascript; charset=utf-8", include_str!("status.js")))
+        .route("/cluster.js", page_file("text/javascript; charset=utf-8", include_str!("cluster.js")))
+        .route("/drawing.js", page_file("text/javascript; charset=utf-8", include_str!("drawing.js")))
         .route("/healthz", get(health))
         .route("/readyz", get(readiness))
         .route("/metrics", get(scrape))
@@ -86,7 +93,7 @@ pub(crate) async fn serve(listener: TcpListener, view: View) {
         .route("/v1/cluster/devices", get(cluster::devices))
         .route("/v1/status", get(overview))
         .route("/v1/spaces/{space}", get(space))
-        .fallback(async || Failure(StatusCode::NOT_FOUND, "not_found", "no such route".into()))
+        .fallback(async || Failure::no_route())
         .with_state(view);
     instep_net::serve_http(listener, routes, crate::OpenFiles::HTTP, std::future::pending()).await;
 }

@@ -47,7 +47,7 @@ impl Feed {
                 }
             }
             Note::Late(cut, count) => {
-                let counted = self.spaces.peek(space).zip(source.locate(&cut));
+                let counted = self.spaces.peek(space).zip(source.locate(space, &cut));
                 let counted = counted.map(|(it, offset)| count.saturating_add(it.count() - it.count_to(offset)));
                 self.relays.outbox.extend(counted.map(|count| (node, space, Note::Counted(count))));
             }

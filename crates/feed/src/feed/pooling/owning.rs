@@ -80,7 +80,7 @@ impl Feed {
             return Ok(());
         }
         self.spaces.follow(|id| source.last_changes(id), id, self.now);
-        let after = supply.after().map(|cut| source.locate(cut).ok_or(End::Unavailable)).transpose()?;
+        let after = supply.after().map(|cut| source.locate(id, cut).ok_or(End::Unavailable)).transpose()?;
         let needed = after.unwrap_or_else(|| self.most_devices_reached(id));
         // An owner with room to spare goes back as far as it has cuts, for the devices that are away.
         let oldest_cut = self.spaces.peek(id).and_then(|space| space.cuts.oldest()).filter(|_| !self.is_swamped(id));

@@ -96,6 +96,8 @@ impl Feed {
         self.relays.measured_devices = meters.iter().map(|(space, meter)| (*space, meter.devices)).collect();
         for (space, meter) in meters {
             let (bytes_per_s, has_others) = (meter.bytes_per_s(elapsed), self.map.nodes.len() > OWNERS);
+            // A site's box is no node.
+            let has_others = has_others && self.map.node(me).is_some();
             if has_others && nodes_needed(meter.devices, bytes_per_s, &self.config) > 1 {
                 self.relays.pools.entry(space).or_insert_with(|| Pool::new(me));
             }

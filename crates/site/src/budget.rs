@@ -1,0 +1,75 @@
+//! Keeping the box's folder within its share of the disk.
+
+use std::time::Duration;
+
+use instep_disk::Room;
+use instep_model::{Selection, SpaceId, TypeName};
+use instep_replica::Relayed;
+use instep_wire::Now;
+
+/// It takes this long for a type that has been given up to leave the disk, and for a measurement to show that.
+const SETTLING: Duration = Duration::from_secs(30);
+
+#[derive(Debug)]
+pub(crate) struct Budget {
+    limit_bytes: Option<u64>,
+    pub used_bytes: u64,
+    room: Room,
+    settled_at: Now,
+}
+
+impl Budget {
+    pub fn new(limit_bytes: Option<u64>) -> Self {
+        Self { limit_bytes, used_bytes: 0, room: Room::UNKNOWN, settled_at: Now::ZERO }
+    }
+
+    pub fn note(&mut self, used_bytes: u64, room: Room) {
+        self.used_bytes = used_bytes;
+        self.room = room;
+    }
+
+    /// What the folder may grow to. A fifth of what it could have stays free, for merges and packs.
+    pub fn bytes(&self) -> u64 {
+        (self.used_bytes.saturating_add(self.room.spare_bytes()) / 5 * 4).min(self.limit_bytes.unwrap_or(u64::MAX))
+    }
+
+    /// Whether a type has to be given up now.
+    pub fn calls_for_sacrifice(&mut self, now: Now) -> bool {
+        let is_due = self.used_bytes > self.bytes() && now >= self.settled_at;
+        if is_due {
+            self.settled_at = now + SETTLING;
+        }
+        is_due
+    }
+}
+
+/// A type that could be given up. The least comes first: the one that the fewest devices follow, and then the largest.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Candidate {
+    devices: usize,
+    bytes: std::cmp::Reverse<u64>,
+    pub space: SpaceId,
+    pub ty: TypeName,
+}
+
+/// The types of a space that take room, of which its devices have these `selections`.
+pub(crate) fn candidates(
+    relayed: &Relayed<'_>,
+    payloads: &instep_payload::Files,
+    space: SpaceId,
+    selections: &[&Selection],
+) -> Vec<Candidate> {
+    let mut bytes = std::collections::BTreeMap::<TypeName, u64>::new();
+    for (period, _) in
+        relayed.store().types(space).filter(|(ty, _)| !ty.is_members() && relayed.selection().contains(ty))
+    {
+        let large: u64 = payloads.keys_of(space, period).unwrap_or_default().iter().map(|key| key.len).sum();
+        // Small changes are in the served copy too.
+        *bytes.entry(period.plain()).or_default() += large + 2 * relayed.store().content_bytes(space, period);
+    }
+    let candidate = |(ty, bytes)| {
+        let devices = selections.iter().filter(|selection| selection.contains(&ty)).count();
+        Candidate { devices, bytes: std::cmp::Reverse(bytes), space, ty }
+    };
+    bytes.into_iter().filter(|(_, bytes)| *bytes > 0).map(candidate).collect()
+}

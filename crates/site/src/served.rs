@@ -1,0 +1,142 @@
+//! One space's store, as the feed reads it, and the cut that it is at.
+//!
+//! It has the changes of the *carried* types in its log, and only the heads of the others. All of it is a copy of what the replica
+//! has, so after any failure it is thrown away and made again.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use instep_disk::{Disk, Job, Subfolder};
+use instep_model::{Selection, SpaceId, TypeName};
+use instep_store::{Error, Offset, Result, Store};
+use instep_wire::{Now, SignedCut};
+
+use crate::{config::Config, marks::Marks, packing::Packing};
+
+const CUT_KEY: &[u8] = b"c";
+const CARRIED_KEY: &[u8] = b"t";
+/// A power cut takes the store back by this long at most. The replica's own commits are fsynced as often.
+const SYNC_EVERY: Duration = Duration::from_secs(1);
+/// A cut that stays the latest is stored again this often, with the time.
+const HEARD_EVERY: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+pub(crate) struct Served {
+    pub id: SpaceId,
+    pub store: Store,
+    /// The last cut that it has been at, and about the time of day at which that was last known to be the latest.
+    last: Option<(Arc<SignedCut>, Duration)>,
+    is_at_cut: bool,
+    /// All that the index has lies before it.
+    frontier: Offset,
+    carried: Selection,
+    pub marks: Marks,
+    packing: Packing,
+    synced_at: Now,
+}
+
+impl Served {
+    /// Opens or makes the one in `folder`.
+    pub fn open(disk: &Arc<dyn Disk>, folder: String, id: SpaceId, config: &Config, seed: u64) -> Result<Self> {
+        let settings = instep_store::Config { overlay_bytes: config.overlay_bytes, ..instep_store::Config::node(seed) };
+        let mut store = Store::open(Arc::new(Subfolder::new(disk.clone(), folder)), settings)?;
+        store.trust_writers_to_wait();
+        let carried = store.meta(CARRIED_KEY)?.map(|value| instep_wire::decode(&value)).transpose()?;
+        if carried.is_none() && store.log_end() > 0 || store.has_lost_a_deletion() {
+            return Err(Error::Damaged("the index does not describe the log"));
+        }
+        let last = store.meta(CUT_KEY)?.map(|value| instep_wire::decode(&value)).transpose()?;
+        let mut served = Self {
+            id,
+            last: last.map(|(cut, heard_at)| (Arc::new(cut), heard_at)),
+            is_at_cut: false,
+            frontier: store.log_synced(),
+            carried: carried.unwrap_or(Selection::from_iter([])),
+            marks: Marks::load(&store)?,
+            packing: Packing::default(),
+            synced_at: Now::ZERO,
+            store,
+        };
+        served.is_at_cut = served.last_cut().is_some_and(|cut| served.differing(cut).next().is_none());
+        Ok(served)
+    }
+
+    pub fn last_cut(&self) -> Option<&Arc<SignedCut>> {
+        self.last.as_ref().map(|(cut, _)| cut)
+    }
+
+    pub fn heard_at(&self) -> Option<Duration> {
+        self.last.as_ref().map(|(_, heard_at)| *heard_at)
+    }
+
+    /// The cut that the index is at, unless it is between two.
+    pub fn cut(&self) -> Option<&Arc<SignedCut>> {
+        self.last_cut().filter(|_| self.is_at_cut)
+    }
+
+    pub fn frontier(&self) -> Offset {
+        self.frontier
+    }
+
+    pub fn carried(&self) -> &Selection {
+        &self.carried
+    }
+
+    /// The types that are not as they are at `cut`. One may come twice.
+    pub fn differing<'a>(&'a self, cut: &'a SignedCut) -> impl Iterator<Item = &'a TypeName> {
+        let types = cut.types().keys().chain(self.store.types(self.id).map(|(ty, _)| ty));
+        types.filter(|ty| self.store.digest(self.id, ty) != cut.state(ty).digest)
+    }
+
+    /// Carries more types from now on. Their heads go, so that their histories can be copied. Gives the types that had heads.
+    pub fn carry(&mut self, carried: Selection) -> Result<Vec<TypeName>> {
+        let types = self.store.types(self.id).map(|(ty, _)| ty);
+        let dropped = Vec::from_iter(types.filter(|ty| carried.contains(ty) && !self.carried.contains(ty)).cloned());
+        for ty in &dropped {
+            self.store.remove_type(self.id, ty);
+            self.is_at_cut = false;
+        }
+        self.store.put_meta(CARRIED_KEY, &instep_wire::encode(&carried))?;
+        self.carried = carried;
+        self.store.commit_written().map(|()| dropped)
+    }
+
+    /// Commits what has been indexed, which is all of the log. Says whether the index is then at `cut`.
+    pub fn commit(&mut self, cut: Option<&Arc<SignedCut>>, time_of_day: Duration) -> Result<bool> {
+        self.frontier = self.store.log_end();
+        let cut = cut.filter(|cut| self.differing(cut).next().is_none());
+        let is_stored = |cut: &&Arc<SignedCut>| {
+            self.last
+                .as_ref()
+                .is_some_and(|(last, at)| Arc::ptr_eq(last, cut) && time_of_day.abs_diff(*at) < HEARD_EVERY)
+        };
+        if let Some(cut) = cut.filter(|cut| !is_stored(cut)) {
+            self.marks.add(&mut self.store, self.frontier, &cut.seal().cut)?;
+            self.store.put_meta(CUT_KEY, &instep_wire::encode(&(&**cut, time_of_day)))?;
+            self.last = Some((cut.clone(), time_of_day));
+        }
+        self.is_at_cut = cut.is_some();
+        self.store.commit_written().map(|()| self.is_at_cut)
+    }
+
+    /// Takes in the jobs that have ended, and starts the next.
+    pub fn tend(&mut self, config: &Config, jobs: &mut VecDeque<Job>, now: Now) -> Result<()> {
+        if let Some(error) = self.store.take_job_error().or_else(|| self.store.take_sync_error()) {
+            return Err(error);
+        }
+        if self.store.needs_scrub() {
+            return Err(Error::Damaged("a read has failed its check"));
+        }
+        if self.sync_at().is_some_and(|at| at <= now) {
+            jobs.extend(self.store.sync_job());
+            self.synced_at = now;
+        }
+        jobs.extend(self.packing.next_job(&mut self.store, config.unpacked_bytes)?);
+        jobs.extend(std::iter::from_fn(|| self.store.next_job()));
+        Ok(())
+    }
+
+    /// When its commits are next to be fsynced.
+    pub fn sync_at(&self) -> Option<Now> {
+        (self.store.synced() < self.store.committed()).then_some(self.synced_at + SYNC_EVERY)
+    }
+}

@@ -1,0 +1,453 @@
+//! One space on a box: which types it carries, whether it is served, and the order in which its parts take their turn.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use instep_disk::{Disk, Job};
+use instep_feed::{Notice, Recorder};
+use instep_model::{Deletion, DeviceId, Digest, Members, Selection, SpaceId, TypeName};
+use instep_replica::Relayed;
+use instep_rules::Cause;
+use instep_store::{Error, Result};
+use instep_wire::{Backoff, Now};
+
+use crate::{
+    config::Config,
+    copying::{Copying, Slice, Task},
+    inquiries::Inquiries,
+    served::Served,
+    status::{Condition, SpaceStatus},
+};
+
+/// The folder that has a folder for each space.
+pub(crate) const FOLDER: &str = "served";
+/// A box that has had no cut for this long is behind. An owner signs one each second, or every three while it is hushed.
+pub(crate) const IN_STEP: Duration = Duration::from_secs(5);
+/// The pauses before a copy that has failed is made again.
+const PAUSES: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(60));
+/// The wishes of so many devices are kept until the members are here.
+const MOST_WISHES: usize = 256;
+
+/// What all spaces share.
+#[derive(Debug)]
+pub(crate) struct Means {
+    pub config: Config,
+    pub disk: Arc<dyn Disk>,
+    pub seed: u64,
+    /// The time of day at the start of the driver's clock, since 1970.
+    pub started: Duration,
+    pub recorder: Recorder,
+    pub notices: Vec<Notice>,
+    pub jobs: VecDeque<Job>,
+}
+
+/// Which types cannot be copied by the replica's hints alone.
+#[derive(Debug)]
+enum Unsure {
+    /// The hints began after the store was opened.
+    All,
+    Types(BTreeSet<TypeName>),
+}
+
+#[derive(Debug)]
+struct Copy {
+    served: Served,
+    /// Whether the feed may read it. It is closed while a change is copied that must not be seen in part.
+    is_open: bool,
+    unsure: Unsure,
+    /// The way to the next cut, the types that are searched in full on it, and the slice that waits for its fsync.
+    copying: Option<(Copying, BTreeSet<TypeName>)>,
+    slice: Option<Slice>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Space {
+    id: SpaceId,
+    /// Names the folder of its copy. Jobs of an earlier one may still write to that one's.
+    edition: u64,
+    copy: Option<Copy>,
+    /// When there is to be a copy again, and the pause that has led to that.
+    retry: (Now, Duration),
+    /// The replica's, which are never older than the served ones, with the digest and the count that they go with.
+    members: Option<(Members, (Digest, u64))>,
+    is_denied: bool,
+    /// The replica's selection, and what devices have asked for beyond it.
+    wanted: Selection,
+    wishes: BTreeMap<DeviceId, Selection>,
+    /// The types that have not fitted on the disk. They are tried again after the next start.
+    refused: BTreeSet<TypeName>,
+    pub inquiries: Inquiries,
+    is_subscribed: bool,
+    /// When the store last came to a cut, since the box was started.
+    cut_at: Option<Now>,
+    rebuilds: u64,
+    problem: Option<String>,
+}
+
+/// # What it is
+impl Space {
+    /// Opens the copy that the disk has of it, if any.
+    pub fn open(id: SpaceId, means: &mut Means) -> Self {
+        let editions = means.disk.list(&format!("{FOLDER}/{id}")).unwrap_or_default();
+        let editions = BTreeSet::from_iter(editions.iter().filter_map(|name| name.parse::<u64>().ok()));
+        let mut space = Self {
+            id,
+            edition: 0,
+            copy: None,
+            retry: Default::default(),
+            members: None,
+            is_denied: false,
+            wanted: Selection::from_iter([]),
+            wishes: BTreeMap::new(),
+            refused: BTreeSet::new(),
+            inquiries: Inquiries::default(),
+            is_subscribed: false,
+            cut_at: None,
+            rebuilds: 0,
+            problem: None,
+        };
+        for &edition in &editions {
+            space.edition = edition;
+            if editions.last() != Some(&edition) {
+                space.remove_folder(means);
+            }
+        }
+        space
+    }
+
+    fn folder(&self) -> String {
+        format!("{FOLDER}/{}/{}", self.id, self.edition)
+    }
+
+    pub fn served(&self) -> Option<&Served> {
+        self.copy.as_ref().map(|copy| &copy.served)
+    }
+
+    pub fn served_mut(&mut self) -> Option<&mut Served> {
+        self.copy.as_mut().map(|copy| &mut copy.served)
+    }
+
+    /// Its store, if devices may be served from it.
+    pub fn open_store(&self) -> Option<&Served> {
+        self.copy.as_ref().filter(|copy| copy.is_open).map(|copy| &copy.served)
+    }
+
+    pub fn members(&self) -> Option<&Members> {
+        self.members.as_ref().map(|(members, _)| members)
+    }
+
+    pub fn is_denied(&self) -> bool {
+        self.is_denied
+    }
+
+    /// For how long it has had no cut, as far as this run of the box can tell.
+    pub fn silence(&self, now: Now) -> Duration {
+        now.saturating_sub(self.cut_at.unwrap_or_default())
+    }
+
+    /// The same, by the time of day too. A box without a battery for its clock may have that too early.
+    fn age(&self, means: &Means, now: Now) -> Option<Duration> {
+        let heard = self.served()?.heard_at()?;
+        let by_clock = if self.cut_at.is_some() { Duration::ZERO } else { (means.started + now).saturating_sub(heard) };
+        Some(self.silence(now).max(by_clock))
+    }
+
+    fn is_stale(&self, means: &Means, now: Now) -> bool {
+        self.age(means, now).is_some_and(|age| age > means.config.offline_limit)
+    }
+
+    /// Whether it is served with the content of these types.
+    pub fn carries(&self, selection: &Selection) -> bool {
+        self.open_store().is_some_and(|served| served.carried().covers(selection))
+    }
+
+    /// Whether it is served, with all that devices have asked for.
+    pub fn is_filled(&self) -> bool {
+        self.wishes.is_empty() && self.carries(&self.wanted)
+    }
+
+    pub fn status(&self, means: &Means, devices: usize, now: Now) -> SpaceStatus {
+        let condition = match () {
+            () if self.is_denied => Condition::Denied,
+            () if self.is_stale(means, now) => Condition::Stale,
+            () if self.open_store().is_none() => Condition::Filling,
+            () if self.cut_at.is_some() && self.silence(now) <= IN_STEP => Condition::InStep,
+            () => Condition::Behind,
+        };
+        SpaceStatus {
+            id: self.id,
+            name: self.members().and_then(Members::name).map(str::to_owned),
+            condition,
+            age: self.age(means, now),
+            served: self.open_store().map_or(Selection::from_iter([]), |served| served.carried().clone()),
+            wanted: self.wanted.clone(),
+            refused: self.refused.iter().cloned().collect(),
+            devices,
+            rebuilds: self.rebuilds,
+            problem: self.problem.clone(),
+        }
+    }
+
+    /// When it needs a turn, although the replica has no news and no job has ended.
+    pub fn next_wake(&self) -> Option<Now> {
+        let inquiry = self.inquiries.due_at().filter(|_| self.is_subscribed);
+        let wishes = (!self.wishes.is_empty() && self.members.is_some()).then_some(Now::ZERO);
+        let copy = match &self.copy {
+            None => (!self.is_denied).then_some(self.retry.0),
+            Some(copy) if copy.has_work() => Some(Now::ZERO),
+            Some(copy) => copy.served.sync_at(),
+        };
+        [inquiry, wishes, copy].into_iter().flatten().min()
+    }
+}
+
+/// # What devices want
+impl Space {
+    /// Notes that a `device` wants these types. That counts once it is known for a member.
+    pub fn wish(&mut self, device: DeviceId, selection: &Selection) {
+        if !self.wanted.covers(selection) && !self.refuses(selection) && self.wishes.len() < MOST_WISHES {
+            self.wishes.insert(device, selection.clone());
+        }
+    }
+
+    /// Whether it has given up one of these types.
+    pub fn refuses(&self, selection: &Selection) -> bool {
+        self.refused.iter().any(|ty| selection.contains(ty))
+    }
+
+    /// Gives up a type, and says what the replica is to select from now on.
+    pub fn refuse(&mut self, relayed: &Relayed<'_>, ty: TypeName) -> Selection {
+        self.refused.insert(ty);
+        self.wishes.clear();
+        let types = match &self.wanted {
+            Selection::All => Vec::from_iter(relayed.store().types(self.id).map(|(period, _)| period.plain())),
+            Selection::Only(types) => types.iter().cloned().collect(),
+        };
+        types.into_iter().filter(|ty| !ty.is_members() && !self.refused.contains(ty)).collect()
+    }
+
+    /// The replica's selection, if members want it wider than it is.
+    pub fn take_wider_selection(&mut self) -> Option<Selection> {
+        let (members, _) = self.members.as_ref()?;
+        let (mut wider, wishes) = (self.wanted.clone(), std::mem::take(&mut self.wishes));
+        for (_, selection) in wishes.iter().filter(|(device, _)| members.role(device).is_some()) {
+            wider.widen(selection);
+        }
+        (wider != self.wanted).then_some(wider)
+    }
+}
+
+/// # Its turn
+impl Space {
+    /// Takes over what the replica knows besides the trees.
+    pub fn look(&mut self, relayed: &Relayed<'_>) {
+        let ty = TypeName::members();
+        let state = (relayed.store().digest(self.id, &ty), relayed.store().content_bytes(self.id, &ty));
+        if relayed.members().name().is_some() && self.members.as_ref().is_none_or(|(_, known)| *known != state) {
+            self.members = Some((relayed.members().clone(), state));
+        }
+        if self.wanted != *relayed.selection() {
+            self.wanted = relayed.selection().clone();
+        }
+        self.is_denied = relayed.is_shut_out();
+        self.is_subscribed = relayed.channel().is_some();
+    }
+
+    /// Copies a slice, and sees to the inquiries. Says whether the feed has a new cut to take, or barriers to look at.
+    pub fn take_turn(&mut self, relayed: &mut Relayed<'_>, means: &mut Means, now: Now) -> bool {
+        if self.is_denied {
+            self.wishes.clear();
+            self.discard(relayed, means);
+            return false;
+        }
+        let has_new_cut = self.copy_on(relayed, means, now).unwrap_or_else(|error| {
+            tracing::warn!(space = %self.id, %error, "making the served copy of a space again");
+            self.discard(relayed, means);
+            let pause = if self.problem.is_some() { PAUSES.following(self.retry.1) } else { PAUSES.first };
+            self.retry = (now + pause, pause);
+            self.rebuilds += 1;
+            self.problem = Some(error.to_string());
+            false
+        });
+        if has_new_cut {
+            self.cut_at = Some(now);
+            self.problem = None;
+        }
+        if self.is_stale(means, now)
+            && let Some(copy) = &mut self.copy
+        {
+            copy.close(means);
+        }
+        self.inquiries.tend(relayed, &mut means.notices, now);
+        let cut = self.copy.as_ref().and_then(|copy| copy.served.last_cut());
+        cut.is_some_and(|cut| self.inquiries.note_cut(cut.seal())) || has_new_cut
+    }
+
+    fn copy_on(&mut self, relayed: &mut Relayed<'_>, means: &mut Means, now: Now) -> Result<bool> {
+        if self.copy.is_none() && now >= self.retry.0 {
+            let served = Served::open(&means.disk, self.folder(), self.id, &means.config, means.seed ^ self.edition)?;
+            if let Some(cut) = served.last_cut() {
+                relayed.follow_on_from(cut.seal());
+            }
+            let is_open = served.cut().is_some();
+            self.copy = Some(Copy { served, is_open, unsure: Unsure::All, copying: None, slice: None });
+        }
+        let Some(copy) = &mut self.copy else { return Ok(false) };
+        let has_new_cut = copy.go_on(relayed, means, now)?;
+        copy.served.tend(&means.config, &mut means.jobs, now)?;
+        Ok(has_new_cut)
+    }
+
+    /// Throws its copy away.
+    fn discard(&mut self, relayed: &mut Relayed<'_>, means: &mut Means) {
+        if self.copy.is_none() && self.is_denied {
+            return;
+        }
+        if let Some(mut copy) = self.copy.take() {
+            copy.close(means);
+            copy.served.store.abandon();
+            relayed.release_cut();
+        }
+        self.remove_folder(means);
+        self.edition += 1;
+    }
+
+    fn remove_folder(&self, means: &mut Means) {
+        let (disk, folder) = (means.disk.clone(), self.folder());
+        let remove = move || {
+            if let Err(error) = disk.remove_dir(&folder) {
+                tracing::warn!(folder, %error, "cannot remove a copy that is no longer served");
+            }
+        };
+        means.jobs.push_back(Job::new("remove a served copy", remove).0);
+    }
+}
+
+impl Copy {
+    /// Ends its sessions, and begins none before its next cut.
+    fn close(&mut self, means: &mut Means) {
+        if std::mem::take(&mut self.is_open) {
+            means.notices.push(Notice::Reset(vec![self.served.id]));
+        }
+    }
+
+    /// Whether it can go on without waiting for the replica or a job.
+    fn has_work(&self) -> bool {
+        let store = &self.served.store;
+        match self.slice {
+            Some(_) => store.log_synced() == store.log_end(),
+            None => self.copying.is_some() && !store.is_backlogged(),
+        }
+    }
+
+    /// Takes one step towards the replica's cut, and says whether it has come to that.
+    fn go_on(&mut self, relayed: &mut Relayed<'_>, means: &mut Means, now: Now) -> Result<bool> {
+        if self.slice.is_some() {
+            let is_at_cut = self.index_slice(means, now)?;
+            if self.copying.is_none() {
+                self.begin(relayed, means)?;
+            }
+            return Ok(is_at_cut);
+        }
+        if self.copying.is_none() {
+            self.begin(relayed, means)?;
+        }
+        let Some((copying, _)) = self.copying.as_mut().filter(|_| !self.served.store.is_backlogged()) else {
+            return Ok(false);
+        };
+        self.slice = Some(copying.log_slice(relayed, &mut self.served, means.config.slice_items)?);
+        means.jobs.extend(self.served.store.log_sync_job());
+        let members = TypeName::members();
+        let is_members_due = self.served.store.digest(self.served.id, &members) != copying.cut.state(&members).digest;
+        let is_whole = !copying.has_more() && !copying.has_fallen_short;
+        if !copying.has_more() {
+            relayed.release_cut();
+        }
+        // Otherwise a revoked device could fetch what was written after its revocation.
+        if is_members_due && !is_whole {
+            self.close(means);
+        }
+        Ok(false)
+    }
+
+    /// Sets out for the replica's cut, if it is at one and has its content.
+    fn begin(&mut self, relayed: &mut Relayed<'_>, means: &mut Means) -> Result<()> {
+        let Some(cut) = relayed.hold_cut() else { return Ok(()) };
+        if self.served.last_cut().is_some_and(|last| last.seal().word.era != cut.seal().word.era) {
+            return Err(Error::Invalid("the cluster has been restored"));
+        }
+        if !relayed.selection().covers(self.served.carried()) {
+            return Err(Error::Invalid("fewer types are kept than before"));
+        }
+        let lacking = Vec::from_iter(cut.types().keys().filter(|ty| !relayed.has_all_changes(ty)));
+        let differing = BTreeSet::from_iter(self.served.differing(&cut).cloned());
+        let is_first = self.served.last_cut().is_none();
+        // The first copy waits for all that is wanted, or it would soon be made again.
+        let needed = if is_first { relayed.selection() } else { self.served.carried() };
+        if lacking.iter().any(|ty| needed.contains(ty) && differing.contains(*ty)) {
+            relayed.release_cut();
+            relayed.hold_cut();
+            return Ok(());
+        }
+        let (mut searched, mut tasks) = (BTreeSet::new(), Vec::new());
+        let carried = widest(self.served.carried(), relayed.selection(), &lacking);
+        if is_first || carried != *self.served.carried() {
+            searched.extend(self.served.carry(carried)?);
+        }
+        if !searched.is_empty() {
+            self.close(means);
+        }
+        let mut changed = relayed.take_changed();
+        for ty in Vec::from_iter(differing.union(&searched).cloned()) {
+            let is_sure = matches!(&self.unsure, Unsure::Types(types) if !types.contains(&ty));
+            let trees = changed.take(&ty).filter(|_| is_sure && !searched.contains(&ty));
+            searched.extend(trees.is_none().then(|| ty.clone()));
+            tasks.push(Task::new(ty, trees));
+        }
+        self.copying = Some((Copying::new(cut, tasks), searched));
+        Ok(())
+    }
+
+    /// Indexes the slice once it is durable, and says whether the store has then come to the cut.
+    fn index_slice(&mut self, means: &mut Means, now: Now) -> Result<bool> {
+        let store = &mut self.served.store;
+        // The job may have been started before the slice was logged.
+        means.jobs.extend(store.log_sync_job());
+        let Some(slice) = self.slice.take_if(|_| store.log_synced() == store.log_end()) else { return Ok(false) };
+        let deletions = store.deletions().len();
+        slice.index(&mut self.served, &mut means.recorder)?;
+        means.notices.extend(means.recorder.take());
+        let ended = self.copying.take_if(|(copying, _)| !copying.has_more());
+        let is_at_cut = self.served.commit(ended.as_ref().map(|(copying, _)| &copying.cut), means.started + now)?;
+        for listed in &self.served.store.deletions()[deletions..] {
+            if let Cause::Signed(Deletion::Cutoff { ty, end_ms }) = listed.cause.clone() {
+                means.notices.push(Notice::CutOff { space: listed.space, ty, end_ms });
+            }
+        }
+        let Some((copying, searched)) = ended else { return Ok(false) };
+        let differing = BTreeSet::from_iter(self.served.differing(&copying.cut).cloned());
+        if !copying.has_fallen_short && !differing.is_disjoint(&searched) {
+            return Err(Error::Invalid("it has changes that the cluster lacks"));
+        }
+        self.unsure = Unsure::Types(differing);
+        self.is_open |= is_at_cut;
+        Ok(is_at_cut)
+    }
+}
+
+/// What can be carried of the `wanted` types, while the replica is `lacking` content of some.
+fn widest(carried: &Selection, wanted: &Selection, lacking: &[&TypeName]) -> Selection {
+    let mut widest = carried.clone();
+    match wanted {
+        Selection::All if lacking.iter().all(|ty| carried.contains(ty)) => widest = Selection::All,
+        Selection::All => {}
+        Selection::Only(types) => {
+            let is_whole = |ty: &&TypeName| lacking.iter().all(|period| period.plain() != **ty);
+            widest.widen(&types.iter().filter(is_whole).cloned().collect());
+        }
+    }
+    widest
+}
