@@ -9,7 +9,7 @@ use bytes::Bytes;
 use instep_model::NodeInfo;
 use instep_wire::limits::{FRAME_BYTES, HEARTBEAT, node_silence};
 use instep_wire::{
-    Backoff, Credit, Downlink, Fragments, Hello, Malformed, Now, PayloadMessage, RequestId, ToDevice, ToNode,
+    Backoff, Estimator, Fragments, Hello, Malformed, Now, Path, PayloadMessage, RequestId, ToDevice, ToNode,
 };
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep};
@@ -27,7 +27,7 @@ const ROOM_BYTES: isize = 2 << 20;
 #[derive(Debug)]
 pub(super) struct Measured {
     since: Instant,
-    downlink: Downlink,
+    estimator: Estimator,
     /// As of the last dial that worked.
     round_trip: Option<Duration>,
     /// How many dials have been given up since. Each doubles the patience with the next.
@@ -36,7 +36,7 @@ pub(super) struct Measured {
 
 impl Default for Measured {
     fn default() -> Self {
-        Self { since: Instant::now(), downlink: Downlink::default(), round_trip: None, timeouts: 0 }
+        Self { since: Instant::now(), estimator: Estimator::default(), round_trip: None, timeouts: 0 }
     }
 }
 
@@ -52,7 +52,7 @@ pub struct Session {
     /// When bytes last came, or else when the link came up.
     heard: Instant,
     round_trip: Duration,
-    credit: Credit,
+    path: Path,
     fragments: Fragments,
     /// When bytes last moved that were no heartbeat.
     moved: Instant,
@@ -84,7 +84,7 @@ impl Session {
             (round_trip, Backoff::doubling(node_silence(round_trip), 3).after(measured.timeouts))
         });
         let (opened, heartbeat, silence) = (Instant::now(), Box::pin(sleep(HEARTBEAT)), Box::pin(sleep(patience)));
-        let (credit, fragments, begun) = Default::default();
+        let (path, fragments, begun) = Default::default();
         let mut session = Self {
             client,
             link,
@@ -94,7 +94,7 @@ impl Session {
             hello: None,
             heard: opened,
             round_trip,
-            credit,
+            path,
             fragments,
             moved: opened,
             begun,
@@ -188,7 +188,6 @@ impl Session {
                     continue;
                 }
             };
-            let round_trip = self.round_trip;
             match event {
                 LinkEvent::Connected(_) => {
                     let round_trip = self.opened.elapsed() / 2;
@@ -197,7 +196,7 @@ impl Session {
                     self.heard = Instant::now();
                     self.moved = Instant::now();
                     measure(&self.client, |it, _| (it.round_trip, it.timeouts) = (Some(self.round_trip), 0));
-                    self.count(|_, downlink, _| downlink.dialled(round_trip));
+                    self.count(|path, link, _| *path = Path::new(link, 2 * round_trip));
                     self.silence.as_mut().reset(self.heard + node_silence(self.round_trip));
                     return Ok(None);
                 }
@@ -205,11 +204,11 @@ impl Session {
                 LinkEvent::Arriving(bytes) => {
                     self.heard = Instant::now();
                     self.moved = Instant::now();
-                    self.count(|credit, downlink, now| credit.arriving(downlink, bytes, round_trip, now));
+                    self.count(|path, link, now| path.note_arrival(link, bytes, false, now));
                 }
                 LinkEvent::Frame(frame) => {
                     self.heard = Instant::now();
-                    self.count(|credit, downlink, now| credit.received(downlink, frame.len(), round_trip, now));
+                    self.count(|path, link, now| path.note_arrival(link, frame.len(), true, now));
                     if let Some(message) = self.read(&frame)? {
                         return Ok(Some(message));
                     }
@@ -226,10 +225,10 @@ impl Session {
     }
 
     /// Counts what has arrived, and renews the node's credit if that is due.
-    fn count(&mut self, count: impl FnOnce(&mut Credit, &mut Downlink, Now)) {
+    fn count(&mut self, count: impl FnOnce(&mut Path, &mut Estimator, Now)) {
         let renewal = measure(&self.client, |measured, now| {
-            count(&mut self.credit, &mut measured.downlink, now);
-            self.credit.renewal(&measured.downlink, self.round_trip, ROOM_BYTES)
+            count(&mut self.path, &mut measured.estimator, now);
+            self.path.poll(&measured.estimator, ROOM_BYTES, now)
         });
         renewal.inspect(|credit| self.send(credit));
     }

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::NodeIndex;
-use instep_wire::{Approach, ConnId, Now, ToNode};
+use instep_wire::{Approach, ConnId, Now, THIN_BYTES_PER_S, ToNode};
 
-use super::{Connection, Links, Net, THIN_BYTES_PER_S};
+use super::{Connection, Links, Net};
 
 /// For this long after a stall, dials ask for short packets. They cost less than a hundredth of the link.
 const WARY: Duration = Duration::from_secs(600);
@@ -71,7 +71,10 @@ impl Links {
 
     /// Since when the node on `conn` could have been heard. Until it has what was sent to it, it cannot even be asked.
     pub(super) fn silent_since(&self, conn: ConnId) -> Option<Now> {
-        self.open.get(&conn).filter(|link| link.up).map(|link| link.heard.max(link.sent_by()))
+        self.open
+            .get(&conn)
+            .filter(|link| link.up)
+            .map(|link| link.heard.max(link.sent_by()).max(link.path.silent_since()))
     }
 
     /// For how long a question to it may wait behind what goes up to other nodes.
@@ -80,16 +83,12 @@ impl Links {
         others.map(|(_, link)| link.sent_by().saturating_sub(now)).max().unwrap_or_default()
     }
 
-    /// The round trip to judge such a silence by.
-    pub(super) fn doubtful_round_trip(&self) -> Duration {
-        self.downlink.doubtful_round_trip(self.round_trip)
-    }
-
     /// When a connection that has not answered since a change of network is given up.
     pub(super) fn answer_by(&self, link: &Connection) -> Option<Now> {
         let since = link.woken_at?.max(link.heard).max(link.due_at(link.place()));
         // Feed ahead of the answer would be heard meanwhile, except on a thin link, where one packet takes long.
-        let lag = if self.is_thin() { self.lag() } else { self.doubtful_round_trip() };
+        let way = self.estimators.of(link.is_site);
+        let lag = if way.is_thin() { way.lag() } else { way.doubtful_round_trip() };
         Some(since + lag * 3 / 2 + ANSWER_SLACK)
     }
 }
@@ -120,11 +119,13 @@ impl Net<'_> {
 
     /// Gives up on the node at the other end of `conn`.
     pub(super) fn close_silent(&mut self, conn: ConnId) {
-        let Some(node) = self.links.open.get(&conn).map(|link| link.node) else { return };
+        let node = self.links.open.get(&conn).filter(|link| !link.is_site).map(|link| link.node);
         self.links.note_failure(conn, "it has fallen silent");
         self.close(conn, "the node is silent");
-        self.links.doubts.note_stall(self.clock.now);
-        self.links.doubts.suspect(node, self.clock.now);
+        if let Some(node) = node {
+            self.links.doubts.note_stall(self.clock.now);
+            self.links.doubts.suspect(node, self.clock.now);
+        }
     }
 
     /// The network may have changed. Closes the dials and the connections that have missed a heartbeat, and tests the rest.

@@ -7,9 +7,9 @@ mod doubts;
 mod hush;
 mod lanes;
 mod openings;
+mod site;
 mod spacing;
 mod stall;
-mod uplink;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -17,20 +17,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use instep_model::{NodeIndex, SpaceId};
+use instep_model::{NodeIndex, NodeInfo, SpaceId};
 use instep_payload::Fetcher;
 use instep_wire::{
-    Approach, Beginnings, Channel, ConnId, Credit, Downlink, Fragments, Now, PayloadKey, PayloadPart, RequestId, Stamp,
-    ToNode,
-    limits::{HEARTBEAT, LEAST_BYTES_PER_S, LONGEST_DIAL, PACKET_BYTES, node_silence},
+    Approach, Beginnings, Channel, ConnId, Fragments, Now, Path, PayloadKey, PayloadPart, RequestId, Stamp, ToNode,
+    limits::{HEARTBEAT, LEAST_BYTES_PER_S, LONGEST_DIAL, node_silence},
 };
 
-use self::{
-    doubts::Doubts,
-    lanes::Lane,
-    openings::Openings,
-    uplink::{Path, Uplink},
-};
+use self::{doubts::Doubts, lanes::Lane, openings::Openings, site::Estimators};
 pub(crate) use self::{
     spacing::Spacing,
     stall::{Debtor, Stall},
@@ -45,11 +39,10 @@ const UNUSED: Duration = Duration::from_secs(30);
 const SLOW_DIAL: Duration = Duration::from_millis(300);
 /// A connection that lasts this long has had time to go on with the frames that earlier ones have begun.
 const LASTING: Duration = Duration::from_secs(300);
+/// An upload gets a frame at least this often, however many offers there are.
+const UPLOAD_TURN: Duration = Duration::from_secs(2);
 /// How late a heartbeat may be on a good link.
 const HEARTBEAT_SLACK: Duration = Duration::from_millis(300);
-/// A link is thin below 2 Mbit/s, or above this round trip.
-pub(crate) const THIN_BYTES_PER_S: f64 = 250e3;
-const LONG_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 /// A node's request for part of a payload, not yet answered in full.
 #[derive(Debug)]
@@ -71,6 +64,8 @@ impl Upload {
 pub(crate) struct Connection {
     pub node: NodeIndex,
     pub up: bool,
+    /// Whether it leads to a site relay. It then says nothing of the link to the nodes.
+    pub is_site: bool,
     /// When the last bytes came, or else when the dial began. No bytes can come until a round trip after the dial's end.
     pub heard: Now,
     /// For how long after that it is above doubt.
@@ -80,8 +75,7 @@ pub(crate) struct Connection {
     used: Now,
     /// When the app said that the network has changed, unless the node has answered since.
     woken_at: Option<Now>,
-    path: Path,
-    credit: Credit,
+    pub path: Path,
     pub fragments: Fragments,
     /// The device's rate of sending, as last measured.
     bytes_per_s: f64,
@@ -113,6 +107,7 @@ impl Connection {
         Self {
             node,
             up: false,
+            is_site: false,
             heard: now,
             trust: SLOW_DIAL.max(3 * round_trip),
             dialled_at: now,
@@ -120,7 +115,6 @@ impl Connection {
             used: now,
             woken_at: None,
             path: Path::default(),
-            credit: Credit::default(),
             fragments: Fragments::default(),
             bytes_per_s: LEAST_BYTES_PER_S,
             unsent: 0,
@@ -153,9 +147,15 @@ impl Connection {
         self.uploads.insert(overtaken.unwrap_or(self.uploads.len()), upload);
     }
 
+    /// Whether an upload has had no frame for too long. One that yields to others waits longer, but its node must not give it up.
+    pub fn is_owed_a_turn(&self, now: Now) -> bool {
+        let longest = if self.path.holds_bulk_up() { 5 * UPLOAD_TURN } else { UPLOAD_TURN };
+        now >= self.uploaded + longest && !self.is_crossing(self.upload_place, now)
+    }
+
     /// Names the end of all that has been sent so far.
     pub fn place(&self) -> u64 {
-        self.path.sent
+        self.path.place()
     }
 
     /// Whether the frame that ends at `place` is still on its way up, on a link that may be as thin as any.
@@ -183,13 +183,9 @@ pub(crate) struct Links {
     pub failure: Option<(NodeIndex, &'static str)>,
     /// When the pause ends that a space last began after finding no node.
     pub retry_at: Now,
-    round_trip: Duration,
-    /// How long a message from a node waits behind feed and content, as of the last input.
-    queue: Duration,
-    uplink: Uplink,
+    estimators: Estimators,
     /// See [`Spacing`].
     next_upload_at: Now,
-    downlink: Downlink,
     pub doubts: Doubts,
     /// For each space, the last list of lost payloads of which the device holds none.
     lacked_lists: BTreeMap<SpaceId, u64>,
@@ -207,7 +203,7 @@ impl Links {
     pub fn open_at_once(&mut self, node: NodeIndex, now: Now) -> ConnId {
         self.last += 1;
         self.open
-            .insert(ConnId(self.last), Connection { up: true, ..Connection::dialling(node, self.round_trip, now) });
+            .insert(ConnId(self.last), Connection { up: true, ..Connection::dialling(node, self.round_trip(), now) });
         self.review(now);
         ConnId(self.last)
     }
@@ -217,83 +213,83 @@ impl Links {
         self.to(node).filter(|(_, link)| !link.is_quiet(now)).map(|(conn, _)| conn)
     }
 
+    /// Whether a node of the cluster is connected.
     pub fn is_up(&self) -> bool {
-        self.open.values().any(|link| link.up)
+        self.up_to_nodes().next().is_some()
+    }
+
+    fn up_to_nodes(&self) -> impl Iterator<Item = &Connection> {
+        self.open.values().filter(|link| link.up && !link.is_site)
     }
 
     /// Whether the link is known to be thin or long.
     pub fn is_thin(&self) -> bool {
-        let best = [self.uplink.bytes_per_s(), self.downlink.bytes_per_s()].into_iter().flatten().reduce(f64::max);
-        self.round_trip > LONG_ROUND_TRIP || best.is_some_and(|rate| rate < THIN_BYTES_PER_S)
+        self.estimators.nodes.is_thin()
     }
 
     pub fn note_failure(&mut self, conn: ConnId, why: &'static str) {
-        self.failure = self.open.get(&conn).map(|link| (link.node, why)).or(self.failure);
+        self.failure = self.open.get(&conn).filter(|link| !link.is_site).map(|link| (link.node, why)).or(self.failure);
     }
 
     /// The measured bytes per second up and down, each if that way is now full.
     pub fn rates_if_full(&self) -> [Option<f64>; 2] {
         let is_sending = self.open.values().any(|link| link.is_crossing(link.place(), link.heard));
-        [self.uplink.bytes_per_s().filter(|_| is_sending), self.downlink.bytes_per_s().filter(|_| self.is_receiving())]
+        [
+            self.estimators.nodes.bytes_per_s_up().filter(|_| is_sending),
+            self.bytes_per_s_down().filter(|_| self.is_receiving()),
+        ]
     }
 
     /// The measured bytes per second down.
     pub fn bytes_per_s_down(&self) -> Option<f64> {
-        self.downlink.bytes_per_s()
+        self.feeding().bytes_per_s_down()
     }
 
     /// The network's round trip, going by the quickest connection. Any other may be waiting for its node.
     pub fn round_trip(&self) -> Duration {
-        self.round_trip
+        self.estimators.nodes.round_trip()
     }
 
     /// How long the link now takes over a short message and its answer.
     pub fn lag(&self) -> Duration {
-        self.round_trip + self.queue + self.packet_time()
-    }
-
-    /// How long a packet takes up a link that is known to be thin.
-    fn packet_time(&self) -> Duration {
-        Duration::from_secs_f64(self.uplink.bytes_per_s().map_or(0.0, |rate| PACKET_BYTES as f64 / rate))
+        self.estimators.nodes.lag()
     }
 
     /// The size that a frame to a node should have.
     pub fn frame_bytes(&self) -> usize {
-        self.uplink.frame_bytes()
+        let sizes = self.up_to_nodes().map(|link| link.path.frame_bytes(&self.estimators.nodes));
+        sizes.min().unwrap_or(self.estimators.nodes.frame_bytes_up())
     }
 
     /// The longest answer to ask for, if the link is so thin that a usual one takes seconds, or may yet turn out so. Heads
     /// wait behind an answer that has begun.
     pub fn most_answer_bytes(&self) -> Option<usize> {
-        Some(self.downlink.assumed_bytes_per_s()).filter(|rate| *rate < 64e3).map(|rate| rate as usize)
+        Some(self.feeding().assumed_bytes_per_s_down()).filter(|rate| *rate < 64e3).map(|rate| rate as usize)
     }
 
     /// How much may be asked for at a time on such a link. The requests for more would only delay the first answer.
     pub fn most_asked_bytes(&self) -> Option<usize> {
-        self.most_answer_bytes().map(|answer_bytes| self.downlink.window_bytes(self.round_trip) + 2 * answer_bytes)
+        self.most_answer_bytes().map(|answer_bytes| self.feeding().window_bytes_down() + 2 * answer_bytes)
     }
 
     /// The longest answer in a comparison, which on any thin or long link must be able to go on after a cut.
     pub fn most_compared_bytes(&self) -> Option<usize> {
-        self.downlink.bytes_per_s().filter(|_| self.is_thin()).map(|rate| rate as usize)
+        self.estimators.nodes.bytes_per_s_down().filter(|_| self.is_thin()).map(|rate| rate as usize)
     }
 
     /// Whether to send an offer now. Offers may go beyond the window, so that uploads never keep them out.
     pub fn has_room(&self, conn: ConnId) -> bool {
-        let is_uploading = self.open.get(&conn).is_some_and(|link| !link.uploads.is_empty());
-        self.has_room_within(conn, if is_uploading { 2 } else { 1 }, 256 << 10)
+        self.open.get(&conn).is_some_and(|link| {
+            link.unsent < 256 << 10
+                && link.path.has_room(&self.estimators.nodes, if link.uploads.is_empty() { 1 } else { 2 })
+        })
     }
 
     /// Whether to send more of a payload now.
     pub fn has_room_for_upload(&self, conn: ConnId) -> bool {
-        self.has_room_within(conn, 1, 32 << 10)
-    }
-
-    fn has_room_within(&self, conn: ConnId, windows: usize, unsent_bytes: usize) -> bool {
-        self.open.get(&conn).is_some_and(|link| {
-            let window_bytes = self.uplink.window_bytes(link.path.round_trip() + link.path.held_up);
-            link.unsent < unsent_bytes && link.path.has_room(windows * window_bytes)
-        })
+        self.open
+            .get(&conn)
+            .is_some_and(|link| link.unsent < 32 << 10 && link.path.has_room_for_bulk(&self.estimators.nodes))
     }
 
     /// Whether part of a payload is waiting for `conn` or its lanes, or is on its way over them.
@@ -309,27 +305,24 @@ impl Links {
 
     /// Whether feed or content is filling the link.
     pub fn is_receiving(&self) -> bool {
-        !self.queue.is_zero()
+        !self.feeding().queue().is_zero()
     }
 
     fn hear(&mut self, conn: ConnId, bytes: usize, is_whole: bool, now: Now) -> bool {
         let Some(link) = self.open.get_mut(&conn).filter(|link| link.up) else { return false };
         link.heard = now;
-        match is_whole {
-            true => link.credit.received(&mut self.downlink, bytes, link.path.round_trip(), now),
-            false => link.credit.arriving(&mut self.downlink, bytes, link.path.round_trip(), now),
-        }
+        link.path.note_arrival(self.estimators.of_mut(link.is_site), bytes, is_whole, now);
         self.review(now);
         true
     }
 
     pub fn sounded(&mut self, now: Now) {
-        self.downlink.sounded(now);
+        self.estimators.nodes.sounded(now);
     }
 
-    pub fn echoed(&mut self, conn: ConnId, arrived_at: Duration, now: Now) {
+    pub fn echoed(&mut self, conn: ConnId, at_us: u64, now: Now) {
         if let Some(link) = self.open.get_mut(&conn) {
-            link.path.echoed(&mut self.uplink, arrived_at, self.queue, now);
+            link.path.note_echo(self.estimators.of_mut(link.is_site), at_us, now);
             link.woken_at.take_if(|at| link.path.called_at() < Some(*at));
             self.review(now);
         }
@@ -342,19 +335,21 @@ impl Links {
 
     /// The longest that a frame with this `stamp` can have been on its way, if it has come on `conn` at `now`.
     pub fn time_on_link(&self, conn: ConnId, stamp: Stamp, now: Now) -> Duration {
-        let clock = self.open.get(&conn).and_then(|link| link.path.node_clock);
+        let clock = self.open.get(&conn).and_then(|link| link.path.node_clock());
         clock.map_or(self.lag(), |clock| clock.time_on_link(stamp, now))
     }
 
     /// Brings what follows from the measurements up to date.
     fn review(&mut self, now: Now) {
-        let up = self.open.values().filter(|link| link.up);
-        self.round_trip = up.map(|link| link.path.round_trip()).min().unwrap_or(self.round_trip);
-        self.queue = self.downlink.queue(self.round_trip, now);
-        let trust = HEARTBEAT + HEARTBEAT_SLACK.max(self.lag() / 2 + self.queue / 2);
-        for link in self.open.values_mut().filter(|link| link.up) {
-            link.trust = trust + link.hush();
-            link.bytes_per_s = self.uplink.bytes_per_s().unwrap_or(LEAST_BYTES_PER_S);
+        for is_site in [false, true] {
+            let is_its = |link: &Connection| link.up && link.is_site == is_site;
+            let way = self.estimators.of_mut(is_site);
+            way.review(self.open.values().filter(|link| is_its(link)).map(|link| &link.path), now);
+            let trust = HEARTBEAT + HEARTBEAT_SLACK.max(way.lag() / 2 + way.queue() / 2);
+            for link in self.open.values_mut().filter(|link| is_its(link)) {
+                link.trust = trust + link.hush();
+                link.bytes_per_s = way.bytes_per_s_up().unwrap_or(LEAST_BYTES_PER_S);
+            }
         }
     }
 }
@@ -393,11 +388,18 @@ impl Net<'_> {
     }
 
     fn dial_another(&mut self, node: NodeIndex, approach: Approach) -> Option<ConnId> {
-        let info = self.config.map.node(node).filter(|_| self.pace != Pace::Paused)?.clone();
+        self.begin_dial(self.config.map.node(node)?.clone(), approach, false)
+    }
+
+    fn begin_dial(&mut self, node: NodeInfo, approach: Approach, is_site: bool) -> Option<ConnId> {
+        if self.pace == Pace::Paused {
+            return None;
+        }
         self.links.last += 1;
-        let conn = ConnId(self.links.last);
-        self.links.open.insert(conn, Connection::dialling(node, self.links.round_trip, self.clock.now));
-        self.outputs.push_back(Output::Dial { conn, node: info, approach });
+        let (conn, round_trip) = (ConnId(self.links.last), self.links.estimators.of(is_site).round_trip());
+        let link = Connection { is_site, ..Connection::dialling(node.index, round_trip, self.clock.now) };
+        self.links.open.insert(conn, link);
+        self.outputs.push_back(Output::Dial { conn, node, approach });
         Some(conn)
     }
 
@@ -414,18 +416,18 @@ impl Net<'_> {
         }
         let now = self.clock.now;
         let Some(link) = self.links.open.get_mut(&conn) else { return };
-        let round_trip = now.saturating_sub(link.heard) / 2;
+        let took = now.saturating_sub(link.heard);
         link.up = true;
-        link.heard = now + 2 * round_trip;
+        link.heard = now + took;
         link.used = now;
-        link.path = Path::new(round_trip);
-        let (fragments, begun) = self.links.beginnings.resume();
-        link.fragments = fragments;
-        self.links.doubts.clear(link.node);
+        link.path = Path::new(self.links.estimators.of_mut(link.is_site), took);
+        let mut begun = None;
+        if !link.is_site {
+            (link.fragments, begun) = self.links.beginnings.resume();
+            self.links.doubts.clear(link.node);
+            self.links.failure = None;
+        }
         self.links.changes += 1;
-        self.links.failure = None;
-        self.links.downlink.dialled(round_trip);
-        self.links.uplink.first_bytes = self.links.uplink.first_bytes.max(self.links.downlink.first_window_bytes());
         self.links.review(now);
         self.probe(conn, true);
         self.renew_credit(conn, isize::MAX / 2);
@@ -447,7 +449,7 @@ impl Net<'_> {
         // A process that was frozen can read what has waited for it before it looks at its timers.
         if now >= link.heard + Stamp::RANGE / 2 {
             self.close(conn, "it has been silent for too long");
-        } else if link.credit.is_outdated() {
+        } else if link.path.is_outdated() {
             self.close(conn, "the link has become much slower");
         }
         self.links.hear(conn, bytes, is_whole, now)
@@ -458,7 +460,7 @@ impl Net<'_> {
         // A path that has been emptied for a probe would be in use again.
         self.probe(conn, false);
         let Some(link) = self.links.open.get_mut(&conn) else { return };
-        let needs_mark = link.path.send(frame.len(), &self.links.uplink, self.clock.now);
+        let needs_mark = link.path.note_sent(self.links.estimators.of(link.is_site), frame.len(), self.clock.now);
         self.put_frame(conn, frame);
         if needs_mark {
             self.put_frame(conn, instep_wire::encode(&ToNode::Mark));
@@ -481,11 +483,15 @@ impl Net<'_> {
         }
     }
 
-    /// Lets the node on `conn` send more, if it has used enough of its credit and the device has `room_bytes`.
+    /// Lets the node on `conn` send more, if it has used enough of its credit and the device has `room_bytes`. Also sends the marks
+    /// that time the link's queues.
     pub fn renew_credit(&mut self, conn: ConnId, room_bytes: isize) {
-        let Some(link) = self.links.open.get_mut(&conn).filter(|link| link.up) else { return };
-        if let Some(credit) = link.credit.renewal(&self.links.downlink, link.path.round_trip(), room_bytes) {
-            self.put_frame(conn, instep_wire::encode(&credit));
+        while let Some(link) = self.links.open.get_mut(&conn).filter(|link| link.up) {
+            let Some(message) = link.path.poll(self.links.estimators.of(link.is_site), room_bytes, self.clock.now)
+            else {
+                return link.path.next_wake().into_iter().for_each(|at| self.clock.wake(at));
+            };
+            self.put_frame(conn, instep_wire::encode(&message));
         }
     }
 
@@ -493,13 +499,15 @@ impl Net<'_> {
     pub fn forget_link(&mut self, conn: ConnId) {
         if let Some(link) = self.links.open.remove(&conn) {
             self.links.changes += 1;
-            if link.is_stuck(self.clock.now) {
+            if !link.is_site && link.is_stuck(self.clock.now) {
                 self.links.doubts.note_stall(self.clock.now);
             }
-            link.path.ended(&mut self.links.uplink, link.heard.saturating_sub(self.links.queue));
+            link.path.note_end(self.links.estimators.of_mut(link.is_site), link.heard);
             if link.up && link.lane.is_none() {
                 self.links.openings.note_cut(conn, self.clock.now);
-                self.links.beginnings.keep(link.fragments, link.heard >= link.dialled_at + LASTING);
+                if !link.is_site {
+                    self.links.beginnings.keep(link.fragments, link.heard >= link.dialled_at + LASTING);
+                }
             }
             if let Some(lane) = link.lane {
                 self.lane_ended(lane);
@@ -529,6 +537,9 @@ impl Net<'_> {
     /// Has the spaces go on without a dial, which itself goes on unless a recent one to its node does. An older one may be from an outage.
     fn pass_over(&mut self, conn: ConnId) {
         let Some((node, began)) = self.links.open.get(&conn).map(|link| (link.node, link.heard)) else { return };
+        if self.links.open[&conn].is_site {
+            return self.close(conn, "the dial took too long");
+        }
         self.links.note_failure(conn, "no answer while connecting");
         self.links.doubts.suspect(node, self.clock.now);
         if self.links.overdue.values().any(|link| link.node == node && began < link.heard + LONGEST_DIAL / 4) {
@@ -543,13 +554,14 @@ impl Net<'_> {
     pub fn tend_links(&mut self) {
         let now = self.clock.now;
         self.links.review(now);
-        let (dial_patience, silence) = (DIAL_PATIENCE.max(4 * self.links.round_trip), node_silence(self.links.lag()));
-        let is_idle = !self.links.is_receiving();
         for conn in Vec::from_iter(self.links.open.keys().copied()) {
             if self.tend_lane(conn) {
                 continue;
             }
             let link = &self.links.open[&conn];
+            let way = self.links.estimators.of(link.is_site);
+            let (dial_patience, silence) = (DIAL_PATIENCE.max(4 * way.round_trip()), node_silence(way.lag()));
+            let is_idle = way.queue().is_zero();
             if !link.up {
                 if link.lane.is_none() && self.clock.due(link.heard + dial_patience) {
                     self.pass_over(conn);

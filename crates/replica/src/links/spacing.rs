@@ -34,7 +34,7 @@ impl Spacing {
 impl Links {
     /// Give it back to [`Links::keep_spacing`].
     pub fn spacing(&self) -> Spacing {
-        let bytes_per_s = self.uplink.bytes_per_s().unwrap_or(self.uplink.first_bytes.max(1) as f64);
+        let bytes_per_s = self.estimators.nodes.assumed_bytes_per_s_up();
         Spacing { next_at: self.next_upload_at, bytes_per_s }
     }
 

@@ -35,20 +35,20 @@ impl Net<'_> {
         let heard = |other| Some(self.links.to(other).filter(|(_, link)| link.up)?.1.heard);
         let heard = Vec::from_iter(others.iter().filter_map(|other| Some((*other, heard(*other)?))));
         loop {
-            let downlink = &self.links.downlink;
+            let estimator = self.links.estimators.of(self.links.open[&conn].is_site);
             let rival = others.get(watch.rival()).and_then(|rival| self.links.to(*rival)).filter(|(_, link)| link.up);
             let rival = rival.map(|(conn, link)| (conn, link.node));
             let signs = Signs {
                 heard_at,
                 other_heard_at: heard.iter().map(|(_, at)| *at).max(),
-                round_trip: self.links.doubtful_round_trip(),
+                round_trip: estimator.doubtful_round_trip(),
                 queue: self.links.queue_beside(conn, now),
-                received_bytes: downlink.received_bytes(),
-                debt: debt.filter(|_| heard_at <= now + self.links.lag()),
-                peak_bytes_per_s: downlink.peak_bytes_per_s(),
+                received_bytes: estimator.received_bytes(),
+                debt: debt.filter(|_| heard_at <= now + estimator.lag()),
+                peak_bytes_per_s: estimator.peak_bytes_per_s(),
                 is_rival_up: rival.is_some(),
-                sounded_at: downlink.sounded_at(),
-                is_thin: self.links.is_thin(),
+                sounded_at: estimator.sounded_at(),
+                is_thin: estimator.is_thin(),
             };
             let asked_at = watch.asked_at().unwrap_or_default();
             match watch.remedy(signs, now) {

@@ -1,7 +1,5 @@
 //! The driver's side: connections, frames and time come in, and outputs go out.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use instep_model::{ClusterMap, SpaceId};
 use instep_payload::Setback;
@@ -25,8 +23,6 @@ use crate::{
 const INBOX_LIMIT_BYTES: usize = 64 << 20;
 /// A chunk is uploaded only while less than this waits for the socket, so that small writes do not queue behind chunks.
 const UPLOAD_UNSENT_BYTES: usize = 32 << 10;
-/// An upload gets a frame at least this often, however many offers there are.
-const UPLOAD_TURN: Duration = Duration::from_secs(2);
 
 impl Replica {
     /// The dial of `conn` succeeded.
@@ -66,6 +62,7 @@ impl Replica {
             Some(Err(malformed)) => return self.core.net().close(conn, malformed.0),
             None | Some(Ok(None)) => return,
         };
+        self.core.links.open.entry(conn).and_modify(|link| link.path.note_message(&message));
         match message {
             ToDevice::Verdicts { space, verdicts, signatures, backups } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
@@ -77,7 +74,7 @@ impl Replica {
                 self.core.links.sounded(now);
                 self.agenda.stir_all();
             }
-            ToDevice::Echo { at_us } => self.core.links.echoed(conn, Duration::from_micros(at_us), now),
+            ToDevice::Echo { at_us } => self.core.links.echoed(conn, at_us, now),
             ToDevice::Gathered { space, batch, changes, bytes: next_bytes } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
                 space.monitor_mut().count_received(bytes);
@@ -439,7 +436,7 @@ impl Replica {
             while let (has_room, frame_bytes) = (core.links.has_room_for_upload(conn), core.links.frame_bytes())
                 && (has_room && core.net().feed_lane(conn) || !core.links.leaves_to_lanes(conn))
                 && let Some(link) = core.links.open.get_mut(&conn)
-                && (has_room || now >= link.uploaded + UPLOAD_TURN && !link.is_crossing(link.upload_place, now))
+                && (has_room || link.is_owed_a_turn(now))
                 && let Some(Upload { request, key, part, rest }) = link.uploads.pop_front()
             {
                 // A payload that has gone to another owner since must not go up twice.

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::TypeName;
-use instep_wire::{Now, ToDevice, Withheld};
+use instep_wire::{Now, THIN_BYTES_PER_S, ToDevice, Withheld};
 
 use super::Parts;
-use crate::{Problem, core::Core, links::THIN_BYTES_PER_S, outbox::Seq, stream::INBOX_BYTES, trees::Trees};
+use crate::{Problem, core::Core, outbox::Seq, stream::INBOX_BYTES, trees::Trees};
 
 /// A connected space is judged by what it has done in this long.
 const LOOK_EVERY: Duration = Duration::from_secs(5);

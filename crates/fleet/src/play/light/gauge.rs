@@ -3,13 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use instep_wire::{Credit, Downlink};
+use instep_wire::{Estimator, Path, THIN_BYTES_PER_S};
 use tokio::time::Instant;
 
 use crate::link::{Link, Shape};
 
-/// A link is thin if it is slower than this, or has a longer round trip.
-const THIN_BYTES_PER_S: f64 = 250e3;
+/// A link with a longer round trip counts as thin.
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(400);
 
 pub struct Gauge {
@@ -29,8 +28,8 @@ enum Source {
 struct Measured {
     /// Half of the last dial.
     round_trip: Duration,
-    downlink: Downlink,
-    credit: Credit,
+    estimator: Estimator,
+    path: Path,
     epoch: Instant,
     counted_bytes: u64,
 }
@@ -40,8 +39,8 @@ impl Gauge {
     pub fn new(link: Arc<Link>, keeps_link: bool) -> Self {
         let measured = || Measured {
             round_trip: Duration::ZERO,
-            downlink: Downlink::default(),
-            credit: Credit::default(),
+            estimator: Estimator::default(),
+            path: Path::default(),
             epoch: Instant::now(),
             counted_bytes: 0,
         };
@@ -53,24 +52,24 @@ impl Gauge {
     pub fn note_dial(&mut self, took: Duration) {
         if let Source::Measured(measured) = &mut self.source {
             measured.round_trip = took / 2;
-            measured.downlink.dialled(took / 2);
+            measured.path = Path::new(&mut measured.estimator, took);
         }
     }
 
     /// Takes in that a message has arrived.
     pub fn note_arrival(&mut self) {
         if let Source::Measured(measured) = &mut self.source {
-            let Measured { round_trip, downlink, credit, epoch, counted_bytes } = &mut **measured;
+            let Measured { estimator, path, epoch, counted_bytes, .. } = &mut **measured;
             let total = self.link.received_bytes();
             let bytes = total - std::mem::replace(counted_bytes, total);
-            credit.received(downlink, bytes as usize, *round_trip, epoch.elapsed());
+            path.note_arrival(estimator, bytes as usize, true, epoch.elapsed());
         }
     }
 
     /// Takes in that a second node has shown what the link can do, so that an old peak no longer counts.
     pub fn note_sounding(&mut self) {
         if let Source::Measured(measured) = &mut self.source {
-            measured.downlink.sounded(measured.epoch.elapsed());
+            measured.estimator.sounded(measured.epoch.elapsed());
         }
     }
 
@@ -88,7 +87,7 @@ impl Gauge {
     pub fn is_thin(&self) -> bool {
         let bytes_per_s = match &self.source {
             Source::Known(shape) => shape.bytes_per_s,
-            Source::Measured(measured) => measured.downlink.bytes_per_s(),
+            Source::Measured(measured) => measured.estimator.bytes_per_s_down(),
         };
         bytes_per_s.is_some_and(|rate| rate < THIN_BYTES_PER_S) || self.round_trip() > LONG_ROUND_TRIP
     }
@@ -97,7 +96,7 @@ impl Gauge {
     pub fn peak_bytes_per_s(&self) -> Option<f64> {
         match &self.source {
             Source::Known(shape) => shape.bytes_per_s.filter(|_| !self.is_thin()),
-            Source::Measured(measured) => measured.downlink.peak_bytes_per_s(),
+            Source::Measured(measured) => measured.estimator.peak_bytes_per_s(),
         }
     }
 }

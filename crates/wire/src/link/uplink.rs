@@ -4,14 +4,14 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use instep_wire::{
+use crate::{
     NodeClock, Now,
     limits::{FRAMING_BYTES, LEAST_BYTES_PER_S},
 };
 
 /// A frame should take this long. It is what a cut loses, and what a small write waits for at the least.
 const FRAME_TIME: Duration = Duration::from_millis(125);
-const LEAST_FRAME_BYTES: usize = 1 << 10;
+pub(super) const LEAST_FRAME_BYTES: usize = 1 << 10;
 const MOST_FRAME_BYTES: usize = 64 << 10;
 /// The window covers at least this long, since a busy node is late to echo.
 const SHORTEST_SPAN: Duration = Duration::from_millis(750);
@@ -74,23 +74,47 @@ impl Uplink {
     }
 }
 
-#[derive(Debug)]
-struct Mark {
-    /// How much was sent before it.
-    place: u64,
-    at: Now,
-    /// The length of the frame that it follows. A probe follows none.
-    frame_bytes: u64,
-    /// It only asks whether the node is there, and may wait behind anything, so it measures nothing.
-    is_call: bool,
+/// Why a mark was sent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// To time the frame of so many bytes that it follows.
+    Frame(usize),
+    /// To measure the round trip.
+    Probe,
+    /// To ask whether the node is there.
+    Call,
+    /// To see how long the link's queues are.
+    Delay,
 }
 
-/// One connection's way to its node.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Mark {
+    pub purpose: Purpose,
+    pub at: Now,
+    /// How much was sent before it, and how much of that was not yet confirmed.
+    place: u64,
+    pub unconfirmed_bytes: u64,
+    /// What the connection had received by then.
+    pub received_bytes: u64,
+}
+
+impl Mark {
+    /// Whether it measures the round trip or the rate. The others may wait behind anything.
+    fn measures(&self) -> bool {
+        matches!(self.purpose, Purpose::Frame(_) | Purpose::Probe)
+    }
+
+    fn frame_bytes(&self) -> u64 {
+        if let Purpose::Frame(bytes) = self.purpose { (bytes + FRAMING_BYTES) as u64 } else { 0 }
+    }
+}
+
+/// What one connection has sent, and what its marks have shown.
 #[derive(Debug, Default)]
-pub(super) struct Path {
+pub(super) struct Outflow {
     /// Bytes sent, and those of them that are known to have arrived.
     pub sent: u64,
-    confirmed: u64,
+    pub confirmed: u64,
     sent_at: Now,
     marks: VecDeque<Mark>,
     /// The last echo's time here, and by the node's clock.
@@ -112,7 +136,7 @@ pub(super) struct Path {
     is_draining: bool,
 }
 
-impl Path {
+impl Outflow {
     pub fn new(round_trip: Duration) -> Self {
         Self { round_trips: [round_trip; 3], is_guess: true, ..Self::default() }
     }
@@ -122,45 +146,50 @@ impl Path {
     }
 
     pub fn has_room(&self, window_bytes: usize) -> bool {
-        !self.is_draining
-            && (self.marks.iter().all(|mark| mark.is_call) || self.sent < self.confirmed + window_bytes as u64)
+        !self.is_draining && (!self.is_measuring() || self.sent < self.confirmed + window_bytes as u64)
+    }
+
+    fn is_measuring(&self) -> bool {
+        self.marks.iter().any(Mark::measures)
+    }
+
+    pub fn awaits_frames(&self) -> bool {
+        self.oldest().is_some()
+    }
+
+    pub fn is_all_echoed(&self) -> bool {
+        self.marks.is_empty()
     }
 
     pub fn has_confirmed(&self, place: u64) -> bool {
         self.confirmed >= place
     }
 
-    /// Counts a frame, and says whether a mark has to follow it.
-    pub fn send(&mut self, bytes: usize, uplink: &Uplink, now: Now) -> bool {
-        let frame_bytes = (bytes + FRAMING_BYTES) as u64;
+    /// Counts a frame, and says whether `marked_bytes` have gone since the last mark.
+    pub fn send(&mut self, bytes: usize, marked_bytes: u64, now: Now) -> bool {
         // Short frames get no mark, and by now would be across any link.
         let crossing = Duration::from_secs_f64((self.sent - self.confirmed) as f64 / LEAST_BYTES_PER_S);
-        if self.marks.is_empty() && now >= self.sent_at + crossing {
+        if !self.is_measuring() && now >= self.sent_at + crossing {
             self.confirmed = self.sent;
         }
-        self.sent += frame_bytes;
+        self.sent += (bytes + FRAMING_BYTES) as u64;
         self.sent_at = now;
-        let unmarked =
-            self.sent - self.marks.iter().rfind(|mark| !mark.is_call).map_or(self.confirmed, |mark| mark.place);
-        let is_due = unmarked >= self.marked_bytes(uplink);
-        self.marks.extend(is_due.then_some(Mark { place: self.sent, at: now, frame_bytes, is_call: false }));
-        is_due
+        let marked = self.marks.iter().rfind(|mark| mark.measures()).map_or(self.confirmed, |mark| mark.place);
+        self.sent - marked >= marked_bytes
     }
 
-    /// Less than this is over the link at once, and needs no mark.
-    fn marked_bytes(&self, uplink: &Uplink) -> u64 {
-        let frame_bytes = uplink.bytes_per_s.map_or(LEAST_FRAME_BYTES, |_| uplink.frame_bytes());
-        (frame_bytes as u64 / 2).min(16 << 10)
-    }
-
-    /// Says whether to send a mark that measures the round trip. It would wait behind feed unless `is_idle`.
-    pub fn probe(&mut self, is_idle: bool, now: Now) -> bool {
-        let is_due = self.marks.is_empty() && (self.is_draining || is_idle && now >= self.probe_at);
-        if is_due {
-            self.marks.push_back(Mark { place: self.sent, at: now, frame_bytes: 0, is_call: false });
+    /// Counts a mark that leaves when the connection has `received_bytes`.
+    pub fn mark(&mut self, purpose: Purpose, received_bytes: u64, now: Now) {
+        let (place, unconfirmed_bytes) = (self.sent, self.sent - self.confirmed);
+        self.marks.push_back(Mark { purpose, at: now, place, unconfirmed_bytes, received_bytes });
+        if purpose == Purpose::Probe {
             self.probe_at = now + PROBE_EVERY;
         }
-        is_due
+    }
+
+    /// Whether to measure the round trip. The mark would wait behind feed unless `is_idle`.
+    pub fn is_probe_due(&self, is_idle: bool, now: Now) -> bool {
+        self.is_draining && !self.is_measuring() || is_idle && self.is_all_echoed() && now >= self.probe_at
     }
 
     /// Whether even a hushed connection needs a probe.
@@ -168,24 +197,39 @@ impl Path {
         now >= self.probe_at + HUSHED_PROBE_EVERY
     }
 
-    /// Counts a mark that asks whether the node is there.
-    pub fn call(&mut self, now: Now) {
-        self.marks.push_back(Mark { place: self.sent, at: now, frame_bytes: 0, is_call: true });
-    }
-
-    /// When the newest such mark that has no echo yet was sent.
+    /// When the newest call that has no echo yet was sent.
     pub fn called_at(&self) -> Option<Now> {
-        self.marks.iter().rfind(|mark| mark.is_call).map(|mark| mark.at)
+        self.marks.iter().rfind(|mark| mark.purpose == Purpose::Call).map(|mark| mark.at)
     }
 
     /// Takes in the echo of the oldest mark, which reached the node when its clock read `arrived_at`.
-    pub fn echoed(&mut self, uplink: &mut Uplink, arrived_at: Duration, queue: Duration, now: Now) {
-        let Some(mark) = self.marks.pop_front().filter(|mark| !mark.is_call) else { return };
+    pub fn echoed(
+        &mut self,
+        uplink: &mut Uplink,
+        arrived_at: Duration,
+        (queue, marked_bytes): (Duration, u64),
+        now: Now,
+    ) -> Option<Mark> {
+        let mark = self.marks.pop_front()?;
+        if mark.measures() {
+            self.measure(uplink, mark, arrived_at, (queue, marked_bytes), now);
+        }
+        Some(mark)
+    }
+
+    fn measure(
+        &mut self,
+        uplink: &mut Uplink,
+        mark: Mark,
+        arrived_at: Duration,
+        (queue, marked_bytes): (Duration, u64),
+        now: Now,
+    ) {
         let (took, round_trip) = (now.saturating_sub(mark.at), self.round_trip());
         let gap = arrived_at.saturating_sub(std::mem::replace(&mut self.arrived_at, arrived_at));
         let bytes = mark.place - std::mem::replace(&mut self.confirmed, mark.place);
         let way_back = now.as_secs_f64() - arrived_at.as_secs_f64();
-        self.way_back = if mark.frame_bytes == 0 && queue.is_zero() || self.is_guess {
+        self.way_back = if mark.frame_bytes() == 0 && queue.is_zero() || self.is_guess {
             way_back
         } else {
             way_back.min(self.way_back)
@@ -198,11 +242,11 @@ impl Path {
             if took.abs_diff(round_trip) < HANDSHAKE_TIME && took < FRAME_TIME {
                 uplink.first_bytes = FAST_FIRST_BYTES;
             }
-        } else if mark.frame_bytes == 0 || took < round_trip {
+        } else if mark.frame_bytes() == 0 || took < round_trip {
             self.round_trips.rotate_right(1);
             self.round_trips[0] = if took < round_trip { took } else { (took - self.held_up).max(round_trip) };
         }
-        if mark.frame_bytes == 0 {
+        if mark.frame_bytes() == 0 {
             self.node_clock = Some(NodeClock { sent_at: mark.at, arrived_at });
             if self.round_trips[0] > 2 * self.round_trip() + FRAME_TIME {
                 self.probe_at = now;
@@ -215,8 +259,8 @@ impl Path {
         let waited = took.saturating_sub(round_trip + self.held_up);
         if gap <= waited {
             uplink.measure(bytes, gap, round_trip);
-        } else if mark.frame_bytes >= self.marked_bytes(uplink).max(LEAST_FRAME_BYTES as u64) {
-            uplink.measure(mark.frame_bytes, waited, round_trip);
+        } else if mark.frame_bytes() >= marked_bytes.max(LEAST_FRAME_BYTES as u64) {
+            uplink.measure(mark.frame_bytes(), waited, round_trip);
         }
         let rate = uplink.bytes_per_s.unwrap_or(0.0);
         self.best_bytes_per_s = self.best_bytes_per_s.max(rate);
@@ -239,7 +283,7 @@ impl Path {
 
     /// The oldest mark behind a frame, and when its echo would have come if the frame had no length.
     fn oldest(&self) -> Option<(&Mark, Now)> {
-        let mark = self.marks.iter().find(|mark| mark.frame_bytes > 0)?;
+        let mark = self.marks.iter().find(|mark| mark.frame_bytes() > 0)?;
         Some((mark, self.echoed_at.max(mark.at + self.round_trip())))
     }
 

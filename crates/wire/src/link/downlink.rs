@@ -17,7 +17,7 @@ const SLACK: Duration = Duration::from_millis(500);
 /// A busy node's round trips are longer by up to this. Allowing for it delays no verdict where a frame is quickly over the
 /// link, so it applies to what the rate has beyond 4 Mbit/s.
 const BUSY_NODE_SLACK: Duration = Duration::from_millis(400);
-const BROAD_BYTES_PER_S: f64 = 500e3;
+pub(super) const BROAD_BYTES_PER_S: f64 = 500e3;
 /// 1 Gbit/s over 60 ms.
 const MOST_WINDOW_BYTES: usize = 10 << 20;
 /// About the most that a node puts ahead of a verdict, whatever the credit.
@@ -52,7 +52,7 @@ fn window_span(round_trip: Duration) -> f64 {
 /// all that it has held back, so the rate rises only by steps that one window cannot make large. Only a frame that is
 /// seen arriving bit by bit shows that the link is slower, since a pause between frames may be the node's.
 #[derive(Debug, Clone, Default)]
-pub struct Downlink {
+pub(super) struct Downlink {
     /// Half of the quickest dial.
     handshake: Option<Duration>,
     bytes_per_s: Option<f64>,
@@ -230,8 +230,8 @@ impl Downlink {
 
 /// What one connection has received, and what its node has been allowed.
 #[derive(Debug, Clone, Default)]
-pub struct Credit {
-    received: u64,
+pub(super) struct Credit {
+    pub received: u64,
     until: u64,
     frame_bytes: usize,
     /// Bytes that have been seen arriving, and are in no whole frame yet.
@@ -276,14 +276,23 @@ impl Credit {
 
     /// The message that renews the credit, if a quarter of the window is used or frames should have another size.
     /// `room_bytes` is what the device can take in beyond what it gets through in a round trip; it may be negative.
-    pub fn renewal(&mut self, downlink: &Downlink, round_trip: Duration, room_bytes: isize) -> Option<ToNode> {
+    /// A `limit` lowers the window and the frames' size, and takes back what was allowed beyond it.
+    pub fn renewal(
+        &mut self,
+        downlink: &Downlink,
+        round_trip: Duration,
+        room_bytes: isize,
+        limit: Option<(usize, usize)>,
+    ) -> Option<ToNode> {
         let flying_bytes = downlink.bytes_per_s.unwrap_or(0.0) * 1.5 * round_trip.as_secs_f64();
         let room_bytes = (room_bytes + (flying_bytes as isize).min(MOST_WINDOW_BYTES as isize)).max(0) as usize;
-        let window_bytes = downlink.window_bytes(round_trip);
+        let (most_bytes, most_frame_bytes) = limit.unwrap_or((usize::MAX, usize::MAX));
+        let window_bytes = downlink.window_bytes(round_trip).min(most_bytes);
         let until = self.received + window_bytes.min(room_bytes) as u64;
-        let frame_bytes = downlink.frame_bytes();
+        let frame_bytes = downlink.frame_bytes().min(most_frame_bytes);
         let step = (window_bytes / 4).min(512 << 10) as u64;
-        if until < self.until + step && 2 * frame_bytes > self.frame_bytes {
+        let is_too_high = window_bytes == most_bytes && self.until > self.received + window_bytes as u64 + step;
+        if (until < self.until + step || window_bytes == 0) && 2 * frame_bytes > self.frame_bytes && !is_too_high {
             return None;
         }
         self.until = until;
@@ -307,7 +316,7 @@ mod tests {
         let (mut now, mut arrivals) = (Now::ZERO, VecDeque::new());
         downlink.dialled(round_trip + Duration::from_secs_f64(500.0 / rate));
         while now < time {
-            if let Some(ToNode::Credit { until, frame_bytes }) = credit.renewal(&downlink, round_trip, 2 << 20) {
+            if let Some(ToNode::Credit { until, frame_bytes }) = credit.renewal(&downlink, round_trip, 2 << 20, None) {
                 let (at, bytes) = (now + round_trip / 2, frame_bytes.min(112 << 10) as usize);
                 while sent < until {
                     busy_until = busy_until.max(at) + Duration::from_secs_f64(bytes as f64 / rate);
@@ -343,7 +352,7 @@ mod tests {
         let (mut downlink, mut credit, round_trip) =
             (Downlink::default(), Credit::default(), Duration::from_millis(1500));
         downlink.dialled(round_trip);
-        credit.renewal(&downlink, round_trip, 2 << 20);
+        credit.renewal(&downlink, round_trip, 2 << 20, None);
         for packet in 1..8 {
             let now = Now::from_millis(5000 + 584 * packet);
             let frames = |packets| packets as usize * PACKET_BYTES / (LEAST_FRAME_BYTES + FRAMING_BYTES);
@@ -360,7 +369,7 @@ mod tests {
         let (mut downlink, mut credit, round_trip) =
             (Downlink::default(), Credit::default(), Duration::from_millis(100));
         downlink.dialled(round_trip);
-        credit.renewal(&downlink, round_trip, 2 << 20);
+        credit.renewal(&downlink, round_trip, 2 << 20, None);
         for second in 1..20 {
             for (bytes, after_us) in [(5, 0), (2495, 100)] {
                 credit.received(&mut downlink, bytes, round_trip, Now::from_micros(second * 1_000_000 + after_us));
@@ -385,10 +394,10 @@ mod tests {
     #[test]
     fn a_device_without_room_gives_no_credit_until_it_has_some() {
         let (mut downlink, mut credit, round_trip) = (Downlink::default(), Credit::default(), Duration::ZERO);
-        assert!(credit.renewal(&downlink, round_trip, 2 << 20).is_some());
+        assert!(credit.renewal(&downlink, round_trip, 2 << 20, None).is_some());
         credit.received(&mut downlink, 2 << 20, round_trip, Now::from_millis(1));
-        assert_eq!(credit.renewal(&downlink, round_trip, -1).map(|_| credit.until), Some(2 << 20));
-        assert_eq!(credit.renewal(&downlink, round_trip, 0), None);
-        assert_eq!(credit.renewal(&downlink, round_trip, 1 << 20).map(|_| credit.until), Some(3 << 20));
+        assert_eq!(credit.renewal(&downlink, round_trip, -1, None).map(|_| credit.until), Some(2 << 20));
+        assert_eq!(credit.renewal(&downlink, round_trip, 0, None), None);
+        assert_eq!(credit.renewal(&downlink, round_trip, 1 << 20, None).map(|_| credit.until), Some(3 << 20));
     }
 }

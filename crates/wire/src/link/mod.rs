@@ -1,0 +1,125 @@
+//! What a device knows of its link, and how much it lets onto it.
+//!
+//! One [`Estimator`] has the link's round trip and its rate each way. Each connection over it has a [`Path`], which feeds the
+//! estimator and says what may be sent. `uplink` and `downlink` fit the windows to a link that the device has to itself, and
+//! `yielding` narrows them while a queue stands.
+
+mod downlink;
+mod path;
+mod uplink;
+mod yielding;
+
+use std::time::Duration;
+
+pub use self::path::Path;
+use self::{downlink::Downlink, uplink::Uplink};
+use crate::{Now, limits::PACKET_BYTES};
+
+/// A link is thin below 2 Mbit/s,
+pub const THIN_BYTES_PER_S: f64 = 250e3;
+/// or above this round trip.
+const LONG_ROUND_TRIP: Duration = Duration::from_millis(400);
+
+/// The round trip and the rates of one link, which all connections over it share.
+#[derive(Debug, Default)]
+pub struct Estimator {
+    uplink: Uplink,
+    downlink: Downlink,
+    round_trip: Duration,
+    /// The shortest that any dial or echo has shown.
+    quickest: Option<Duration>,
+    /// How long a message from a node waits behind feed and content, as of the last review.
+    queue: Duration,
+}
+
+impl Estimator {
+    /// Brings what follows from the measurements up to date. Call it after each input, with the paths that are up.
+    pub fn review<'a>(&mut self, paths: impl IntoIterator<Item = &'a Path>, now: Now) {
+        self.round_trip = paths.into_iter().map(Path::round_trip).min().unwrap_or(self.round_trip);
+        self.queue = self.downlink.queue(self.round_trip, now);
+    }
+
+    /// The network's round trip, going by the quickest connection. Any other may be waiting for its node.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// What to take it for when judging a silence. Until the rate is known, packets may be as slow as the dial.
+    pub fn doubtful_round_trip(&self) -> Duration {
+        self.downlink.doubtful_round_trip(self.round_trip)
+    }
+
+    /// How long a message from a node now waits behind feed and content.
+    pub fn queue(&self) -> Duration {
+        self.queue
+    }
+
+    /// How long the link now takes over a short message and its answer.
+    pub fn lag(&self) -> Duration {
+        let packet_s = self.uplink.bytes_per_s().map_or(0.0, |rate| PACKET_BYTES as f64 / rate);
+        self.round_trip + self.queue + Duration::from_secs_f64(packet_s)
+    }
+
+    /// Whether the link is known to be thin or long.
+    pub fn is_thin(&self) -> bool {
+        let best = [self.bytes_per_s_up(), self.bytes_per_s_down()].into_iter().flatten().reduce(f64::max);
+        self.round_trip > LONG_ROUND_TRIP || best.is_some_and(|rate| rate < THIN_BYTES_PER_S)
+    }
+
+    /// The measured rate at which the device can send.
+    pub fn bytes_per_s_up(&self) -> Option<f64> {
+        self.uplink.bytes_per_s()
+    }
+
+    /// That, or until then a first window in a second.
+    pub fn assumed_bytes_per_s_up(&self) -> f64 {
+        self.uplink.bytes_per_s().unwrap_or(self.uplink.first_bytes.max(1) as f64)
+    }
+
+    /// The measured rate at which the device can receive.
+    pub fn bytes_per_s_down(&self) -> Option<f64> {
+        self.downlink.bytes_per_s()
+    }
+
+    /// That, or until then a first window in a second.
+    pub fn assumed_bytes_per_s_down(&self) -> f64 {
+        self.downlink.assumed_bytes_per_s()
+    }
+
+    /// The highest rate down that the link has seemed to have since the last sounding, if that was not thin.
+    pub fn peak_bytes_per_s(&self) -> Option<f64> {
+        self.downlink.peak_bytes_per_s()
+    }
+
+    /// The most that a node may have on its way.
+    pub fn window_bytes_down(&self) -> usize {
+        self.downlink.window_bytes(self.round_trip)
+    }
+
+    /// The size that a frame to a node has at most.
+    pub fn frame_bytes_up(&self) -> usize {
+        self.uplink.frame_bytes()
+    }
+
+    /// All that has arrived.
+    pub fn received_bytes(&self) -> u64 {
+        self.downlink.received_bytes()
+    }
+
+    /// Takes in that a sounding has come.
+    pub fn sounded(&mut self, now: Now) {
+        self.downlink.sounded(now);
+    }
+
+    /// When that last happened.
+    pub fn sounded_at(&self) -> Now {
+        self.downlink.sounded_at()
+    }
+
+    /// Takes in one round trip, and says by how much it was longer than the quickest.
+    fn note_round_trip(&mut self, time: Duration) -> Duration {
+        let quickest = self.quickest.map_or(time, |quickest| quickest.min(time));
+        self.quickest = Some(quickest);
+        time - quickest
+    }
+}
