@@ -21,7 +21,7 @@ const TREES_FROM_FEED: usize = 4096;
 /// What a comparison moves after a restore has nearly always gone back.
 const TREES: usize = 65_536;
 /// Between passes over the trees that have moved, so that a busy object with a lost edit is not asked about at every beat.
-const PAUSES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(3600));
+const PAUSES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(600));
 
 #[derive(Debug, Default)]
 pub(super) struct OldHeads {
