@@ -62,7 +62,7 @@ pub use instep_net::{Approach, Dialer, Dialing, Gateway, NameForServers, Network
 pub use instep_replica::row_of_first_put;
 pub use instep_replica::{
     ChangeInfo, Changed, ChangedCursor, Conflict, Counts, Entry, Object, Pace, Page, PayloadReader, Refusal,
-    Refused as RefusedChange, Side, State, Unsaved as UnsavedChange,
+    Refused as RefusedChange, Side, SiteStatus, State, Unsaved as UnsavedChange,
 };
 #[doc(hidden)]
 pub use moments::Moment;

@@ -3,7 +3,7 @@
 use instep_calls::Progress;
 use instep_model::{Digest, NodeIndex, Role, Selection, TreeId, TypeName};
 use instep_net::Traffic;
-use instep_replica::{Counts, Filter, Link, Problem, Report, State};
+use instep_replica::{Counts, Filter, Link, Problem, Report, SiteStatus, State};
 use serde::Serialize;
 
 /// Which objects to list. They come ordered by type, then id.
@@ -88,6 +88,8 @@ pub struct Status {
     pub changes_behind: u64,
     /// The age of the heads: how long ago they were all that was saved. In step that is up to a beat. `None` if unknown.
     pub seconds_behind: Option<f64>,
+    /// The box of the site at which the device is, if it has found one.
+    pub site: Option<SiteStatus>,
 }
 
 impl Status {
@@ -125,6 +127,7 @@ impl Status {
             problem,
             changes_behind: status.changes_behind,
             seconds_behind: status.time_behind.map(|time| time.as_secs_f64()),
+            site: status.site,
         }
     }
 }

@@ -495,6 +495,27 @@ impl From<device::Progress> for Progress {
     }
 }
 
+/// How a space fares at a site's box.
+#[derive(uniffi::Record)]
+pub struct SiteStatus {
+    /// The box's id.
+    pub device: String,
+    /// Where it has answered.
+    pub address: String,
+    /// The space is followed there now.
+    pub is_in_use: bool,
+    /// When a node signed the last state of the box that the device has all heads of, in milliseconds since 1970. Null if there is none yet.
+    pub state_time_ms: Option<u64>,
+    /// Why the device has left the box or takes nothing from it, unless it has had all of its state since.
+    pub obstacle: Option<String>,
+}
+
+impl From<device::SiteStatus> for SiteStatus {
+    fn from(device::SiteStatus { device, address, is_in_use, state_time_ms, obstacle }: device::SiteStatus) -> Self {
+        Self { device: device.to_string(), address, is_in_use, state_time_ms, obstacle }
+    }
+}
+
 /// Where a device stands in a space.
 #[derive(uniffi::Record)]
 pub struct Status {
@@ -547,6 +568,9 @@ pub struct Status {
     /// Objects that a restore has lost or has taken edits from, and that this device knew only as skipped or pending. Another device may bring them back.
     #[uniffi(default = 0)]
     pub lost_objects: u64,
+    /// The box of the site at which the device is. Null if it has found none.
+    #[uniffi(default = None)]
+    pub site: Option<SiteStatus>,
 }
 
 impl From<device::Status> for Status {
@@ -576,6 +600,7 @@ impl From<device::Status> for Status {
             problem: status.problem,
             changes_behind: status.changes_behind,
             seconds_behind: status.seconds_behind,
+            site: status.site.map(SiteStatus::from),
             on_demand: texts(&status.on_demand),
         }
     }

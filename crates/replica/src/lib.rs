@@ -61,6 +61,7 @@ pub use folder::DeviceFolder;
 pub use instep_payload::DamagedPayload;
 pub use instep_store::{FSYNC_JOB, Report};
 pub use instep_wire::{ConnId, Now};
+pub use links::SITE_NODE;
 pub use outbox::{Keyed, LongWrite, Renewal, Retry, Stored};
 pub use pace::Pace;
 pub use problem::Problem;
@@ -75,6 +76,6 @@ pub use syncs::{Barrier, Passage};
 pub use trees::Unrelayed;
 pub use verify::verify;
 pub use view::{
-    ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, Side, State, Status,
-    Unsaved,
+    ChangeInfo, Conflict, Counts, Entry, Filter, Link, Object, Page, Progress, Refused, SaveState, Side, SiteStatus,
+    State, Status, Unsaved,
 };

@@ -26,6 +26,8 @@ pub(crate) enum Table {
     Spaces = b's',
     /// A type's name; its `Cut`.
     Cursors = b'c',
+    /// No name; the types that have gone beyond their cursors, each with how far if that is known. Without it, any may have.
+    BeyondCursors = b'M',
     /// A tree id; its type.
     Pins = b'p',
     /// A skipped type's name; that again, and what unpinned trees have left in its content.
@@ -120,9 +122,10 @@ impl Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 36] = [
+    pub const OF_A_SPACE: [Self; 37] = [
         Self::Spaces,
         Self::Cursors,
+        Self::BeyondCursors,
         Self::Pins,
         Self::Remains,
         Self::Outbox,

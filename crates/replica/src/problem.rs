@@ -44,6 +44,10 @@ pub enum Problem {
     HeldForSync,
     /// Damage has taken some of the device's own records in both their copies. It stays until a repair has reported it.
     RecordsLost,
+    /// The site's box serves the space, but passes on no word from the cluster.
+    SiteCutOff,
+    /// The site's box is out of use, and the devices there take turns on its uplink.
+    Gated,
     /// The application has paused the device.
     Paused,
     /// Large payloads wait, because the pace is thrifty.
@@ -73,6 +77,8 @@ impl fmt::Display for Problem {
                     round_trip.as_millis()
                 )
             }
+            Self::SiteCutOff => f.write_str("the site's box has no link to the cluster, so this device gets only what the box has"),
+            Self::Gated => f.write_str("the site's box is out of use, so this device waits for its turn on the site's uplink"),
             Self::Paused => f.write_str("the device is paused, until its pace is set to live or thrifty"),
             Self::Thrifty => f.write_str("the pace is thrifty, so large payloads wait for a sync or a fetch"),
             Self::SlowDevice => f.write_str("changes come faster than this device can store them"),

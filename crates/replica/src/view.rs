@@ -320,6 +320,23 @@ pub struct Status {
     pub changes_behind: u64,
     /// The age of the heads: how long ago they were all that was saved. In step that is up to a beat. `None` if unknown.
     pub time_behind: Option<Duration>,
+    /// The box of the site at which the device is, if it has found one.
+    pub site: Option<SiteStatus>,
+}
+
+/// How a space fares at a site's box.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SiteStatus {
+    /// The box's key.
+    pub device: DeviceId,
+    /// Where it has answered.
+    pub address: String,
+    /// Whether the space is followed there now.
+    pub is_in_use: bool,
+    /// When a node signed the last state of the box that the device has all heads of, in milliseconds since 1970 by that node's clock.
+    pub state_time_ms: Option<u64>,
+    /// Why the device has left the box or takes nothing from it, unless it has had all of its state since.
+    pub obstacle: Option<String>,
 }
 
 impl Entry {

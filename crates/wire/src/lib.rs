@@ -26,6 +26,7 @@ mod report;
 mod sample;
 mod save_proof;
 mod signed;
+mod site_choice;
 mod stamp;
 mod standing;
 mod to_device;
@@ -57,6 +58,7 @@ use serde::{Serialize, de::DeserializeOwned};
 pub use signed::{
     Answer, Challenge, ChallengeTree, CutUpdate, MerklePath, Seal, SignedCut, Signer, Signing, Unproven, Word,
 };
+pub use site_choice::{Departure, SiteChoice, SiteSign};
 pub use stamp::{NodeClock, Stamp};
 pub use standing::Standing;
 pub use to_device::{BackupNews, BackupRuns, BeatDigest, End, Refusal, ToDevice, TypeState, Verdict, Withheld};

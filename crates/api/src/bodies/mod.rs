@@ -13,7 +13,7 @@ pub use instep_device::{Pace, State};
 pub use objects::{Conflict, Conflicted, Content, Contents, Entries, Entry, Listed, Object, Opaque, Pinned, Side};
 pub use scalars::{Base64, Id, Type};
 pub(crate) use scalars::{STATES, StateName};
-pub use spaces::{AllTypes, Counts, DeviceInfo, Pacing, Progress, Resolved, Select, Status, Types};
+pub use spaces::{AllTypes, Counts, DeviceInfo, Pacing, Progress, Resolved, Select, SiteStatus, Status, Types};
 pub use tables::{Rows, SqlQuery, Table};
 #[doc(hidden)]
 pub use transfer::{BroughtBack, Descent, KnownBy};

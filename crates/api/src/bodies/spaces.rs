@@ -166,6 +166,26 @@ pub struct Status {
     pub changes_behind: u64,
     /// The age of the heads: how long ago they were all that was saved. In step that is up to a beat. Null if unknown.
     pub seconds_behind: Option<f64>,
+    /// The box of the site at which the device is. Null if it has found none.
+    #[serde(default)]
+    #[schema(required)]
+    pub site: Option<SiteStatus>,
+}
+
+/// How a space fares at a site's box.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct SiteStatus {
+    /// The box's id.
+    #[schema(value_type = Id)]
+    pub device: DeviceId,
+    /// Where it has answered.
+    pub address: String,
+    /// The space is followed there now.
+    pub is_in_use: bool,
+    /// When a node signed the last state of the box that the device has all heads of, in milliseconds since 1970. Null if there is none yet.
+    pub state_time_ms: Option<u64>,
+    /// Why the device has left the box or takes nothing from it, unless it has had all of its state since.
+    pub obstacle: Option<String>,
 }
 
 impl Status {
@@ -204,6 +224,9 @@ impl Status {
             changes_behind: status.changes_behind,
             storage_blocked: status.storage_blocked,
             seconds_behind: status.seconds_behind,
+            site: status.site.map(|device::SiteStatus { device, address, is_in_use, state_time_ms, obstacle }| {
+                SiteStatus { device, address, is_in_use, state_time_ms, obstacle }
+            }),
         })
     }
 }

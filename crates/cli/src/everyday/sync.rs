@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     sync::mpsc,
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Result, bail};
@@ -12,7 +12,7 @@ use clap::Args;
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 use instep_api::{
     Code,
-    bodies::{Pace, Pacing, Status, Types},
+    bodies::{Pace, Pacing, SiteStatus, Status, Types},
     limits,
 };
 use instep_device::ChangeId;
@@ -110,6 +110,16 @@ fn how_far_behind(status: &Status) -> String {
     format!("{} known to be missing{time}", count(status.changes_behind, "change"))
 }
 
+fn describe_site(site: &SiteStatus, in_step: bool) -> String {
+    let mut text = format!("the box at {}{}", plain(&site.address), if site.is_in_use { "" } else { " is not in use" });
+    let signed_at =
+        site.state_time_ms.filter(|_| site.is_in_use && !in_step).map(|ms| UNIX_EPOCH + Duration::from_millis(ms));
+    if let Some(age) = signed_at.and_then(|at| at.elapsed().ok()) {
+        text += &format!(", as of {} ago", HumanDuration(age));
+    }
+    site.obstacle.as_deref().map_or(text.clone(), |why| format!("{text}: {}", plain(why)))
+}
+
 fn describe(status: &Status) -> String {
     let state = match status {
         Status { deleted: true, .. } => "the space has been deleted; `instep leave` frees its room here".into(),
@@ -137,6 +147,7 @@ fn describe(status: &Status) -> String {
         format!("writes    {unsaved} unsaved, {refused} refused"),
         format!("traffic   {} received, {} sent", HumanBytes(status.bytes_received), HumanBytes(status.bytes_sent)),
     ];
+    lines.extend(status.site.as_ref().map(|site| format!("site      {}", describe_site(site, status.in_step))));
     if status.digest_mismatches > 0 {
         lines.push(format!(
             "mended    the index, after {} unexpected differences from a node's",

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use bytes::Bytes;
 use instep_model::NodeInfo;
 use instep_net::{Approach, Dialer, Endpoint, Link, LinkEvent, TcpDialer, Traffic};
-use instep_replica::{ConnId, Problem};
+use instep_replica::{ConnId, Problem, SITE_NODE};
 use tokio::{
     runtime::Handle,
     sync::{Semaphore, mpsc},
@@ -39,6 +39,8 @@ pub(super) struct Links {
 struct OpenLink {
     link: Link,
     address: String,
+    /// A site's box says nothing of the way to the cluster, and most addresses of boxes are out of reach.
+    is_box: bool,
     task: AbortHandle,
 }
 
@@ -92,7 +94,7 @@ impl Links {
                 }
             });
         let task = self.runtime.spawn(task).abort_handle();
-        self.open.insert(conn, OpenLink { link, address: node.address, task });
+        self.open.insert(conn, OpenLink { link, is_box: node.index == SITE_NODE, address: node.address, task });
     }
 
     pub(super) fn send(&mut self, conn: ConnId, frame: Bytes) {
@@ -109,9 +111,11 @@ impl Links {
     pub(super) fn accept(&mut self, input: Input) -> Input {
         match &input {
             (_, LinkEvent::Frame(frame)) => self.window.add_permits(cost(frame)),
-            (_, LinkEvent::Connected(_)) => self.last_failure = None,
+            (conn, LinkEvent::Connected(_)) => {
+                self.last_failure.take_if(|_| self.open.get(conn).is_some_and(|open| !open.is_box));
+            }
             (conn, LinkEvent::Closed(cause)) => {
-                if let Some(open) = self.open.remove(conn) {
+                if let Some(open) = self.open.remove(conn).filter(|open| !open.is_box) {
                     tracing::debug!(address = open.address, %cause, "a link ended");
                     self.last_failure = Some(format!("no link to the node at {}: {cause}", open.address));
                 }

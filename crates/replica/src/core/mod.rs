@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use instep_disk::{Job, Ticket};
+use instep_disk::{Disk, Job, Ticket};
 use instep_model::{NodeIndex, SpaceId};
 use instep_payload::{Fetcher, Files};
 use instep_store::device::Store;
@@ -41,6 +41,8 @@ pub(crate) struct Core {
     pub store: Store,
     pub txn: Txn,
     pub files: Files,
+    /// For files that the device can do without, and that never draw on the reserve.
+    pub scratch_disk: Arc<dyn Disk>,
     /// See [`Replica::take_news_for_box`](crate::Replica::take_news_for_box).
     pub has_news_for_box: bool,
     pub stager: Stager,
@@ -76,7 +78,8 @@ impl Core {
         (seed, mut rng): (u64, StdRng),
         now: Now,
     ) -> Result<Self> {
-        let files = Files::open_on_device(reserve.plain_disk().clone(), seed)?;
+        let scratch_disk = reserve.plain_disk().clone();
+        let files = Files::open_on_device(scratch_disk.clone(), seed)?;
         let room = DiskRoom::new(reserve, config.reserve_bytes, store.overlay_bytes());
         let pace = undamaged(store.meta(meta::PACE_KEY))?
             .flatten()
@@ -91,6 +94,7 @@ impl Core {
             txn: Txn::default(),
             fetcher: Fetcher::new(files.clone()),
             files,
+            scratch_disk,
             has_news_for_box: false,
             lost_payloads: Mutex::default(),
             lately_saved: LatelySaved::default(),

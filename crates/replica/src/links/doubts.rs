@@ -141,5 +141,6 @@ impl Net<'_> {
             }
         }
         self.links.doubts = Doubts::default();
+        self.links.sites.wake();
     }
 }

@@ -3,6 +3,7 @@
 //! Every time-out here follows the measured round trip, and counts from the last byte that came, not the last frame.
 
 mod appeals;
+mod doors;
 mod doubts;
 mod hush;
 mod lanes;
@@ -24,8 +25,10 @@ use instep_wire::{
     limits::{HEARTBEAT, LEAST_BYTES_PER_S, LONGEST_DIAL, node_silence},
 };
 
-use self::{doubts::Doubts, lanes::Lane, openings::Openings, site::Estimators};
+pub use self::doors::SITE_NODE;
+use self::{doors::Sites, doubts::Doubts, lanes::Lane, openings::Openings, site::Estimators};
 pub(crate) use self::{
+    doors::{ReachedBox, Sighting},
     spacing::Spacing,
     stall::{Debtor, Stall},
 };
@@ -190,12 +193,16 @@ pub(crate) struct Links {
     /// For each space, the last list of lost payloads of which the device holds none.
     lacked_lists: BTreeMap<SpaceId, u64>,
     pub openings: Openings,
+    pub sites: Sites,
     beginnings: Beginnings,
 }
 
 impl Links {
     pub fn to(&self, node: NodeIndex) -> Option<(ConnId, &Connection)> {
-        self.open.iter().find(|(_, link)| link.node == node && link.lane.is_none()).map(|(conn, link)| (*conn, link))
+        self.open
+            .iter()
+            .find(|(_, link)| link.node == node && link.lane.is_none() && !link.is_site)
+            .map(|(conn, link)| (*conn, link))
     }
 
     /// A connection to `node` that is up without a dial.

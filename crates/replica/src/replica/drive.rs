@@ -4,7 +4,7 @@ use bytes::Bytes;
 use instep_model::{ClusterMap, SpaceId};
 use instep_payload::Setback;
 use instep_wire::{
-    ConnId, Now, PayloadMessage, ToDevice, ToNode,
+    Channel, ConnId, Now, PayloadMessage, Stamp, ToDevice, ToNode,
     limits::{HUSHED_FRAME_BYTES, OPEN_REQUESTS},
 };
 
@@ -16,7 +16,7 @@ use crate::{
     meta,
     meta::Table,
     space::Space,
-    stream::{self, Following, INBOX_BYTES, Inbox, NEWS_BYTES, Stream},
+    stream::{self, Following, Hearsay, INBOX_BYTES, NEWS_BYTES, Stream},
 };
 
 /// A connection is dropped if its node sends on regardless until this much waits.
@@ -63,7 +63,16 @@ impl Replica {
             None | Some(Ok(None)) => return,
         };
         self.core.links.open.entry(conn).and_modify(|link| link.path.note_message(&message));
+        let is_from_box = self.core.links.open.get(&conn).is_some_and(|link| link.is_site);
         match message {
+            // A box may only keep its link going, and answer for payloads, which are checked against their hashes.
+            ToDevice::Payload(PayloadMessage::Want { .. }) if is_from_box => {}
+            ToDevice::Payload(message) => self.payload_message(conn, message, bytes),
+            ToDevice::Echo { at_us } => self.core.links.echoed(conn, at_us, now),
+            ToDevice::Beats { added, removed, age_ms, stamp } => {
+                self.joint_beat(conn, (added, removed), (age_ms, stamp), bytes)
+            }
+            message if is_from_box => self.queue(conn, message, bytes),
             ToDevice::Verdicts { space, verdicts, signatures, backups } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
                 self.agenda.stir(space.id());
@@ -74,7 +83,6 @@ impl Replica {
                 self.core.links.sounded(now);
                 self.agenda.stir_all();
             }
-            ToDevice::Echo { at_us } => self.core.links.echoed(conn, at_us, now),
             ToDevice::Gathered { space, batch, changes, bytes: next_bytes } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
                 space.monitor_mut().count_received(bytes);
@@ -90,21 +98,6 @@ impl Replica {
                 self.core.net().answer_appeal(conn, space, held, ends);
             }
             ToDevice::Seeking { space, node, list } => self.core.net().meet_seeker(space, node, list),
-            ToDevice::Beats { added, removed, age_ms, stamp } => {
-                let Some(link) = self.core.links.open.get_mut(&conn) else { return };
-                let mut channels = std::mem::take(&mut link.idle_channels);
-                channels.extend(added);
-                for channel in &removed {
-                    channels.remove(channel);
-                }
-                channels.retain(|channel| self.core.space_of(*channel).is_some());
-                self.core.links.open.entry(conn).and_modify(|link| link.idle_channels.clone_from(&channels));
-                let mut bytes = bytes;
-                for channel in channels {
-                    let beat = ToDevice::Beat { channel, token: 0, age_ms, stamp, is_level: true, digest: None };
-                    self.queue(conn, beat, std::mem::take(&mut bytes));
-                }
-            }
             ToDevice::Map(map) if self.is_map_from_file && self.core.config.map.may_wait_behind(&map) => {
                 // The nodes on these links take it to have the file's map, and would not send that once it is in force.
                 self.core.net().close_all("the cluster file's map is not in force yet");
@@ -116,7 +109,6 @@ impl Replica {
                 self.is_map_from_file = true;
             }
             ToDevice::Map(map) => self.learn_map(map),
-            ToDevice::Payload(message) => self.payload_message(conn, message, bytes),
             message => self.queue(conn, message, bytes),
         }
     }
@@ -200,7 +192,7 @@ impl Replica {
 
     /// How much waits to be applied, in all spaces.
     pub(super) fn inbox_bytes(&self) -> usize {
-        self.receiving().filter_map(Stream::inbox).map(Inbox::bytes).sum()
+        self.receiving().filter_map(Stream::queued_bytes).sum()
     }
 
     /// The streams that may have frames in their inboxes.
@@ -237,7 +229,7 @@ impl Replica {
         self.last_served = space.id();
         self.agenda.stir(space.id());
         space.apply_inbox(&mut self.core);
-        if space.stream().inbox().is_none_or(Inbox::is_empty) {
+        if space.stream().queued_bytes().is_none() {
             self.agenda.receiving.remove(&space.id());
         }
         self.next_to_apply().is_some()
@@ -265,7 +257,7 @@ impl Replica {
         if core.outputs.range(outputs..).any(|output| matches!(output, Output::Job(_))) {
             self.agenda.keep_awake(id, core.clock.now);
         }
-        if space.stream().inbox().is_none_or(Inbox::is_empty) {
+        if space.stream().queued_bytes().is_none() {
             self.agenda.receiving.remove(&id);
         }
         let is_restless = space.is_restless(core);
@@ -338,6 +330,29 @@ impl Replica {
         });
     }
 
+    /// Takes in one beat for many idle subscriptions.
+    fn joint_beat(
+        &mut self,
+        conn: ConnId,
+        (added, removed): (Vec<Channel>, Vec<Channel>),
+        (age_ms, stamp): (u32, Stamp),
+        bytes: usize,
+    ) {
+        let Some(link) = self.core.links.open.get_mut(&conn) else { return };
+        let mut channels = std::mem::take(&mut link.idle_channels);
+        channels.extend(added);
+        for channel in &removed {
+            channels.remove(channel);
+        }
+        channels.retain(|channel| self.core.space_of(*channel).is_some());
+        self.core.links.open.entry(conn).and_modify(|link| link.idle_channels.clone_from(&channels));
+        let mut bytes = bytes;
+        for channel in channels {
+            let beat = ToDevice::Beat { channel, token: 0, age_ms, stamp, is_level: true, digest: None };
+            self.queue(conn, beat, std::mem::take(&mut bytes));
+        }
+    }
+
     fn queue(&mut self, conn: ConnId, message: ToDevice, bytes: usize) {
         let channel = match &message {
             ToDevice::Compared { request, .. }
@@ -349,14 +364,17 @@ impl Replica {
         };
         let Some(id) = channel.and_then(|channel| self.core.space_of(channel)) else { return };
         let Some(space) = self.spaces.get_mut(&id) else { return };
-        let receipt = space.receive(&mut self.core, conn, message, bytes);
+        let receipt = match self.core.links.open.get(&conn) {
+            Some(link) if !link.is_site => space.receive(&mut self.core, conn, message, bytes),
+            _ => space.hear_box(&mut self.core, conn, Hearsay::new(message), bytes),
+        };
         if receipt.needs_turn {
             self.agenda.stir(id);
         }
         if receipt.is_queued {
             self.agenda.receiving.insert(id);
             self.core.clock.again();
-            if space.stream().inbox().is_some_and(|inbox| inbox.bytes() > INBOX_LIMIT_BYTES) {
+            if space.stream().queued_bytes() > Some(INBOX_LIMIT_BYTES) {
                 self.core.net().close(conn, "too much has arrived that is not yet applied");
             }
         }

@@ -27,7 +27,7 @@ use crate::{
     outbox::Local,
     read::{Bookmarks, LongHistories, Reader},
     status::{Monitor, Parts},
-    stream::{Inbox, Notice, Stream},
+    stream::{Hearsay, Inbox, Notice, Stream, channel_of},
     syncs::{Deletions, SaveChecks, Syncs},
     upload::Uploader,
 };
@@ -163,6 +163,7 @@ impl Space {
             core,
             Parts { local: &self.local, uploader: &self.uploader, stream: &self.stream, syncs: &self.syncs },
         );
+        self.stream.watch_box(core, &self.local, self.monitor.supply().fetched_bytes);
         self.stream.watch_node(core, &self.local, self.monitor.received(), self.syncs.are_waiting());
     }
 
@@ -177,7 +178,7 @@ impl Space {
             // Ahead of the subscription, so that the verdicts do not queue behind what the device has missed.
             self.offer(core)?;
         }
-        self.stream.keep_session(core, &self.local, self.syncs.are_waiting());
+        self.stream.keep_session(core, &self.local, self.syncs.are_waiting())?;
         self.pass_news(core);
         self.stream.fetch(core, &mut self.local)?;
         self.offer_in_new_epoch(core)?;
@@ -381,7 +382,18 @@ impl Space {
     /// Takes in a message of the stream, which came in a frame of `bytes`. Most are only queued.
     pub fn receive(&mut self, core: &mut Core, conn: ConnId, message: ToDevice, bytes: usize) -> Receipt {
         let mut receipt = Receipt::default();
-        if self.stream.conn() != Some(conn) {
+        let is_heard = match &message {
+            _ if !self.stream.is_at_site() => self.stream.conn() == Some(conn),
+            ToDevice::Pulled { .. } | ToDevice::Later { .. } => {
+                return self.hear_box(core, conn, Hearsay::new(message), bytes);
+            }
+            ToDevice::LookedUp { request, .. } => self.stream.attends_on(conn, Some(channel_of(*request))),
+            ToDevice::Attending { channel } | ToDevice::Located { channel, .. } | ToDevice::Ended { channel, .. } => {
+                self.stream.attends_on(conn, Some(*channel))
+            }
+            _ => false,
+        };
+        if !is_heard {
             return receipt;
         }
         self.monitor.count_received(bytes);
@@ -397,7 +409,14 @@ impl Space {
         self.monitor.hear(&message, bytes);
         let is_first = self.stream.following().is_none() && self.stream.inbox().is_none_or(Inbox::is_empty);
         match message {
-            ToDevice::Ended { why, .. } if is_first || why.is_denial() && core.room.level() == Level::Nothing => {
+            ToDevice::Attending { .. } => {
+                self.stream.note_attending(core);
+                receipt.needs_turn = true;
+            }
+            ToDevice::Gated { .. } => self.stream.note_gated(core.clock.now),
+            ToDevice::Ended { why, .. }
+                if is_first || self.stream.is_at_site() || why.is_denial() && core.room.level() == Level::Nothing =>
+            {
                 self.guarded(core, |space, core| space.stream.ended(core, &mut space.local, why));
                 receipt.needs_turn = true;
             }
@@ -436,6 +455,16 @@ impl Space {
             }
         }
         receipt
+    }
+
+    /// Takes in what a site's box has sent, in a frame of `bytes`.
+    pub fn hear_box(&mut self, core: &mut Core, conn: ConnId, hearsay: Hearsay, bytes: usize) -> Receipt {
+        let Self { stream, local, monitor, .. } = self;
+        monitor.count_received(bytes);
+        if stream.hear_box(core, local, (conn, hearsay, bytes), |claim| monitor.hear(claim, bytes)) {
+            monitor.count_content(bytes);
+        }
+        Receipt { needs_turn: true, is_queued: stream.queued_bytes().is_some() }
     }
 
     /// Takes in a beat that says only that a space which is in step still is, and says whether it was one. It needs no turn.

@@ -1,7 +1,7 @@
 //! Joins a space's uploader to its links, its subscription and its store.
 
 use bytes::Bytes;
-use instep_model::{ChangeId, Members, NodeIndex, SpaceId, TypeName};
+use instep_model::{ChangeId, Members, NodeIndex, SpaceId};
 use instep_wire::{
     BackupNews, BatchName, ConnId, Now, PayloadKey, RequestId, SaveProof, SaveSignatures, Standing, Verdict,
 };
@@ -101,7 +101,7 @@ impl Space {
 
     fn upload_facts(&self, core: &Core) -> Facts {
         let (following, is_denied) = (self.stream.following(), self.stream.is_denied());
-        let have_members_matched = following.is_some_and(|following| following.has_matched(&TypeName::members()));
+        let have_members_matched = following.is_some_and(|following| following.has_recent_members());
         Facts {
             is_seeking_node: self.stream.is_seeking(),
             is_caught_up: following.is_some_and(|following| following.covers(0)),

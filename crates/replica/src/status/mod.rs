@@ -33,6 +33,8 @@ struct Flags {
     index_complete: bool,
     storage_full: bool,
     problem: Option<Problem>,
+    /// Whether a site's box is in use, and what is in its way.
+    site: Option<(bool, Option<String>)>,
 }
 
 /// Where the current download began.
@@ -157,7 +159,7 @@ impl Monitor {
     pub fn status(&self, core: &Core, parts: Parts<'_>, now: Now) -> Result<Status> {
         let Parts { local, stream, .. } = parts;
         let trees = local.trees();
-        let Flags { link, in_step, index_complete, storage_full, problem } =
+        let Flags { link, in_step, index_complete, storage_full, problem, .. } =
             self.flags(core, parts, parts.in_step_until(core).is_some_and(|until| now < until));
         let by_type = local.counts(core);
         Ok(Status {
@@ -184,6 +186,7 @@ impl Monitor {
             problem,
             changes_behind: if in_step { 0 } else { self.lag.changes_behind(core, trees) },
             time_behind: self.lag.time(now),
+            site: stream.site_status(core),
             by_type: local.counts_by_type(core).into_iter().collect(),
         })
     }
@@ -221,15 +224,16 @@ impl Monitor {
     }
 
     fn flags(&self, core: &Core, parts: Parts<'_>, in_step: bool) -> Flags {
-        let link = match parts.stream.connected(core) {
-            Some(following) => Link::Connected(following.node()),
+        let link = match parts.stream.serving_node(core) {
+            Some(node) => Link::Connected(node),
             None if parts.stream.is_shut_out() => Link::Denied(parts.local.trees().why_denied()),
             None => Link::Connecting,
         };
         let storage_full = self.lacks_room(core, parts.local);
         let obstacle = if storage_full { Some(Problem::DiskFull) } else { self.obstacle(core, parts) };
         let problem = obstacle.or(core.store.has_lost_metadata().then_some(Problem::RecordsLost));
-        Flags { link, in_step, index_complete: parts.local.is_index_complete(core), storage_full, problem }
+        let site = parts.stream.site_status(core).map(|site| (site.is_in_use, site.obstacle));
+        Flags { link, in_step, index_complete: parts.local.is_index_complete(core), storage_full, problem, site }
     }
 
     fn progress(&self, core: &Core, local: &Local, by_type: &BTreeMap<TypeName, Counts>, now: Now) -> Progress {
@@ -272,6 +276,11 @@ impl Monitor {
             return Some(Problem::PayloadUnreadable(object, why));
         }
         let full_owner = || uploader.full_owner().map(|owner| Problem::OwnerFull(address_of(core, owner).into()));
+        if stream.is_gated(core.clock.now) {
+            return Some(Problem::Gated);
+        } else if stream.is_site_cut_off(core) {
+            return Some(Problem::SiteCutOff);
+        }
         if stream.connected(core).is_some() {
             if uploader.holds_payloads() || local.trees().downloads().holds_payloads() {
                 return Some(Problem::Thrifty);

@@ -3,7 +3,7 @@
 //! A frame's cursor is written with its last item, so the cursor never describes data that is not there. A frame that is
 //! cut off halfway comes again, and applying an item twice changes nothing.
 
-use instep_model::{Change, Heads, Prefix, TypeName};
+use instep_model::{Heads, Prefix, TypeName};
 use instep_store::{Foreseen, HeadsRun};
 use instep_wire::{ToDevice, Told, TreeRef};
 
@@ -12,9 +12,10 @@ use super::{
     cover::Cover,
     doubts::{Next, Setback, goes_back},
     following::{Fault, Trouble},
-    inbox::{Arrival, SIGNATURE_COST},
+    inbox::{Arrival, SIGNATURE_COST, Use},
     phase::Subscription,
     resolve,
+    site::Proof,
     slice::Slice,
     steps::{Ready, Step, Steps},
 };
@@ -43,13 +44,16 @@ enum Applied {
 impl Stream {
     /// Applies a slice of what has arrived. If the stream `is_awaited`, the slice ends with a beat, where a `sync` can.
     pub fn apply_inbox(&mut self, core: &mut Core, local: &mut Local, is_awaited: bool) -> Result<()> {
+        if self.prove_slice(core, local)? {
+            return Ok(());
+        }
         let mut slice = Slice::new(&core.config);
-        while slice.lasts() && self.has_work() {
+        while slice.lasts() && self.can_apply() {
             // Later rounds come back to the same trees too often for runs.
             let is_catching_up = self.following().is_none_or(|following| following.beat().is_none());
             let is_bulk = |ty: &TypeName| is_catching_up && !local.trees().selects(ty);
             let inbox = &mut self.subscription().inbox;
-            inbox.prepare(core, local.id(), &mut slice, &is_bulk)?;
+            inbox.prepare(core, local.id(), &mut slice, Use::Apply(&is_bulk))?;
             let Some(mut arrival) = inbox.pop() else { break };
             let applied = match &mut self.phase {
                 Phase::Following(following) => {
@@ -82,7 +86,7 @@ impl Stream {
                 }
             }
         }
-        Ok(())
+        self.position.store_beyond(&mut core.store, || local.trees().members().sites().next().is_some())
     }
 
     fn subscription(&mut self) -> &mut Subscription {
@@ -90,8 +94,16 @@ impl Stream {
     }
 
     /// Acts on a message whose steps have all been applied.
-    fn finish(&mut self, core: &mut Core, local: &mut Local, Arrival { message, at, .. }: Arrival) -> Result<()> {
+    fn finish(
+        &mut self,
+        core: &mut Core,
+        local: &mut Local,
+        Arrival { message, at, proof, .. }: Arrival,
+    ) -> Result<()> {
         self.subscription().inbox.places.end_frame();
+        if let Some(proof) = proof {
+            return self.finish_proven(core, local, message, proof);
+        }
         match (&mut self.phase, message) {
             (_, ToDevice::Ended { why, .. }) => self.ended(core, local, why)?,
             (_, ToDevice::Signed { cut, .. }) if core.config.relays => {
@@ -132,29 +144,33 @@ fn apply(
     core: &mut Core,
     local: &mut Local,
     (following, position): (&mut Following, &mut Position),
-    Arrival { message, steps, .. }: &mut Arrival,
+    Arrival { message, steps, proof, .. }: &mut Arrival,
     slice: &mut Slice,
 ) -> Result<Applied> {
     let Some(ty) = following.type_of(message).filter(|ty| !local.trees().has_expired(ty)).cloned() else {
         return Ok(Applied::All);
     };
-    let Ready { steps, foreseen, run, cover } = match steps {
+    let Ready { steps, foreseen, run, cover, .. } = match steps {
         Steps::Ready(ready) => ready,
         Steps::Bad(why) => return Ok(Applied::Bad(why)),
-        Steps::Unread(..) | Steps::Answer(..) | Steps::Reading(_) | Steps::Read(_) | Steps::Checking(_) => {
-            return Ok(Applied::Some);
-        }
+        _ => return Ok(Applied::Some),
     };
     let source = match message {
         ToDevice::Feed { .. } => Source::Feed,
         ToDevice::Compared { .. } => Source::Comparison,
         _ => Source::Content,
     };
-    if source != Source::Content && !ty.is_members() {
+    let place = if let Some(Proof::Part(place)) = proof { Some(*place) } else { None };
+    let moves_heads = source != Source::Content && !matches!(proof, Some(Proof::State { .. }));
+    if moves_heads && source == Source::Feed {
+        position.note_moving(&ty, place);
+    }
+    if moves_heads && !ty.is_members() {
         position.goal.take_if(|_| !matches!(message, ToDevice::Feed { is_for_goal: true, .. }));
         following.note_moving(matches!(message, ToDevice::Feed { is_passing: true, .. }));
     }
-    let cover = cover.get_or_insert_with(|| Cover::of(following.types().get(&ty), message));
+    let is_from_node = following.subscription.site.is_none();
+    let cover = cover.get_or_insert_with(|| Cover::of(following.types().get(&ty), message, is_from_node));
     let setback = following.setback(core, local.trees(), position, &ty, source);
     let has_doubts = match setback {
         Setback::None => may_have_own_changes(core, local, &ty) && !ty.is_members(),
@@ -174,7 +190,14 @@ fn apply(
             {
                 core.store.prime(found);
             }
-            let Subscription { line, inbox, .. } = &mut batch.following.subscription;
+            let Subscription { line, inbox, site, .. } = &mut batch.following.subscription;
+            // Places are in the order of the owner that has given the heads.
+            if let Some((site, place)) = site.as_mut().zip(place).filter(|(it, at)| it.attendance.line.node != at.node)
+            {
+                site.attendance.turn_to(core, batch.local, place.node);
+                inbox.places = Default::default();
+            }
+            let line = site.as_mut().map_or(line, |site| &mut site.attendance.line);
             match inbox.places.clear_doubts(
                 core,
                 (batch.local, line),
@@ -300,7 +323,8 @@ impl Batch<'_> {
             }
             Step::Unresolved(item) => {
                 let cost = if item.own_change().is_some() { CHANGE_COST } else { SIGNATURE_COST };
-                let Some(step) = self.resolve_late(core, *item)? else { return Ok(CHANGE_COST) };
+                let stub = self.local.trees().look_up(core, ty, item.tree)?;
+                let Some(step) = resolve::late(core, self.local, ty, *item, stub)? else { return Ok(CHANGE_COST) };
                 Ok(cost + self.apply_step(core, step, rest)?)
             }
             Step::Remove(tree) => {
@@ -315,19 +339,5 @@ impl Batch<'_> {
                 Ok(1)
             }
         }
-    }
-
-    /// The step for a change that could not be hashed ahead of its turn, checked.
-    fn resolve_late(&self, core: &Core, item: instep_wire::Item) -> Result<Option<Step>> {
-        if let Some(name) = item.own_change() {
-            let record = self.local.own_record(core, self.ty, item.tree.prefix(), name)?;
-            return Ok(record.map(|record| {
-                let (tree, root) = (TreeRef::Id(record.change.tree()), record.root(self.local.id()).map(Box::new));
-                Step::Ready { tree, root, change: Some(Box::new(record.change)), told: item.told, is_guess: false }
-            }));
-        }
-        let stub = self.local.trees().look_up(core, self.ty, item.tree)?;
-        let step = stub.and_then(|stub| resolve::from_store(&core.store, (self.local.id(), self.ty), &stub, &item));
-        Ok(step.filter(|step| step.change().is_none_or(Change::is_signed)))
     }
 }

@@ -28,10 +28,12 @@ pub(super) struct Answer {
 }
 
 impl Cover {
-    /// What is known of the changes in `message`, which is next to be applied to the type that is `followed`.
-    pub fn of(followed: Option<&Followed>, message: &ToDevice) -> Self {
+    /// What is known of the changes in `message`, which is next to be applied to the type that is `followed`. The order of
+    /// an answer counts only if it `is_from_node`.
+    pub fn of(followed: Option<&Followed>, message: &ToDevice, is_from_node: bool) -> Self {
         let ToDevice::Feed { cursor: Cursor { heads, content, .. }, .. } = message else {
-            return Self::Answer(Answer { is_in_order: followed.is_some_and(Followed::has_heads), run: None });
+            let is_in_order = is_from_node && followed.is_some_and(Followed::has_heads);
+            return Self::Answer(Answer { is_in_order, run: None });
         };
         let is_within = |followed: &Followed| followed.has_matched_up_to(content.as_ref().unwrap_or(heads));
         if followed.is_some_and(is_within) { Self::All } else { Self::Heads }

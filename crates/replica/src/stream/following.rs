@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::{NodeIndex, SetHash, SpaceId, TreeId, TypeName};
-use instep_wire::{BeatDigest, ConnId, Cut, Now, ToDevice, TreeRef, TypeState};
+use instep_wire::{BeatDigest, ConnId, Cut, Now, SignedCut, ToDevice, TreeRef, TypeState};
 
 use super::{
     Position,
@@ -11,8 +11,9 @@ use super::{
     compare::Comparing,
     doubts::Setback,
     fill::{self, Asking, Filler, Guesses, Pulled},
-    phase::{Opening, Subscription, followed},
+    phase::{Opening, Subscription},
     requests::{Asked, Request, Requests},
+    site::Drawn,
     steps::Steps,
     verifying::{self, Agreement},
 };
@@ -106,7 +107,11 @@ pub(crate) struct Following {
     since: Now,
     /// The map's when the stream began.
     era: u64,
+    /// Whether the device had nothing of the space then.
+    began_empty: bool,
     types: BTreeMap<TypeName, Followed>,
+    /// The highest token for whose barrier those are known to be all, ahead of its beat.
+    listed_token: u64,
     beat: Option<Beat>,
     /// The beat's time less its time on the link, so that its cut has all that was saved before then.
     current_at: Now,
@@ -165,9 +170,19 @@ impl Following {
         is_mending || brings_back_members || !self.knows_cutoffs(core)
     }
 
-    /// The token of the subscription's own barrier.
-    pub fn first_token(&self) -> u64 {
-        self.subscription.first_token()
+    /// The highest token for whose barrier it is known to follow all types.
+    pub fn listed_token(&self) -> u64 {
+        self.listed_token
+    }
+
+    /// Whether all that the device has of the space has come in this session, and in this `era`.
+    pub(super) fn began_empty_in(&self, era: u64) -> bool {
+        self.began_empty && self.era == era
+    }
+
+    /// Whether the members have matched a state of the cluster since the subscription. A box may have an old one.
+    pub fn has_recent_members(&self) -> bool {
+        self.has_matched(&TypeName::members()) && self.listed_token > 0
     }
 
     /// Whether the index has the heads of all that was saved before the barrier for `token`.
@@ -268,6 +283,8 @@ impl Following {
         let Opening { subscription, mut claims, .. } = opening;
         let mut following = Self {
             space,
+            listed_token: if subscription.site.is_some() { 0 } else { subscription.first_token() },
+            began_empty: core.store.types(space).next().is_none(),
             subscription,
             since: core.clock.now,
             era: core.config.map.era(),
@@ -293,7 +310,7 @@ impl Following {
     }
 
     pub(super) fn tell_selection(&mut self, core: &mut Core, trees: &Trees) {
-        self.subscription.select(core, followed(trees, core));
+        self.subscription.follow(core, trees, false);
     }
 
     pub(super) fn fetch(&mut self, core: &mut Core, trees: &Trees, guesses: &mut Guesses) -> Result<()> {
@@ -303,8 +320,10 @@ impl Following {
         }
         self.compare(core, trees)?;
         if self.requests.may_fill(&mut core.clock) {
-            let Subscription { line, inbox, .. } = &mut self.subscription;
-            let mut asking = Asking { trees, line, requests: &mut self.requests, guesses, inbox_bytes: inbox.bytes() };
+            let Subscription { line, inbox, site, .. } = &mut self.subscription;
+            let aside = site.as_mut().map(|site| &mut site.attendance.line);
+            let mut asking =
+                Asking { trees, line, aside, requests: &mut self.requests, guesses, inbox_bytes: inbox.bytes() };
             fill::fill(core, &mut self.types, &mut asking)?;
         }
         Ok(())
@@ -323,6 +342,13 @@ impl Following {
             followed.comparing.ask(core, (self.space, ty), &mut self.subscription.line, &mut self.requests)?;
         }
         Ok(())
+    }
+
+    /// Has the pulls asked again that went to an owner on a channel which has ended.
+    pub(super) fn put_back_lost_requests(&mut self, core: &Core) {
+        for Request { ty, asked, .. } in self.requests.take_lost(core) {
+            self.types.entry(ty).or_default().filler.put_back(asked, &mut self.requests);
+        }
     }
 
     pub(super) fn heed(&mut self, demand: Demand) {
@@ -438,6 +464,7 @@ impl Following {
                 }
                 position.store_cursor(&mut core.store, &ty, cursor)?;
                 if let Some(state) = state {
+                    position.note_stated(&ty);
                     self.check_state(core, &ty, state);
                 }
             }
@@ -453,6 +480,10 @@ impl Following {
                 self.beat = Some(beat);
                 self.is_level = is_level;
                 position.goal = None;
+                if self.covers(0) {
+                    position
+                        .note_whole(&core.store, |ty| self.types.get(ty).is_some_and(|it| !it.stated_at.0.is_empty()));
+                }
             }
             ToDevice::Compared { request, .. } => {
                 if let Some(request) = self.requests.take_compared(request) {
@@ -506,8 +537,14 @@ impl Following {
     ) -> Result<()> {
         let followed = self.types.entry(ty.clone()).or_default();
         let (has_heads, Subscription { line, inbox, .. }) = (followed.has_heads(), &mut self.subscription);
-        let mut asking =
-            Asking { trees: local.trees(), line, requests: &mut self.requests, guesses, inbox_bytes: inbox.bytes() };
+        let mut asking = Asking {
+            trees: local.trees(),
+            line,
+            aside: None,
+            requests: &mut self.requests,
+            guesses,
+            inbox_bytes: inbox.bytes(),
+        };
         for tree in followed.filler.pull_applied(core, &mut asking, ty, pulled, has_heads) {
             let stub = local.trees().look_up(core, ty, TreeRef::Id(tree))?;
             if let Some(stub) = stub.filter(|stub| !stub.held.heads.is_empty()) {
@@ -541,5 +578,68 @@ impl Following {
         followed.filler.search();
         self.check_state(core, ty, state);
         self.types[ty].comparing.judge_pass(core, (self.space, ty))
+    }
+}
+
+/// # Hearing from a site's box
+///
+/// Nothing here takes the box's word. States are signed ones that the index has, and tokens and times are the device's own.
+impl Following {
+    /// Takes in a part of a step.
+    pub(super) fn note_flowing(&mut self, core: &mut Core, ty: &TypeName) {
+        if self.beat.is_none() {
+            core.catching_up_until = core.clock.now + CATCH_UP_LULL;
+        }
+        self.types.entry(ty.clone()).or_default().content_flowing = true;
+    }
+
+    /// Takes in that a type is as at a `cut`, which includes the answer to the challenge that was `drawn`.
+    pub(super) fn take_signed_state(
+        &mut self,
+        core: &Core,
+        trees: &Trees,
+        (ty, cut): (&TypeName, &SignedCut),
+        drawn: Option<Drawn>,
+    ) {
+        let token = drawn.map_or(0, |drawn| drawn.token);
+        let followed = self.types.entry(ty.clone()).or_default();
+        followed.content_flowing = false;
+        followed.token = followed.token.max(token);
+        self.check_state(core, ty, cut.state(ty));
+        if token > self.listed_token
+            && core.store.digest(self.space, &TypeName::members()) == cut.state(&TypeName::members()).digest
+        {
+            self.listed_token = token;
+            for ty in cut.types().keys().filter(|ty| !trees.has_expired(ty)) {
+                self.types.entry(ty.clone()).or_default();
+            }
+        }
+    }
+
+    /// Takes in that every type is at a `cut` or beyond it.
+    pub(super) fn take_signed_beat(&mut self, core: &Core, trees: &Trees, cut: &SignedCut) {
+        let own = core.store.types(self.space).map(|(ty, _)| ty);
+        let types = Vec::from_iter(own.chain(self.types.keys()).filter(|ty| !trees.has_expired(ty)).cloned());
+        self.is_level = true;
+        for ty in types {
+            let (digest, trees) = (core.store.digest(self.space, &ty), core.store.summary(self.space, &ty).trees);
+            self.is_level &= digest == cut.state(&ty).digest || ty.is_members();
+            self.check_state(core, &ty, TypeState { digest, trees });
+        }
+        self.agreement = Agreement::Whole;
+    }
+
+    /// Takes in a beat whose cut some type is not known to have reached.
+    pub(super) fn note_unproven_beat(&mut self) {
+        self.agreement = Agreement::Awaited;
+    }
+
+    /// Takes in that the last cut which all types have reached includes the answer to the challenge that was `drawn`.
+    pub(super) fn note_fresh(&mut self, Drawn { token, at }: Drawn) {
+        if self.beat.is_none_or(|beat| (beat.at, beat.covered) <= (at, token)) {
+            self.beat = Some(Beat { covered: token, at });
+            self.listed_token = self.listed_token.max(token);
+            self.current_at = at;
+        }
     }
 }

@@ -4,7 +4,7 @@
 //! in the frames just before it, or too new for the disk, so such a batch takes two jobs, with look-ups in order between them.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -14,10 +14,11 @@ use instep_store::Found;
 use instep_wire::{Codebook, Now, ToDevice, limits::FRAME_BYTES};
 
 use super::{
-    brief::{self, Search},
+    brief::{self, Aim, Search},
     doubts::Places,
     resolve::RecentIds,
     signatures::{FEW_CHANGES, JointCheck},
+    site::{Draft, Proof},
     slice::Slice,
     steps::{Step, Steps},
 };
@@ -45,7 +46,14 @@ const LOOK_UP_COST: usize = 1;
 const BYTES_READ_PER_COST: usize = 64;
 pub(super) const SIGNATURE_COST: usize = 10;
 
-type IsBulk<'a> = &'a dyn Fn(&TypeName) -> bool;
+/// What batches are prepared for.
+#[derive(Clone, Copy)]
+pub(super) enum Use<'a> {
+    /// It says whose heads may be written as runs.
+    Apply(&'a dyn Fn(&TypeName) -> bool),
+    /// They follow on these drafts.
+    Prove(&'a BTreeMap<TypeName, Draft>),
+}
 
 #[derive(Debug)]
 pub(super) struct Arrival {
@@ -54,6 +62,8 @@ pub(super) struct Arrival {
     pub at: Now,
     bytes: usize,
     pub steps: Steps,
+    /// Set if the device has made it itself, from what a site's box has sent.
+    pub proof: Option<Proof>,
 }
 
 #[derive(Debug, Default)]
@@ -61,6 +71,8 @@ pub(crate) struct Inbox {
     pub(super) arrivals: VecDeque<Arrival>,
     bytes: usize,
     pub(super) places: Places,
+    /// The types whose feed has to wait. With the members, that of all types does.
+    pub(super) held_types: BTreeSet<TypeName>,
     recent: RecentIds,
     /// The last that has come for each type.
     codebooks: BTreeMap<TypeName, Arc<Codebook>>,
@@ -103,7 +115,16 @@ impl Inbox {
         // A longer message is one tree's heads, and must not pass for a node that sends on without credit.
         let bytes = bytes.min(FRAME_BYTES) + size_of::<Arrival>();
         self.bytes += bytes;
-        self.arrivals.push_back(Arrival { message, at: now, bytes, steps });
+        self.arrivals.push_back(Arrival { message, at: now, bytes, steps, proof: None });
+    }
+
+    pub(super) fn push_proven(&mut self, message: ToDevice, (steps, proof): (Steps, Proof), bytes: usize, now: Now) {
+        self.push(message, steps, bytes, now);
+        self.arrivals.back_mut().expect("it has just been pushed").proof = Some(proof);
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.arrivals.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -143,6 +164,11 @@ impl Inbox {
         let (arrival, mut before) = (&self.arrivals[place], self.arrivals.range(..place));
         match (&arrival.steps, &arrival.message) {
             (Steps::Reading(_) | Steps::Checking(_), _) => false,
+            (Steps::Read(_) | Steps::Ready(_), ToDevice::Feed { ty, .. })
+                if self.held_types.iter().any(|held| held == ty || held.is_members()) =>
+            {
+                false
+            }
             (Steps::Ready(_) | Steps::Bad(_), _) => place == 0,
             // One that is set against the index waits for all before it.
             (Steps::Answer(.., awaited), _) => place == 0 || awaited.range().is_none(),
@@ -155,7 +181,7 @@ impl Inbox {
                 let is_alike = matches!(&earlier.message, ToDevice::Feed { ty, .. } if *ty == read.ty);
                 !is_alike || matches!(earlier.steps, Steps::Checking(_) | Steps::Ready(_) | Steps::Bad(_))
             }),
-            (Steps::Unread(..) | Steps::Read(_), _) => true,
+            (Steps::Unread(..) | Steps::Proven(..) | Steps::Read(_), _) => true,
         }
     }
 
@@ -163,25 +189,31 @@ impl Inbox {
         self.arrivals.pop_front().inspect(|arrival| self.bytes -= arrival.bytes)
     }
 
+    /// The oldest arrival, if it is prepared and its type is not held.
+    pub(super) fn pop_ready(&mut self) -> Option<Arrival> {
+        let is_ready = matches!(self.arrivals.front()?.steps, Steps::Ready(_) | Steps::Bad(_)) && self.may_move(0);
+        if is_ready { self.pop() } else { None }
+    }
+
     pub(super) fn put_back(&mut self, arrival: Arrival) {
         self.bytes += arrival.bytes;
         self.arrivals.push_front(arrival);
     }
 
-    /// Moves the next few batches on while the slice lasts. `is_bulk` says whose heads may be written as runs.
+    /// Moves the next few batches on while the slice lasts.
     pub(super) fn prepare(
         &mut self,
         core: &mut Core,
         space: SpaceId,
         slice: &mut Slice,
-        is_bulk: IsBulk<'_>,
+        purpose: Use<'_>,
     ) -> Result<()> {
         let joint = &mut None;
         for place in 0..self.ahead() {
             if self.may_move(place) && slice.lasts() {
                 slice.spent += begin(core, space, &mut self.arrivals[place]);
             }
-            if self.may_move(place) && !self.resolve(core, space, place, slice, (is_bulk, joint))? {
+            if self.may_move(place) && !self.resolve(core, space, place, slice, (purpose, joint))? {
                 break;
             }
         }
@@ -195,7 +227,7 @@ impl Inbox {
         space: SpaceId,
         place: usize,
         slice: &mut Slice,
-        (is_bulk, joint): (IsBulk<'_>, &mut Option<Arc<JointCheck>>),
+        (purpose, joint): (Use<'_>, &mut Option<Arc<JointCheck>>),
     ) -> Result<bool> {
         let Arrival { steps, message, .. } = &mut self.arrivals[place];
         let Steps::Read(read) = steps else { return Ok(true) };
@@ -206,7 +238,11 @@ impl Inbox {
                 if !slice.lasts() {
                     return Ok(false);
                 }
-                let found = undamaged(core.store.find_prefix(space, &read.ty, item.tree.prefix()))?;
+                let (prefix, drafts) = (item.tree.prefix(), if let Use::Prove(it) = purpose { Some(it) } else { None });
+                let found = match drafts.and_then(|drafts| drafts.get(&read.ty)?.stub(prefix)) {
+                    Some(stub) => Some(Found::One(stub)),
+                    None => undamaged(core.store.find_prefix(space, &read.ty, prefix))?,
+                };
                 self.recent.resolve(step, if let Some(Found::One(stub)) = &found { Some(stub) } else { None });
                 slice.spent += LOOK_UP_COST;
             }
@@ -216,14 +252,19 @@ impl Inbox {
             }
             read.next += 1;
         }
-        let is_bulk = |ty| matches!(message, ToDevice::Feed { .. }) && is_bulk(ty);
         let Steps::Read(mut read) = std::mem::take(steps) else { return Ok(true) };
         let search = read.brief.as_ref().map(|brief| Search {
-            writer: is_bulk(&read.ty).then(|| core.store.heads_writer()).flatten(),
+            aim: match purpose {
+                Use::Prove(_) => Aim::Sum(core.store.summary(space, &read.ty).trees),
+                Use::Apply(is_bulk) if matches!(message, ToDevice::Feed { .. }) && is_bulk(&read.ty) => {
+                    core.store.heads_writer().map_or(Aim::Steps, Aim::Run)
+                }
+                Use::Apply(_) => Aim::Steps,
+            },
             own: core.store.stub_range(space, &read.ty, brief::range(brief, &read.steps)),
         });
-        let label = if search.as_ref().is_some_and(|search| search.writer.is_some()) { HEADS_JOB } else { PREPARE_JOB };
-        *steps = match read.steps.iter().filter_map(Step::change).count() {
+        let label = if matches!(search, Some(Search { aim: Aim::Run(_), .. })) { HEADS_JOB } else { PREPARE_JOB };
+        *steps = match if read.is_signed { 0 } else { read.steps.iter().filter_map(Step::change).count() } {
             few @ ..=FEW_SIGNATURES if search.is_none() && (few == 0 || joint.is_none()) => {
                 slice.spent += few * SIGNATURE_COST;
                 read.checked(None)
@@ -254,6 +295,14 @@ fn begin(core: &mut Core, space: SpaceId, Arrival { steps, message, .. }: &mut A
             Steps::Reading(
                 core.spawn(PREPARE_JOB, move || Steps::read(space, ty, &batch, codebook).prepared(index, is_feed)),
             )
+        }
+        Steps::Proven(ty, batch) if batch.len() <= SMALL_BATCH_BYTES => {
+            cost = batch.len() / BYTES_READ_PER_COST;
+            batch.read(space, ty)
+        }
+        Steps::Proven(ty, batch) => {
+            let index = core.store.look_ahead(space, &ty);
+            Steps::Reading(core.spawn(PREPARE_JOB, move || batch.read(space, ty).prepared(index, false)))
         }
         Steps::Answer(ty, answer, awaited) => {
             let own = StoredType { store: &core.store, space, ty: &ty }.range(awaited.range().unwrap_or_default());

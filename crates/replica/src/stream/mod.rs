@@ -12,6 +12,7 @@
 //! | `apply` | gives their items to the trees; `cover` and `doubts` work out what heads cover |
 //! | `following` | a stream that has begun: each type's state, and the `requests` that are open |
 //! | `verifying` | checks the whole index against the digest of a beat |
+//! | `site` | following at a site's box, whose frames are proven before they reach the inbox |
 //! | `expired` | leaves off following the periods that have expired |
 //! | `compare`, `fill` | mend heads that differ; fetch pending content |
 //!
@@ -38,6 +39,7 @@ mod requests;
 mod resolve;
 mod session;
 mod signatures;
+mod site;
 mod slice;
 mod steps;
 mod verifying;
@@ -57,11 +59,13 @@ use self::{
     recheck::Recheck,
     relaying::Relay,
     reporting::Reporter,
+    site::Visits,
 };
 pub(crate) use self::{
     following::{Beat, Following},
     inbox::{INBOX_BYTES, Inbox, NEWS_BYTES},
     requests::channel_of,
+    site::Hearsay,
 };
 use crate::{Result, core::Core, outbox::Local, route::Route};
 
@@ -86,6 +90,7 @@ pub(crate) struct Stream {
     route: Route,
     recheck: Recheck,
     reporter: Reporter,
+    visits: Visits,
     position: Position,
     admission: Admission,
     guesses: Guesses,
@@ -108,6 +113,7 @@ impl Stream {
             route: Route::new(core, space),
             recheck: Recheck::default(),
             reporter: Reporter::default(),
+            visits: Visits::default(),
             position: Position::new(space),
             admission: Admission::default(),
             guesses: Guesses::default(),
@@ -151,9 +157,10 @@ impl Stream {
         self.phase.subscription().is_some()
     }
 
-    /// That of its subscription.
+    /// The one on which it asks a node: that of its subscription, unless that is at a box.
     pub fn channel(&self) -> Option<Channel> {
-        self.phase.subscription().map(|subscription| subscription.line.channel)
+        let subscription = self.phase.subscription()?;
+        Some(self.site().map_or(&subscription.line, |site| &site.attendance.line).channel)
     }
 
     /// Whether the index may lack much more than the changes of a beat or two, so that a barrier would take long to pass.
@@ -176,6 +183,12 @@ impl Stream {
         self.phase.subscription().map(|subscription| &subscription.inbox)
     }
 
+    /// How much has arrived and is not yet applied, if anything has. What a box has sent counts until it is in the spool.
+    pub fn queued_bytes(&self) -> Option<usize> {
+        let (inbox, site) = (self.inbox()?, self.site().filter(|site| !site.is_empty()));
+        (!inbox.is_empty() || site.is_some()).then(|| inbox.bytes() + site.map_or(0, |site| site.heard_bytes()))
+    }
+
     pub fn has_cursors(&self) -> bool {
         self.position.last_cut().is_some()
     }
@@ -186,7 +199,8 @@ impl Stream {
     }
 
     pub fn sent_bytes(&self) -> u64 {
-        self.sent_bytes + self.phase.line().map_or(0, Line::sent_bytes)
+        let attended = self.site().map_or(0, |site| site.attendance.sent_bytes());
+        self.sent_bytes + self.phase.line().map_or(0, Line::sent_bytes) + attended
     }
 
     /// How often the index has lacked the digest of a beat, for no known reason. Each time, the session was ended.
@@ -228,16 +242,16 @@ impl Stream {
         self.token
     }
 
-    /// Sends to the node of its subscription, if it has one.
+    /// Sends on its [channel](Stream::channel), if it has one.
     pub fn send(&mut self, core: &mut Core, message: &ToNode) {
         if let Some(subscription) = self.phase.subscription_mut() {
-            subscription.line.send(core, message);
+            subscription.line_to_node().send(core, message);
         }
     }
 
     /// The id for a request to the node, if there is a subscription.
     pub fn next_request(&mut self) -> Option<RequestId> {
-        self.phase.subscription_mut().map(|subscription| subscription.line.next_request())
+        self.phase.subscription_mut().map(|subscription| subscription.line_to_node().next_request())
     }
 
     /// Has the node stay at its cut, or go on.
@@ -251,6 +265,10 @@ impl Stream {
     pub fn fetch(&mut self, core: &mut Core, local: &mut Local) -> Result<()> {
         self.heed_demands(local);
         let Phase::Following(following) = &mut self.phase else { return Ok(()) };
+        if following.subscription.site.is_some() {
+            following.subscription.direct_downloads(core, local);
+            following.put_back_lost_requests(core);
+        }
         if following.covers(0) {
             following.subscription.note_match(core);
         }
@@ -300,6 +318,10 @@ impl Stream {
 
     /// Takes in finished jobs, and says whether a slice would find something to apply.
     pub fn has_work(&mut self) -> bool {
+        self.can_apply() || self.has_proving()
+    }
+
+    fn can_apply(&mut self) -> bool {
         self.phase.subscription_mut().is_some_and(|subscription| subscription.inbox.has_work())
             && self.relay.held().is_none()
     }

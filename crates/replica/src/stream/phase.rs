@@ -9,9 +9,11 @@ use instep_wire::{Channel, ConnId, Differing, Now, RequestId, Sample, ToNode};
 use super::{
     Following, Inbox, Position,
     claims::{self, Claims, fitting},
+    site::AtSite,
 };
 use crate::{
     core::{Core, Level},
+    outbox::Local,
     trees::Trees,
 };
 
@@ -63,11 +65,28 @@ pub(super) struct Line {
     pub channel: Channel,
     sent_bytes: u64,
     last_request: u32,
+    /// What waits to be sent, while its channel is not open.
+    held: Option<Vec<Bytes>>,
 }
 
 impl Line {
     pub fn new(node: NodeIndex, conn: ConnId, channel: Channel) -> Self {
-        Self { node, conn, channel, sent_bytes: 0, last_request: 0 }
+        Self { node, conn, channel, sent_bytes: 0, last_request: 0, held: None }
+    }
+
+    /// Keeps all that is sent, until [`Line::release`].
+    pub fn hold(&mut self) {
+        self.held = Some(Vec::new());
+    }
+
+    pub fn has_held(&self) -> bool {
+        self.held.as_ref().is_some_and(|held| !held.is_empty())
+    }
+
+    pub fn release(&mut self, core: &mut Core) {
+        for frame in self.held.take().unwrap_or_default() {
+            self.send_frame(core, frame);
+        }
     }
 
     /// An id that no other request has, and that tells [its channel](super::channel_of).
@@ -81,10 +100,14 @@ impl Line {
     }
 
     pub fn send(&mut self, core: &mut Core, message: &ToNode) {
-        self.sent_bytes += core.send(self.conn, message);
+        self.send_frame(core, instep_wire::encode(message));
     }
 
     fn send_frame(&mut self, core: &mut Core, frame: Bytes) {
+        if let Some(held) = &mut self.held {
+            held.push(frame);
+            return core.clock.again();
+        }
         self.sent_bytes += frame.len() as u64;
         core.send_frame(self.conn, frame);
     }
@@ -95,6 +118,8 @@ impl Line {
 pub(super) struct Subscription {
     pub line: Line,
     pub inbox: Inbox,
+    /// Set if its line leads to a site's box.
+    pub site: Option<Box<AtSite>>,
     selection: Selection,
     is_paused: bool,
     /// Whether the node has been asked not to hand the device on before its digests match.
@@ -105,9 +130,9 @@ pub(super) struct Subscription {
 }
 
 /// The types whose changes the node is to send. Without room for content, heads alone keep the digest right.
-pub(super) fn followed<'a>(trees: &'a Trees, core: &Core) -> &'a Selection {
+fn followed<'a>(trees: &'a Trees, core: &Core, takes_heads_first: bool) -> &'a Selection {
     static HEADS_ONLY: LazyLock<Selection> = LazyLock::new(|| Selection::from_iter([]));
-    if core.room.level() == Level::Content { trees.selection() } else { &HEADS_ONLY }
+    if core.room.level() == Level::Content && !takes_heads_first { trees.selection() } else { &HEADS_ONLY }
 }
 
 impl Subscription {
@@ -129,7 +154,22 @@ impl Subscription {
     pub fn ask_barrier(&mut self, core: &mut Core, token: u64) {
         assert!(token > self.token, "tokens only grow");
         self.token = token;
-        self.line.send(core, &ToNode::Sync { channel: self.line.channel, token });
+        let Some(site) = &mut self.site else {
+            return self.line.send(core, &ToNode::Sync { channel: self.line.channel, token });
+        };
+        site.challenge(core, &mut self.line, token);
+        site.ask_round(core, &mut self.line);
+    }
+
+    /// Has large payloads asked for here. A box has none of the types that the device skips.
+    pub fn direct_downloads(&self, core: &mut Core, local: &mut Local) {
+        let aside = self.site.as_ref().map(|site| (local.trees().selection().clone(), site.attendance.open_channel()));
+        local.downloads_mut().fetch_from(core, (self.line.conn, self.line.channel), aside);
+    }
+
+    /// The way to a node whose answers count.
+    pub fn line_to_node(&mut self) -> &mut Line {
+        self.site.as_mut().map_or(&mut self.line, |site| &mut site.attendance.line)
     }
 
     pub fn set_paused(&mut self, core: &mut Core, is_paused: bool) {
@@ -145,8 +185,9 @@ impl Subscription {
         }
     }
 
-    /// Tells the node of a `selection` that is new to it.
-    pub fn select(&mut self, core: &mut Core, selection: &Selection) {
+    /// Tells the node of a selection that is new to it.
+    pub fn follow(&mut self, core: &mut Core, trees: &Trees, takes_heads_first: bool) {
+        let selection = followed(trees, core, takes_heads_first);
         if self.selection != *selection {
             self.selection = selection.clone();
             self.line.send(core, &ToNode::Select { channel: self.line.channel, selection: selection.clone() });
@@ -176,22 +217,27 @@ pub(super) struct Opening {
 }
 
 impl Opening {
-    /// Subscribes from the stored `position`.
+    /// Subscribes from the stored `position`. A box is told only the cursors, since it is never compared with.
     pub fn subscribe(
         core: &mut Core,
         mut line: Line,
         trees: &Trees,
         position: &Position,
         terms: instep_wire::Opening,
+        (mut site, takes_heads_first): (Option<Box<AtSite>>, bool),
     ) -> Self {
         let (space, token) = (trees.space(), terms.token);
         let is_kept = terms.is_far;
-        let (groups, claims) = claims::of(&core.store, space);
+        let (groups, claims) = if site.is_some() { Default::default() } else { claims::of(&core.store, space) };
         let mut cursors = position.all_cursors(core, trees);
         cursors.retain(|ty, _| groups.is_empty() || ty.is_members());
-        let selection = followed(trees, core).clone();
-        let unplaced =
-            Vec::from_iter(cursors.keys().filter(|ty| !position.has_cursor(ty) && !ty.is_members()).cloned());
+        let selection = followed(trees, core, takes_heads_first && site.is_some()).clone();
+        let is_unplaced = |ty: &&TypeName| !position.has_cursor(ty) && !ty.is_members() && site.is_none();
+        let unplaced = Vec::from_iter(cursors.keys().filter(is_unplaced).cloned());
+        if site.is_some() {
+            cursors.retain(|_, cursor| !cursor.heads.0.is_empty());
+            cursors.values_mut().for_each(|cursor| *cursor = std::mem::take(&mut cursor.heads).into());
+        }
         // A new type's index might not fit, and would hold up the heads that let the outbox free its room. A comparison can wait.
         let is_replica = core.room.level() == Level::Content;
         let subscribe = ToNode::Subscribe {
@@ -204,8 +250,12 @@ impl Opening {
         };
         // The cursors of most types are the same.
         line.send_frame(core, subscribe.pack());
+        if let Some(site) = &mut site {
+            site.challenge(core, &mut line, token);
+        }
         let mut subscription = Subscription {
             line,
+            site,
             inbox: Inbox::default(),
             selection,
             is_paused: false,
@@ -235,7 +285,7 @@ impl Opening {
     /// Says false once the node has had its time to begin the stream.
     pub fn keep_waiting(&mut self, core: &mut Core, trees: &Trees) -> bool {
         if !self.subscription.inbox.is_empty() || !core.clock.due(self.start_by(core)) {
-            self.subscription.select(core, followed(trees, core));
+            self.subscription.follow(core, trees, false);
             return true;
         }
         // The list of thousands of types is long on its way over a thin link.

@@ -56,7 +56,7 @@ impl Stream {
         if !self.has_no_owner() || self.is_shut_out() {
             return;
         }
-        let is_free = self.conn().is_none_or(|conn| core.using(conn) != Some(true));
+        let is_free = !self.is_at_site() && self.conn().is_none_or(|conn| core.using(conn) != Some(true));
         let mut next = None;
         for (owner, node) in self.recheck.0.iter_mut().zip(core.config.map.owners(&self.space)) {
             if owner.tried_at < Some(since) && owner.advance(core, node, is_free && next.is_none()) {
@@ -83,6 +83,6 @@ impl Stream {
     }
 
     fn has_no_owner(&self) -> bool {
-        self.route.has_every_owner_failed() && !self.is_subscribed()
+        self.route.has_every_owner_failed() && (!self.is_subscribed() || self.is_at_site())
     }
 }

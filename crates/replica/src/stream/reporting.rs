@@ -60,7 +60,8 @@ impl Stream {
         if let Some(subscription) = self.phase.subscription_mut().filter(|_| !local.must_reload())
             && let Some(report) = self.reporter.next(local, &mut core.clock)
         {
-            subscription.line.send(core, &ToNode::Report { channel: subscription.line.channel, report });
+            let line = subscription.line_to_node();
+            line.send(core, &ToNode::Report { channel: line.channel, report });
         }
     }
 }

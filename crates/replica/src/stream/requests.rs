@@ -168,6 +168,16 @@ impl Requests {
         Some(request)
     }
 
+    /// Takes out those whose channel has been closed.
+    pub fn take_lost(&mut self, core: &Core) -> Vec<Request> {
+        let mut lost =
+            Vec::from_iter(self.open.extract_if(.., |id, _| core.space_of(channel_of(*id)).is_none()).map(|it| it.1));
+        for flight in lost.iter_mut().filter_map(|request| request.flight.take()) {
+            self.window.lost(flight);
+        }
+        lost
+    }
+
     pub fn forget_comparisons(&mut self, ty: &TypeName) {
         self.open.retain(|_, request| request.ty != *ty || !matches!(request.asked, Asked::Compare(_)));
     }

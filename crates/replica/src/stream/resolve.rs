@@ -10,6 +10,7 @@ use instep_wire::{Hint, Item, TreeRef};
 use smallvec::SmallVec;
 
 use super::steps::Step;
+use crate::{Result, core::Core, outbox::Local};
 
 /// How many of a tree's latest changes are tried as parents, among those on their way and among those stored.
 const LATEST: usize = 16;
@@ -64,9 +65,22 @@ fn with_parents(item: &Item, tree: TreeId, candidates: impl Iterator<Item = Chan
     Step::open(item, Some(tree), is_guess).ok()
 }
 
+/// The step for a change that could not be hashed ahead of its turn, checked. Its tree has this `stub` by now.
+pub(super) fn late(core: &Core, local: &Local, ty: &TypeName, item: Item, stub: Option<Stub>) -> Result<Option<Step>> {
+    if let Some(name) = item.own_change() {
+        let record = local.own_record(core, ty, item.tree.prefix(), name)?;
+        return Ok(record.map(|record| {
+            let (tree, root) = (TreeRef::Id(record.change.tree()), record.root(local.id()).map(Box::new));
+            Step::Ready { tree, root, change: Some(Box::new(record.change)), told: item.told, is_guess: false }
+        }));
+    }
+    let step = stub.and_then(|stub| from_store(&core.store, (local.id(), ty), &stub, &item));
+    Ok(step.filter(|step| step.change().is_none_or(Change::is_signed)))
+}
+
 /// The last attempt, when all before the change is stored. If its parents are heads no more, it has come before, or this
 /// node has it in another order than the last one did.
-pub(super) fn from_store(store: &Store, (space, ty): (SpaceId, &TypeName), stub: &Stub, item: &Item) -> Option<Step> {
+fn from_store(store: &Store, (space, ty): (SpaceId, &TypeName), stub: &Stub, item: &Item) -> Option<Step> {
     let heads = stub.known.iter().chain(stub.held.heads.iter()).copied();
     with_parents(item, stub.id, heads.clone()).or_else(|| {
         let latest = store.history(space, ty, stub.id, &stub.held).take(LATEST).map_while(Result::ok);

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use instep_model::{ChangeId, NodeIndex, TypeName};
-use instep_wire::{ConnId, Debt, End, ToNode, Verdict};
+use instep_wire::{ConnId, Debt, Departure, End, ToNode, Verdict};
 
 use super::{
     Following, Notice, Stream,
     phase::{Line, Opening, Phase},
+    site::{AtSite, Leeway},
 };
 use crate::{
     Pace, Result,
@@ -29,10 +30,22 @@ const HUNGRY_WAIT: Duration = Duration::from_millis(500);
 
 impl Stream {
     /// Dials, subscribes, and moves on to another node when this one fails. A `sync` may wait for it, if it `is_awaited`.
-    pub fn keep_session(&mut self, core: &mut Core, local: &Local, is_awaited: bool) {
+    pub fn keep_session(&mut self, core: &mut Core, local: &Local, is_awaited: bool) -> Result<()> {
         if local.trees().members().is_deleted() {
-            return self.stop_for_good(core);
+            self.stop_for_good(core);
+            return Ok(());
         }
+        self.tend_visit(core, local);
+        if !self.is_at_site() {
+            let leeway = self.seek_box(core, local, is_awaited)?;
+            if !self.is_at_site() {
+                self.keep_session_at_node(core, local, is_awaited, leeway);
+            }
+        }
+        Ok(())
+    }
+
+    fn keep_session_at_node(&mut self, core: &mut Core, local: &Local, is_awaited: bool, leeway: Leeway) {
         if self.admission.gives_up_on_owners(&mut core.clock) {
             self.notices.push_back(Notice::Denied { is_final: false });
         }
@@ -43,7 +56,7 @@ impl Stream {
         if self.conn().is_some_and(|conn| core.using(conn).is_none()) {
             self.fail_session(core, "the connection ended");
         }
-        if matches!(self.phase, Phase::Idle) && core.pace != Pace::Paused {
+        if matches!(self.phase, Phase::Idle) && core.pace != Pace::Paused && leeway >= Leeway::Dial {
             self.dial(core);
         }
         let Some(conn) = self.conn() else { return };
@@ -53,15 +66,16 @@ impl Stream {
             }
             return;
         }
+        let is_gated = self.is_gated(core.clock.now);
         match &mut self.phase {
             Phase::Idle => {}
             Phase::Dialling(_) => {
-                if core.links.openings.admits(self.space, core.clock.now) {
-                    self.subscribe(core, local, is_awaited);
+                if leeway == Leeway::Subscribe && core.links.openings.admits(self.space, core.clock.now) {
+                    self.subscribe(core, local, is_awaited, None);
                 }
             }
             Phase::Opening(opening) => {
-                if !opening.keep_waiting(core, local.trees()) {
+                if !opening.keep_waiting(core, local.trees()) && !is_gated {
                     self.fail_session(core, "the stream did not start");
                 }
             }
@@ -88,14 +102,15 @@ impl Stream {
         let node = self.route.node();
         let Some(conn) = core.dial(node) else { return self.route.remap(core, self.space, None) };
         core.links.openings.wait(self.space, conn);
+        core.links.sites.note_search(&mut core.clock);
         self.phase = Phase::Dialling(Line::new(node, conn, core.open_channel(self.space)));
     }
 
-    fn subscribe(&mut self, core: &mut Core, local: &Local, is_awaited: bool) {
+    pub(super) fn subscribe(&mut self, core: &mut Core, local: &Local, is_awaited: bool, site: Option<Box<AtSite>>) {
         let Phase::Dialling(line) = std::mem::take(&mut self.phase) else { unreachable!("a session subscribes once") };
         self.admission.note_asking();
         self.token += 1;
-        let terms = instep_wire::Opening {
+        let mut terms = instep_wire::Opening {
             token: self.token,
             // A box can use only whole cuts, so heads must not run ahead of content.
             is_awaited: is_awaited || core.config.relays,
@@ -106,9 +121,16 @@ impl Stream {
             is_at_home: self.route.is_home(line.node),
             map_version: core.config.map.version,
             report: Some(self.reporter.begin(local, core.clock.now)),
+            site: self.named_site(core, local),
             ..Default::default()
         };
-        self.phase = Phase::Opening(Box::new(Opening::subscribe(core, line, local.trees(), &self.position, terms)));
+        if site.is_some() {
+            let (token, map_version, signing) = (terms.token, terms.map_version, Some(Default::default()));
+            terms = instep_wire::Opening { token, is_awaited, map_version, signing, ..Default::default() };
+        }
+        let site = (site, self.visits.takes_heads_first);
+        let opening = Opening::subscribe(core, line, local.trees(), &self.position, terms, site);
+        self.phase = Phase::Opening(Box::new(opening));
         self.notices.push_back(Notice::Subscribed { token: self.token });
         // A device that is shut out asks again and again, and would offer all that is saved each time.
         if !self.is_denied() {
@@ -120,10 +142,12 @@ impl Stream {
         let Phase::Opening(opening) = std::mem::take(&mut self.phase) else { unreachable!("a stream begins once") };
         let mut following = Following::start(core, self.space, *opening, listed);
         following.forget_expired(local.trees());
-        let Line { node, conn, channel, .. } = following.subscription.line;
+        let node = following.node();
+        following.subscription.direct_downloads(core, local);
         self.phase = Phase::Following(Box::new(following));
-        self.route.served_by(node);
-        local.downloads_mut().fetch_from(core, conn, channel);
+        if !self.is_at_site() {
+            self.route.served_by(node);
+        }
     }
 
     /// Closes the subscription. What has arrived and is not yet applied is dropped; the cursors do not cover it.
@@ -137,7 +161,11 @@ impl Stream {
     }
 
     fn unsubscribe(&mut self, core: &mut Core, has_left: bool) -> Option<NodeIndex> {
-        let phase = std::mem::take(&mut self.phase);
+        let mut phase = std::mem::take(&mut self.phase);
+        let mut site = phase.subscription_mut().and_then(|subscription| subscription.site.take());
+        if let Some(site) = &mut site {
+            self.end_visit(core, site, has_left);
+        }
         let line = phase.line()?;
         self.sent_bytes += line.sent_bytes();
         core.close_channel(line.channel);
@@ -145,7 +173,9 @@ impl Stream {
         if phase.subscription().is_some() {
             core.send(line.conn, &ToNode::Unsubscribe { channel: line.channel, has_left });
         }
-        if matches!(&phase, Phase::Following(following) if core.clock.now > following.since() + PROVEN_AFTER) {
+        if matches!(&phase, Phase::Following(following) if core.clock.now > following.since() + PROVEN_AFTER)
+            && site.is_none()
+        {
             self.route.worked();
         }
         core.clock.again();
@@ -153,6 +183,9 @@ impl Stream {
     }
 
     pub(super) fn fail_session(&mut self, core: &mut Core, why: &str) {
+        if self.is_at_site() {
+            return self.leave_box(core, Departure::Failed, why);
+        }
         self.route.has_asked_in_vain |= self.is_subscribed();
         if let Some(node) = self.end_session(core) {
             tracing::debug!(space = ?self.space, node, why, "turning to another node");
@@ -164,6 +197,7 @@ impl Stream {
     pub fn ended(&mut self, core: &mut Core, local: &mut Local, why: End) -> Result<()> {
         let Some(conn) = self.conn() else { return Ok(()) };
         match why {
+            why if self.is_at_site() => self.attendance_ended(core, local, &why),
             End::Unavailable => self.fail_session(core, "the node cannot serve the space"),
             End::Closed => {
                 self.route.is_told_closed = true;
@@ -241,6 +275,7 @@ impl Stream {
 
     /// Starts over with the first owner unless its connection has lasted, now that the network is back. Says whether it did.
     pub fn wake(&mut self, core: &mut Core) -> bool {
+        self.visits.wake(core.clock.now);
         let is_cut_off = self.conn().is_none_or(|conn| !core.links.open.contains_key(&conn));
         if is_cut_off {
             self.end_session(core);
@@ -264,6 +299,9 @@ impl Stream {
     /// Ends the space's turn to open, leaves a node that has stalled, and has the next one ready during a catch-up. The
     /// space has `received` so many bytes in all.
     pub fn watch_node(&mut self, core: &mut Core, local: &Local, received: u64, is_awaited: bool) {
+        if self.is_at_site() {
+            return self.route.stall.end();
+        }
         let following = self.following();
         let is_through = || {
             following.is_some_and(|it| it.covers(0) && !it.awaits_content())
@@ -295,7 +333,8 @@ impl Stream {
             Some(following) if following.beat().is_none() => Debt::Round,
             Some(_) => Debt::Answers,
         };
-        let is_queued = self.following().is_some_and(|following| following.is_queued(core.clock.now));
+        let is_queued = self.following().is_some_and(|following| following.is_queued(core.clock.now))
+            || self.is_gated(core.clock.now);
         let debt = (is_flowing && has_room && !is_queued).then_some(debt);
         let debtor = Debtor { node, conn, space: self.space, debt };
         let others = self.route.alternatives(node);

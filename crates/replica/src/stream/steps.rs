@@ -9,7 +9,13 @@ use instep_model::{Change, Prefix, Root, SpaceId, TreeId, TypeName, verify_chang
 use instep_store::{Foreseen, HeadsRun, LookAhead};
 use instep_wire::{BatchReader, BriefStubs, Codebook, Item, Malformed, Told, TreeRef};
 
-use super::{brief::Search, cover::Cover, resolve::RecentIds, signatures::Share};
+use super::{
+    brief::{Search, Summed},
+    cover::Cover,
+    resolve::RecentIds,
+    signatures::Share,
+    site::ProvenBatch,
+};
 
 /// One item of a batch, ready to be applied.
 #[derive(Debug)]
@@ -48,6 +54,10 @@ impl Step {
         }
     }
 
+    pub fn is_unresolved(&self) -> bool {
+        matches!(self, Self::Unresolved(_))
+    }
+
     pub fn change(&self) -> Option<&Change> {
         if let Self::Ready { change, .. } = self { change.as_deref() } else { None }
     }
@@ -56,6 +66,8 @@ impl Step {
 #[derive(Debug)]
 pub(super) enum Steps {
     Unread(TypeName, Bytes, Option<Arc<Codebook>>),
+    /// An unread batch that has come by way of a site's box.
+    Proven(TypeName, ProvenBatch),
     /// An unread answer in a comparison.
     Answer(TypeName, Bytes, Box<Awaited>),
     Reading(Ticket<Steps>),
@@ -77,6 +89,8 @@ pub(super) struct Read {
     pub brief: Option<BriefStubs>,
     /// Set if its signatures are checked together with other frames'.
     pub share: Option<Share>,
+    /// Whether they have been checked before.
+    pub is_signed: bool,
     /// What the disk has for each step. It is larger than a step, so it stays where the look-up left it.
     foreseen: Vec<Option<Foreseen>>,
 }
@@ -87,18 +101,21 @@ pub(super) struct Ready {
     pub foreseen: vec::IntoIter<Option<Foreseen>>,
     /// Heads that are on the disk already, and are installed after the steps.
     pub run: Option<Box<HeadsRun>>,
+    /// Heads that are only to be proven.
+    pub summed: Option<Box<Summed>>,
     /// Set when the first step is applied.
     pub cover: Option<Cover>,
 }
 
 impl Read {
     fn new(ty: TypeName, steps: Vec<Step>) -> Self {
-        Self { ty, steps, next: 0, brief: None, share: None, foreseen: Vec::new() }
+        Self { ty, steps, next: 0, brief: None, share: None, is_signed: false, foreseen: Vec::new() }
     }
 
     /// Checks the signatures, and finds the trees of any stubs with brief names.
     pub fn checked(mut self, search: Option<Search>) -> Steps {
-        if !self.share.as_ref().is_some_and(Share::is_signed)
+        if !self.is_signed
+            && !self.share.as_ref().is_some_and(Share::is_signed)
             && !verify_changes(self.steps.iter().filter_map(Step::change))
         {
             let is_signed = |step: &Step| step.change().is_none_or(Change::is_signed);
@@ -108,12 +125,10 @@ impl Read {
                 return Steps::Bad("a change has a wrong signature");
             }
         }
-        let (foreseen, run) = match self.brief.zip(search) {
-            Some((brief, search)) => search.run(&brief, &mut self.steps),
-            None => (self.foreseen, None),
-        };
-        let (steps, foreseen) = (self.steps.into_iter(), foreseen.into_iter());
-        Steps::Ready(Ready { steps, foreseen, run: run.map(Box::new), cover: None })
+        Steps::Ready(match self.brief.zip(search) {
+            Some((brief, search)) => search.run(&brief, self.steps),
+            None => Ready { steps: self.steps.into_iter(), foreseen: self.foreseen.into_iter(), ..Ready::default() },
+        })
     }
 }
 
@@ -178,6 +193,7 @@ impl Steps {
             }
         }
         let is_open = |step: &Step| matches!(step, Step::Unresolved(_)) || is_feed && step.change().is_some();
+        let is_open = |step| !read.is_signed && is_open(step);
         if read.brief.is_some() || read.steps.iter().any(is_open) { Self::Read(read) } else { read.checked(None) }
     }
 }

@@ -104,12 +104,11 @@ impl Barriers {
     ) -> Passage {
         let following = stream.following().filter(|_| !core.store.needs_scrub());
         let passed = following.zip(ty).map_or(0, |(following, ty)| following.passed_by(core, ty));
-        let link = stream.conn().and_then(|conn| core.links.open.get(&conn));
         if self.passed.max(passed) >= barrier.token {
             Passage::Passed
         } else if hopeless_to >= Some(barrier.asked_at) {
             Passage::OutOfReach
-        } else if link.is_some_and(|link| link.up && link.heard > barrier.asked_at) {
+        } else if stream.has_heard_node_since(core, barrier.asked_at) {
             Passage::Awaited
         } else {
             Passage::Unanswered

@@ -65,7 +65,7 @@ impl Deletions {
 
     /// Sends the questions that are due.
     pub fn ask(&mut self, core: &mut Core, local: &mut Local, stream: &mut Stream) {
-        let has_matched = stream.following().is_some_and(|following| following.has_matched(&TypeName::members()));
+        let has_matched = stream.following().is_some_and(|following| following.has_recent_members());
         if self.needs_members && (stream.is_denied() || has_matched && local.trees().has_members(core)) {
             self.needs_members = false;
         }

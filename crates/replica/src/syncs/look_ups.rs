@@ -395,7 +395,7 @@ impl UnderWay {
 
 impl Storing {
     fn download(&mut self, core: &mut Core, stream: &Stream, keys: Vec<PayloadKey>) {
-        let Some(conn) = stream.connected(core).map(|following| following.conn()) else { return };
+        let Some(conn) = stream.conn_to_node(core) else { return };
         for key in &keys {
             core.fetcher.want(key, conn, true);
         }

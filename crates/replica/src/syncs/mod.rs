@@ -376,10 +376,10 @@ impl Syncs {
 
     fn ask_for_barrier(&mut self, core: &mut Core, local: &Local, stream: &mut Stream) {
         let is_called = self.waiters.values().any(|waiter| waiter.barrier.is_none());
+        if let Some(called_at) = self.barriers.last_call() {
+            stream.recheck(core, called_at);
+        }
         if !stream.is_subscribed() {
-            if let Some(called_at) = self.barriers.last_call() {
-                stream.recheck(core, called_at);
-            }
             if is_called && stream.conn().is_none() && stream.is_denied() && core.pace != Pace::Paused {
                 stream.ask_again();
                 core.clock.wake(stream.route().outage.until);
@@ -459,7 +459,7 @@ impl Syncs {
         let (Some(following), Some(barrier)) = (stream.following(), waiter.barrier) else { return Ok(false) };
         // A stream begins by naming all types that its own barrier could cover. A later one is known in full at its beat.
         let has_beat = following.beat().is_some_and(|beat| beat.covered >= barrier);
-        if core.store.needs_scrub() || !has_beat && barrier > following.first_token() {
+        if core.store.needs_scrub() || !has_beat && barrier > following.listed_token() {
             return Ok(false);
         }
         let may_look = core.clock.now >= waiter.looked_at + OWED_PAUSE;

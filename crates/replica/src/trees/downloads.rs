@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use instep_model::{Change, Payload, SpaceId, TreeId, TypeName};
+use instep_model::{Change, Payload, Selection, SpaceId, TreeId, TypeName};
 use instep_wire::{Channel, ConnId, PayloadKey};
 
 use super::stash::{DOWNLOADS, Stash};
@@ -40,6 +40,8 @@ impl Demand {
     }
 }
 
+type Aside = (Selection, Option<(ConnId, Channel)>);
+
 #[derive(Debug)]
 pub(crate) struct Downloads {
     space: SpaceId,
@@ -52,6 +54,8 @@ pub(crate) struct Downloads {
     named: BTreeSet<TreeId>,
     /// The last subscription that has begun. Payloads are asked of its node for as long as it lasts.
     source: Option<(ConnId, Channel)>,
+    /// If that is at a site's box: the types that the box has payloads of, and the channel to an owner for those of other types.
+    aside: Option<Aside>,
     demands: VecDeque<Demand>,
 }
 
@@ -64,6 +68,7 @@ impl Downloads {
             is_held: core.pace != Pace::Live,
             named: BTreeSet::new(),
             source: None,
+            aside: None,
             demands: VecDeque::new(),
         }
     }
@@ -80,9 +85,13 @@ impl Downloads {
         self.demands.pop_front()
     }
 
-    /// Asks the node of a subscription that has just begun for all that is waited for.
-    pub fn fetch_from(&mut self, core: &mut Core, conn: ConnId, channel: Channel) {
-        self.source = Some((conn, channel));
+    /// Asks the node of a subscription for all that is waited for, unless it has been. A box leaves some of that `aside`.
+    pub fn fetch_from(&mut self, core: &mut Core, source: (ConnId, Channel), aside: Option<Aside>) {
+        if (Some(source), &aside) == (self.source, &self.aside) {
+            return;
+        }
+        self.source = Some(source);
+        self.aside = aside;
         for key in Vec::from_iter(self.stash.payloads().cloned()) {
             self.download(core, &key);
         }
@@ -287,7 +296,8 @@ impl Downloads {
     fn download(&mut self, core: &mut Core, key: &PayloadKey) {
         // An inbox may outlast its connection. The next subscription then asks.
         let is_open = |(conn, channel): &_| core.space_of(*channel).is_some() && core.links.open.contains_key(conn);
-        if let Some((conn, _)) = self.source.filter(is_open)
+        let aside = self.aside.as_ref().filter(|(selection, _)| !selection.contains(&key.ty));
+        if let Some((conn, _)) = aside.map_or(self.source, |(_, source)| *source).filter(is_open)
             && self.may_download(key.tree)
             && !core.fetcher.want(key, conn, self.wanted.contains_key(&key.tree))
         {

@@ -219,6 +219,8 @@ fn survey(core: &Core, trees: &Trees, ty: &TypeName, range: RangeInclusive<Prefi
 pub(super) struct Asking<'a> {
     pub trees: &'a Trees,
     pub line: &'a mut Line,
+    /// If that leads to a box, the one to an owner, for the types that are skipped.
+    pub aside: Option<&'a mut Line>,
     pub requests: &'a mut Requests,
     pub guesses: &'a mut Guesses,
     /// How much has arrived and waits to be applied.
@@ -236,7 +238,8 @@ impl Asking<'_> {
     }
 
     fn fetch(&mut self, core: &mut Core, ty: &TypeName, asked: Asked, what: Fetch, expected_bytes: usize) {
-        self.requests.fetch(core, self.line, ty, (asked, what), expected_bytes);
+        let line = self.aside.as_deref_mut().filter(|_| !self.trees.selects(ty)).unwrap_or(self.line);
+        self.requests.fetch(core, line, ty, (asked, what), expected_bytes);
     }
 }
 
