@@ -8,6 +8,7 @@ mod late_cutoffs;
 mod reshaping;
 mod restoring;
 mod retention;
+mod sites;
 mod slips;
 mod timelines;
 mod zones_and_cuts;

@@ -31,7 +31,7 @@ mod switchboard;
 mod writers;
 
 pub use config::Config;
-pub use feed::{Feed, Output};
+pub use feed::{Feed, Output, SiteStreams};
 pub use port::{KnownKeys, Load, Port, Ports};
 pub use seam::{Cuts, Notice, Recorder, Shown, Source, Standing, last_changes};
 pub use session::Sighting;

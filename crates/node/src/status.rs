@@ -263,9 +263,43 @@ pub struct SpaceStatus {
     /// How many changes of former writers each device has passed on to this node since that started.
     #[serde(with = "instep_wire::added")]
     pub passed_on: BTreeMap<DeviceId, u64>,
+    /// The boxes that it admits, if its members are in memory.
+    #[serde(with = "instep_wire::added")]
+    pub sites: Vec<SiteStatus>,
 }
 
 instep_wire::extensible!(SpaceStatus);
+
+/// One site in one space, as one owner sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct SiteStatus {
+    /// Its box.
+    pub site: instep_model::Site,
+    /// What people call that.
+    pub label: Option<String>,
+    /// How that follows the space here.
+    pub link: BoxLink,
+    /// How many of the site's devices have their streams from this node instead.
+    pub direct_streams: u64,
+    /// Those of them that wait at the gate.
+    pub waiting_streams: u64,
+}
+
+instep_wire::extensible!(SiteStatus);
+
+/// How a box follows a space.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BoxLink {
+    /// It has no stream.
+    #[default]
+    Absent,
+    /// It is catching up.
+    Behind,
+    /// It is being kept in step.
+    InStep,
+}
 
 /// What a node's copy of a space lacks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ mod devices;
 mod health;
 mod losses;
 mod sightings;
+mod sites;
 mod survey;
 
 pub use asking::{ask, ask_each, tell};
@@ -18,4 +19,5 @@ pub use condition::condition;
 pub use devices::{DeviceSummary, Devices, Membership, Reported, Seen, Types, rosters_of};
 pub use health::{Health, NodeRow, ZoneRow};
 pub use losses::ReportedLoss;
+pub use sites::SiteRow;
 pub use survey::{Answer, Depth, NoNodeAnswers, SpaceSummary, Survey, Unanswered};

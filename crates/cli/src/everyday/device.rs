@@ -72,13 +72,7 @@ impl DeviceCommand {
     pub fn run(self) -> Result<()> {
         match self {
             Self::Init { dir, cluster, gateway, server_name, format } => {
-                let network = NetworkSettings { gateway, server_name };
-                let id = Device::init_for_network(&dir, &cluster, &network).map_err(|error| match error {
-                    Error::Exists(_) => Code::Invalid.because(error),
-                    _ => ApiError::from(error),
-                });
-                let id = id.with_context(|| format!("cannot make a device for {}", cluster.display()))?;
-                format.print(&json!({"id": id}), id)
+                init_device(&dir, &cluster, &NetworkSettings { gateway, server_name }, format)
             }
             Self::Run { dir, http, insecure_http } => run(&dir, &http, insecure_http),
             Self::Id { dir, format } => with_device(&dir, Meaning::Interrupt, true, |client| {
@@ -88,6 +82,16 @@ impl DeviceCommand {
             Self::Openapi => print(instep_api::openapi()?),
         }
     }
+}
+
+/// Makes a device's folder, and prints its id.
+pub fn init_device(dir: &Path, cluster: &Path, network: &NetworkSettings, format: Format) -> Result<()> {
+    let id = Device::init_for_network(dir, cluster, network).map_err(|error| match error {
+        Error::Exists(_) => Code::Invalid.because(error),
+        _ => ApiError::from(error),
+    });
+    let id = id.with_context(|| format!("cannot make a device for {}", cluster.display()))?;
+    format.print(&json!({"id": id}), id)
 }
 
 fn run(dir: &Path, http: &str, may_be_insecure: bool) -> Result<()> {

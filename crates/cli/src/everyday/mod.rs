@@ -19,7 +19,7 @@ use clap::{Args, Subcommand};
 
 use self::space::Target;
 pub use self::{
-    device::DeviceCommand,
+    device::{DeviceCommand, init_device},
     space::{SHORTEST_SPACE_PREFIX, Space},
     sync::{CatchUp, wait_for_types, wait_until_synced},
     write::describe_overridden,

@@ -50,6 +50,13 @@ struct Line {
     shown: Option<Grant>,
 }
 
+impl DeviceList {
+    /// The device with this `id` alone.
+    pub fn of_one(id: &str, map: &ClusterMap) -> Result<Self> {
+        Devices { devices: vec![id.into()], from: None }.read(map)
+    }
+}
+
 impl Devices {
     pub fn read(&self, map: &ClusterMap) -> Result<DeviceList> {
         let list = read(&self.devices, self.from.as_deref());

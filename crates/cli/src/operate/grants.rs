@@ -76,43 +76,56 @@ impl Granting {
         let grant = grant_of(role, rights)?;
         let client = &access.client()?;
         let list = whom.devices.read(&client.map())?;
-        let (space, devices) = (space_id(client, &whom.space), &list.devices);
-        let members = look_up(client, space, devices).await.map_err(in_space(&whom.space))?;
-        device_list::ensure_public(devices, &client.map(), &members)?;
-        let folder = access.journal(client);
-        let journal = folder.read()?;
-        let consent = Consent { reinstate, widen };
-        let request = Request { client, space, members: &members, list: &list, grant: &grant, consent };
-        request.check(&journal).await.map_err(in_space(&whom.space))?;
-
-        let may_demote = grant.role() != Role::Admin;
-        if may_demote {
-            prepare_to_resign(client, &folder, space, &members, devices).await;
-        }
-        let edited = client.grant(space, devices, &grant, consent).await;
-        let Edited { before, changes } = edited.map_err(in_space(&whom.space))?;
-        // A first grant limits nothing, and undoes no earlier entry.
-        let journalled = journal.limited(space);
-        let limited = those(devices, |device| before.has_named(device) || journalled.contains(device));
-        if !limited.is_empty() {
-            let intent =
-                if reinstate { Intent::reinstate(limited, &grant) } else { Intent::limit(limited, Some(&grant)) };
-            folder.record(space, before.name().unwrap_or_default(), intent, changes)?;
-        }
-        if !list.labels.is_empty() {
-            let labelled = client.set_labels(space, &list.labels).await;
-            labelled.context("the grant is saved, but not the labels; run this again")?;
-        }
-        let admins = former_admins::among(&before, devices);
-        // A list of former admins alone is the repeat of a demotion.
-        let has_admin = devices.iter().any(|device| before.role(device) == Some(Role::Admin)) || admins == *devices;
-        if may_demote && has_admin {
-            former_admins::settle(client, &folder, space, &admins).await?;
-        }
+        let before = give(&access, client, &whom.space, &list, &grant, Consent { reinstate, widen }).await?;
+        let devices = &list.devices;
         let unchanged = those(devices, |device| before.grant(device).as_ref() == Some(&grant)).len();
         note(format_args!("granted: {}; already had that role: {unchanged}", devices.len() - unchanged));
         Ok(())
     }
+}
+
+/// Gives the devices of a `list` a grant and their labels, in the space with the `given` name. Returns them as they were before.
+pub async fn give(
+    access: &Access,
+    client: &Client,
+    given: &str,
+    list: &DeviceList,
+    grant: &Grant,
+    consent: Consent,
+) -> Result<Members> {
+    let (space, devices) = (space_id(client, given), &list.devices);
+    let members = look_up(client, space, devices).await.map_err(in_space(given))?;
+    device_list::ensure_public(devices, &client.map(), &members)?;
+    let folder = access.journal(client);
+    let journal = folder.read()?;
+    let request = Request { client, space, members: &members, list, grant, consent };
+    request.check(&journal).await.map_err(in_space(given))?;
+
+    let may_demote = grant.role() != Role::Admin;
+    if may_demote {
+        prepare_to_resign(client, &folder, space, &members, devices).await;
+    }
+    let edited = client.grant(space, devices, grant, consent).await;
+    let Edited { before, changes } = edited.map_err(in_space(given))?;
+    // A first grant limits nothing, and undoes no earlier entry.
+    let journalled = journal.limited(space);
+    let limited = those(devices, |device| before.has_named(device) || journalled.contains(device));
+    if !limited.is_empty() {
+        let intent =
+            if consent.reinstate { Intent::reinstate(limited, grant) } else { Intent::limit(limited, Some(grant)) };
+        folder.record(space, before.name().unwrap_or_default(), intent, changes)?;
+    }
+    if !list.labels.is_empty() {
+        let labelled = client.set_labels(space, &list.labels).await;
+        labelled.context("the grant is saved, but not the labels; run this again")?;
+    }
+    let admins = former_admins::among(&before, devices);
+    // A list of former admins alone is the repeat of a demotion.
+    let has_admin = devices.iter().any(|device| before.role(device) == Some(Role::Admin)) || admins == *devices;
+    if may_demote && has_admin {
+        former_admins::settle(client, &folder, space, &admins).await?;
+    }
+    Ok(before)
 }
 
 /// A grant, for the checks that need the list or the journal. [`Client::grant`] makes the others.

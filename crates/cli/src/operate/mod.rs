@@ -1,4 +1,4 @@
-//! The operator's commands: `cluster`, `node`, `space` and `demo`.
+//! The operator's commands: `cluster`, `node`, `site`, `space` and `demo`.
 
 mod bans;
 mod cluster;
@@ -13,6 +13,7 @@ mod node;
 mod process;
 mod retain;
 mod signals;
+mod site;
 mod space;
 mod survey;
 
@@ -29,6 +30,9 @@ pub enum Command {
     /// Run one sync node
     #[command(subcommand)]
     Node(node::Command),
+    /// Set up and run the box that serves the devices at a depot or in a van
+    #[command(subcommand)]
+    Site(site::Command),
     /// Create spaces, and decide which devices may use them
     #[command(subcommand)]
     Space(space::Command),
@@ -44,6 +48,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Demo => demo::run().await,
             Command::Cluster(command) => cluster::run(command).await,
             Command::Node(command) => node::run(command).await,
+            Command::Site(command) => site::run(command).await,
             Command::Space(command) => space::run(command).await,
         };
         // Whoever has interrupted a command wants it to end at once.

@@ -202,12 +202,12 @@ pub fn last_cluster_file(key: &Path) -> PathBuf {
     key.with_extension("toml")
 }
 
-fn bind(address: &str) -> Result<TcpListener> {
+pub(super) fn bind(address: &str) -> Result<TcpListener> {
     listen(address)
         .map_err(|error| if error.kind() == io::ErrorKind::InvalidInput { bad_input(error) } else { error.into() })
 }
 
-async fn end_of_stdin() {
+pub(super) async fn end_of_stdin() {
     let (ended, has_ended) = oneshot::channel();
     std::thread::spawn(move || ended.send(io::copy(&mut io::stdin(), &mut io::sink())));
     let _ = has_ended.await;

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use instep_model::DeviceId;
+use instep_model::{DeviceId, SpaceId};
 use instep_wire::{Channel, ConnId};
 
 use super::state::Feed;
@@ -23,7 +23,39 @@ const SYNC_LEAD: Duration = Duration::from_secs(600);
 #[derive(Debug, Default)]
 pub(crate) struct Gates(BTreeMap<DeviceId, BTreeSet<(ConnId, Channel)>>);
 
+/// The streams of one site in one space.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct SiteStreams {
+    /// Those of its box.
+    pub own: u64,
+    /// Those of them that are in step.
+    pub own_in_step: u64,
+    /// Those of its devices.
+    pub direct: u64,
+    /// Those of them that wait at the gate.
+    pub waiting: u64,
+}
+
 impl Feed {
+    /// The streams of all sites, by space and box.
+    pub fn site_streams(&self) -> BTreeMap<(SpaceId, DeviceId), SiteStreams> {
+        let mut sites = BTreeMap::<_, SiteStreams>::new();
+        for connection in self.connections.values() {
+            for stream in connection.sessions.values().filter_map(Session::following) {
+                if let Some(site) = stream.site() {
+                    let streams = sites.entry((stream.space, site)).or_default();
+                    streams.direct += 1;
+                    streams.waiting += u64::from(stream.is_gated());
+                } else if stream.is_in_lockstep() {
+                    let streams = sites.entry((stream.space, connection.device)).or_default();
+                    streams.own += 1;
+                    streams.own_in_step += u64::from(!stream.behind);
+                }
+            }
+        }
+        sites
+    }
+
     /// Takes in a stream that has just begun, before it has sent anything.
     pub(super) fn enter_gate(&mut self, conn: ConnId, channel: Channel) {
         if let Some(site) = self.session(conn, channel).and_then(|session| session.following()?.site()) {

@@ -18,4 +18,5 @@ mod turns;
 mod visit;
 mod waiting;
 
+pub use gate::SiteStreams;
 pub use state::{Feed, Output};

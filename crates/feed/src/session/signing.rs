@@ -32,7 +32,7 @@ impl Signing {
 }
 
 impl Following {
-    pub(super) fn is_in_lockstep(&self) -> bool {
+    pub fn is_in_lockstep(&self) -> bool {
         self.signing.as_ref().is_some_and(|signing| signing.is_in_lockstep)
     }
 

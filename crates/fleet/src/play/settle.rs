@@ -196,6 +196,7 @@ mod tests {
                 lack: None,
                 lost_payloads: 0,
                 passed_on: Default::default(),
+                sites: Vec::new(),
                 lost_mark: 0,
                 closed: false,
             };

@@ -133,6 +133,11 @@ impl Log {
         self.store.history(space, &ty, tree, &tip).try_for_each(|stored| stored.map(|it| take(&it.change)))
     }
 
+    /// The space's saved members, unless they would have to be read.
+    pub fn members_in_memory(&self, space: SpaceId) -> Option<&Members> {
+        self.members.loaded.get(&space).map(|known| &known.saved)
+    }
+
     /// The space's name, read once from its first change if its members are not in memory. That may inflate a whole block.
     pub fn name(&self, space: SpaceId) -> Option<String> {
         if let Some(known) = self.members.loaded.get(&space) {

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use instep_disk::Room;
 use instep_feed::Feed;
-use instep_model::{ClusterMap, NodeIndex, Role, SpaceId};
+use instep_feed::SiteStreams;
+use instep_model::{ClusterMap, DeviceId, NodeIndex, Role, Site, SpaceId};
 use instep_rules::Finding;
 use instep_store::Shown;
 
@@ -18,7 +19,9 @@ use crate::{
     log::Fullness,
     map::{Lane, Placement},
     replication::Clearance,
-    status::{AdminReply, AdminRequest, Counters, Lack, PeerStatus, SpaceStatus, Status, Wait, WaitCause},
+    status::{
+        AdminReply, AdminRequest, BoxLink, Counters, Lack, PeerStatus, SiteStatus, SpaceStatus, Status, Wait, WaitCause,
+    },
     transition::former::OwnersWord,
 };
 
@@ -204,17 +207,44 @@ impl Report<'_> {
 
     /// One space, if the node has it.
     pub fn space(&self, space: SpaceId) -> Option<SpaceStatus> {
-        self.space_status(space, &self.feed.subscriptions())
+        self.space_status(space, &self.feed.subscriptions(), &self.feed.site_streams())
     }
 
     /// Every space that the node has.
     pub fn spaces(&self) -> Vec<SpaceStatus> {
-        let subscriptions = self.feed.subscriptions();
+        let (subscriptions, streams) = (self.feed.subscriptions(), self.feed.site_streams());
         let spaces: BTreeSet<_> = self.saver.log.store.spaces().chain(self.saver.taking.shown_spaces()).collect();
-        spaces.into_iter().filter_map(|space| self.space_status(space, &subscriptions)).collect()
+        spaces.into_iter().filter_map(|space| self.space_status(space, &subscriptions, &streams)).collect()
     }
 
-    fn space_status(&self, space: SpaceId, subscriptions: &BTreeMap<SpaceId, usize>) -> Option<SpaceStatus> {
+    fn sites(&self, space: SpaceId, streams: &BTreeMap<(SpaceId, DeviceId), SiteStreams>) -> Vec<SiteStatus> {
+        let Some(members) = self.saver.log.members_in_memory(space).filter(|it| !it.is_deleted()) else {
+            return Vec::new();
+        };
+        let status = |site: &Site| {
+            let SiteStreams { own, own_in_step, direct, waiting } =
+                streams.get(&(space, site.device)).copied().unwrap_or_default();
+            SiteStatus {
+                site: site.clone(),
+                label: members.label(&site.device).map(|(_, label)| label.clone()),
+                link: match (own, own_in_step) {
+                    (0, _) => BoxLink::Absent,
+                    (_, 0) => BoxLink::Behind,
+                    _ => BoxLink::InStep,
+                },
+                direct_streams: direct,
+                waiting_streams: waiting,
+            }
+        };
+        members.sites().map(status).collect()
+    }
+
+    fn space_status(
+        &self,
+        space: SpaceId,
+        subscriptions: &BTreeMap<SpaceId, usize>,
+        streams: &BTreeMap<(SpaceId, DeviceId), SiteStreams>,
+    ) -> Option<SpaceStatus> {
         let Saver { log, ledger, .. } = self.saver;
         let place = ledger.place(space);
         let devices = subscriptions.get(&space).map_or(0, |count| *count as u64);
@@ -243,6 +273,7 @@ impl Report<'_> {
                 sealed_types,
                 has_deletions: log.store.has_deletions(space),
                 passed_on: self.saver.intake.passed_on.by_sender(space),
+                sites: self.sites(space, streams),
             });
         }
         let types = self.saver.log.store.types(space).filter(|(ty, _)| !ty.is_members());
@@ -263,6 +294,7 @@ impl Report<'_> {
             sealed_types,
             has_deletions: log.store.has_deletions(space),
             passed_on: self.saver.intake.passed_on.by_sender(space),
+            sites: self.sites(space, streams),
         })
     }
 

@@ -26,6 +26,7 @@ mod revoke;
 mod rollbacks;
 mod routes;
 mod safeguards;
+mod sites;
 pub mod space_move;
 mod status;
 mod stranded;

@@ -18,7 +18,7 @@ use super::listing::{Listing, ShownLosses};
 use super::{Folder, admin_client, leavers, lost_payloads::Accepted, open::why_unsettled};
 use crate::operate::journal::audit::{Audit, Findings};
 use crate::operate::journal::deletions;
-use crate::operate::survey::{Depth, Health, NodeRow, ReportedLoss, SpaceSummary, Survey, ZoneRow};
+use crate::operate::survey::{Depth, Health, NodeRow, ReportedLoss, SiteRow, SpaceSummary, Survey, ZoneRow};
 use crate::output::count;
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -70,6 +70,8 @@ struct Report {
     backup: Option<BackupStatus>,
     /// What devices say that restores have lost. It does not count against health, since any member can say anything.
     reported_losses: Vec<ReportedLoss>,
+    /// The boxes of sites. They do not count against health either: a van's is often away.
+    sites: Vec<SiteRow>,
 }
 
 pub async fn run(show: Show) -> Result<()> {
@@ -151,6 +153,7 @@ impl Report {
             journal: Vec::new(),
             backup: None,
             reported_losses: Vec::new(),
+            sites: SiteRow::list(survey),
         })
     }
 
@@ -214,6 +217,7 @@ impl Report {
         if let Some(backup) = &self.backup {
             writeln!(out, "{backup}")?;
         }
+        super::sites::print(out, &self.sites)?;
         print_reported_losses(out, &self.reported_losses)?;
         if health.closed {
             writeln!(
