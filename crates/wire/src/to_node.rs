@@ -187,6 +187,7 @@ pub enum ToNode {
         trees: Vec<(TreeId, Vec<ChangeId>)>,
     },
     /// From a device that [is far](Opening::is_far), once its digests have matched. It may be handed on from here on.
+    /// From one that [attends](ToNode::Attend), it says that its box has it in step, for the operator.
     Matched {
         /// The subscription.
         channel: Channel,
@@ -218,7 +219,7 @@ pub enum ToNode {
         report: crate::DeviceReport,
     },
     /// Asks for an `Answer`, after a read barrier of its own. It starts no round. While one waits, a channel's next replaces
-    /// any other that has come since, so only the oldest and the newest are sure to be answered.
+    /// any other that has come since, so only the oldest and the newest are sure to be answered. A node that cannot answer ends the subscription.
     Challenge {
         /// The subscription. Its stream need not have begun.
         channel: Channel,

@@ -136,8 +136,13 @@ impl Feed {
     }
 
     fn note_match(&mut self, conn: ConnId, channel: Channel) {
-        if let Some(session) = self.session(conn, channel).filter(|it| it.distance == Distance::FarUnmatched) {
+        let now = self.now;
+        let Some(session) = self.session(conn, channel) else { return };
+        if session.distance == Distance::FarUnmatched {
             session.distance = Distance::Far;
+        }
+        if let Some(attending) = session.following_mut().filter(|it| it.is_attending()) {
+            attending.note_in_step(Some(now));
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_model::SpaceId;
-use instep_wire::{Answer, Challenge, Channel, ConnId, MerklePath, RequestId, ToDevice, limits::SOUNDING_BYTES};
+use instep_wire::{Answer, Challenge, Channel, ConnId, End, MerklePath, RequestId, ToDevice, limits::SOUNDING_BYTES};
 
 use super::{state::Feed, waiting::Waiter};
 use crate::{
@@ -75,7 +75,7 @@ impl Feed {
     /// Answers those of a connection's questions whose barriers are decided.
     pub(super) fn answer_questions(&mut self, source: &mut impl Source, conn: ConnId) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
-        let device = connection.device;
+        let (device, mut unanswered) = (connection.device, Vec::new());
         for question in std::mem::take(&mut connection.questions) {
             let space = question.space;
             let standing = origin_of(space, source, &mut self.relays).standing(Some(question.barrier));
@@ -91,6 +91,7 @@ impl Feed {
                 Standing::Ended(_) => false,
             };
             match question.topic {
+                Topic::Challenge { channel, .. } if !is_admitted => unanswered.push(channel),
                 _ if !is_admitted => {}
                 Topic::Sounding(bytes) => {
                     connection.push(&ToDevice::Sounding(vec![0; bytes as usize].into()));
@@ -102,6 +103,8 @@ impl Feed {
                     if let Some(((signer, _), place)) = origin.signer().zip(place) {
                         let answer = Box::new(Answer::sign(signer, space, challenge, place));
                         connection.push(&ToDevice::Answer { channel, request, answer, path: MerklePath::default() });
+                    } else {
+                        unanswered.push(channel);
                     }
                 }
                 Topic::LookUp { channel, request, what } => {
@@ -114,6 +117,10 @@ impl Feed {
                     }
                 }
             }
+        }
+        // A box has one challenge on its way at a time, and would wait for ever. Its next subscription is told of any denial.
+        for channel in unanswered {
+            self.end_session(conn, channel, End::Unavailable);
         }
         self.schedule(conn);
     }

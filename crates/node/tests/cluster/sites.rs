@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use instep_model::{Change, ClusterMap, Extension, Heads, Kind, Role, SecretKey, Selection, Since, Site, SpaceId};
+use instep_node::{AdminReply, AdminRequest};
 use instep_wire::{
     Challenge, ConnId, End, Fetch, Opening, Position, Record, Seal, SignedCut, Signing, ToDevice, ToNode, encode,
 };
@@ -145,7 +146,10 @@ fn an_answer_names_a_cut_with_all_that_was_saved_before_the_challenge() {
     assert!(!before.includes(&place) && site.last_seal().includes(&place));
     assert!(site.beats.iter().filter(|cut| cut.seal().includes(&place)).all(|cut| Reader::notes(cut) == 4));
     cluster.isolate(2);
-    assert_eq!(site.challenge(&mut cluster, Challenge([2; 32])), None);
+    site.send(&mut cluster, ToNode::Challenge { channel: 1, request: 8, challenge: Challenge([2; 32]) });
+    site.run(&mut cluster, seconds(3));
+    assert!(!site.has(|it| matches!(it, ToDevice::Answer { .. })), "a node that is cut off cannot vouch");
+    assert!(site.has(|it| matches!(it, ToDevice::Ended { why: End::Unavailable, .. })), "and the box must not wait");
 }
 
 #[test]
@@ -190,6 +194,14 @@ fn a_device_that_attends_gets_answers_and_no_stream_until_it_is_revoked() {
     assert!(tablet.has(|it| matches!(it, ToDevice::Pulled { answered: 1, .. })));
     assert!(!tablet.has(|it| matches!(it, ToDevice::Feed { .. } | ToDevice::Beat { .. })));
     assert!(tablet.challenge(&mut cluster, Challenge([1; 32])).is_some());
+    let in_step_ms = |cluster: &mut Cluster| match cluster.ask(1, &admin(), &AdminRequest::LastSeen(None)) {
+        AdminReply::LastSeen(entries) => entries.iter().find(|it| it.device == writer().id()).unwrap().in_step_ms,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(in_step_ms(&mut cluster), None);
+    tablet.send(&mut cluster, ToNode::Matched { channel: 1 });
+    tablet.run(&mut cluster, seconds(5));
+    assert!(in_step_ms(&mut cluster).is_some());
     let revocation = cluster.client.set_role(space, &writer(), None);
     cluster.save(0, space, &[revocation]);
     tablet.run(&mut cluster, seconds(2));

@@ -1,0 +1,58 @@
+# Signed cuts: taking a space from a box that may be stolen
+
+**The problem.** A tablet in the busy space takes 2.2 Mbit/s to stay in step, so 200 need 440 where a depot has 20. A box on the site can fetch each byte once, but it stands in a shed.
+A relay of 0.10.0 has a node's key, and a tablet believes whatever heads it is sent. With false heads a box could make a write count as saved, or have a tablet pass on a revoked
+author's change as its own. So nodes have to vouch for what a box passes on, at almost no cost to the tablets that have no box.
+
+The options below were compared on paper. Only the chosen ones were built.
+
+## What is signed
+
+| option | against |
+|---|---|
+| each frame | Frames depend on cursor, goal, selection and size. A box could not merge the heads of an absence |
+| the digest of a beat | It is a sum of 8-byte hashes. Whoever can choose the states of many types can make it collide |
+| the types that changed, and the space's digest at beats | A box needs a proof for every type at the goal of a return, and would have to collect those from many statements |
+| a Merkle root of the types, with a path in each frame | It keeps no state on the link, but a path is 250 bytes with its signature in each of about 60 frames a second, and a box knows the whole tree only at beats |
+| digests of ranges of ids, so that a long step could be proven in parts | An owner would keep 2 KB of lattice hash for each range of each type, and hash them all at each cut |
+| **all types' states at a cut, sent as the difference from the last** | It is hashed whole at each cut, so the cost grows with the number of types |
+
+A tablet that is far behind proves one type at a time, so its first selected type is current long before the round ends.
+
+The first draft let a receiver match a frame to any of its recent signed cuts. A long round's goal would have been pushed out by the flushes beside it. Now the last signed cut on a channel proves what follows,
+and the sender repeats one when it switches. The receiver keeps one value.
+
+A node signs a cut when it is first wanted, once for all boxes. A subscription that does not ask pays two bytes, once.
+
+## Freshness
+
+The study put the root of the tablets' challenges into the beat's signed cut. Each box would then need cuts of its own, and a tablet would be fresh only at the one cut with its challenge, which a box that merges rounds may never serve.
+
+An answer is a statement apart instead: all that was saved before this challenge is in the cut at this place. Any later cut inherits that, the box passes it on at once, and cuts are shared. It costs one more signature for each root.
+
+## Order
+
+A tablet must never move back, also offline and after the box has changed owner. A cut has a position in each owner's log, but those lag, and a restart begins a new log.
+
+| option | against |
+|---|---|
+| count the changes | Two owners' saved sets are not always one inside the other |
+| sign the recent chains of boots | That orders two cuts of one node. It does not help when the next owner has not read all of a dead one's log |
+| put the last cut's hash in the next challenge | It is sound with no help from the owner, but the proof is a chain that grows with each change of owner |
+| **the box presents its last seal, and the node lists its places after a barrier** | The node checks one signature for each subscription. It keeps the latest place in up to 8 former logs |
+
+Online, a challenge orders any two cuts. Offline, a tablet whose place is in no list takes nothing.
+
+## Whose keys
+
+Only a space's owners was the first thought. During a change of map, a tablet's map can be ahead of the one in force, or behind it. A tablet already takes a stream from any node of its map, as a relay.
+So any of those counts, in the map's restore epoch, and the box adds no trust.
+
+## The gate
+
+With a relay down for 3 s, 40 tablets filled a link of 6 Mbit/s, lost 36% of their packets, and had not recovered two minutes later.
+
+The study's gate doubled its places each second while streams kept up. When a box has just died, all its tablets are barely behind and keep up at first, so that would overshoot just when it matters.
+Instead only *catching up* needs a place, and there are two on each owner. A stream in step flows freely, and one that falls behind joins the line again. So there is no estimate of the link.
+
+A turn of a fixed length was a wrong first guess: with 200 tablets on a thin link, each would gain less in its turn than it lost while it waited, and no `sync` would ever return. A turn lasts until a round ends, and at most two minutes.
