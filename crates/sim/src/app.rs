@@ -38,6 +38,8 @@ pub(crate) struct App {
     unsynced: Vec<(Commit, ChangeId)>,
     /// The saved changes that each object's heads have covered since the last power cut.
     pub(crate) seen: BTreeMap<TreeId, BTreeSet<ChangeId>>,
+    /// The last edit of the members that it has shown since then.
+    pub(crate) last_member_edit: Option<ChangeId>,
     /// The objects whose cutoffs it knew when it went down, and that it has not listed since.
     pub(crate) expired: BTreeSet<TreeId>,
     /// The objects that events have named, once a test listens.
@@ -111,15 +113,20 @@ impl World {
     /// Starts a new device, which has no role in `space` and has not joined it.
     pub fn add_device(&mut self, space: SpaceId) -> Tablet {
         let name = format!("tablet{}", self.machines.len() - self.nodes.len() - 1);
-        let host = self.add_machine(name, Kind::Device { first_map: self.maps.len() - 1, beat: secs(1) }, Link::WIFI);
+        let host = self.add_machine(
+            name,
+            Kind::Device { first_map: self.maps.len() - 1, beat: secs(1), longest_beat: secs(1) },
+            Link::WIFI,
+        );
         self.start(host);
         Tablet { host, space }
     }
 
     /// Sets the beat that the device asks for from its next start on.
     pub fn set_beat(&mut self, host: impl Into<Host>, new_beat: std::time::Duration) {
-        if let Kind::Device { beat, .. } = &mut self.machines[host.into().0].kind {
+        if let Kind::Device { beat, longest_beat, .. } = &mut self.machines[host.into().0].kind {
             *beat = new_beat;
+            *longest_beat = new_beat.max(*longest_beat);
         }
     }
 
@@ -369,11 +376,11 @@ impl World {
                 Some(unsynced) => app.selections[..=unsynced].to_vec(),
                 None => Vec::from_iter(kept.map(|selection| (None, selection))),
             };
-            let App { saved_at_join, synced, .. } = *app;
+            let App { saved_at_join, synced, last_member_edit, .. } = *app;
             let seen = std::mem::take(&mut app.seen);
             let expired = std::mem::take(&mut app.expired);
-            *app = App { selections, saved_at_join, synced, seen, expired, ..App::default() };
-            self.check_has_saved(tablet, synced, false);
+            *app = App { selections, saved_at_join, synced, seen, last_member_edit, expired, ..App::default() };
+            self.check_has_saved(tablet, synced, false, "a sync that ended before its restart");
             self.check_device_now(tablet);
         }
     }
@@ -420,7 +427,7 @@ impl World {
                 let open = call.unsaved.iter().find(|change| !self.is_decided(**change));
                 assert!(open.is_none(), "a sync on {} ended before its own {open:?} was saved", self.name(host));
                 if call.same_selection {
-                    self.check_has_saved(tablet, call.saved, true);
+                    self.check_has_saved(tablet, call.saved, true, "a sync that has ended");
                 }
             }
             Event::Synced { space, token } | Event::SyncDenied { space, token, .. } => {
@@ -428,7 +435,7 @@ impl World {
                 let sync = self.apps.get_mut(&tablet).and_then(|app| app.syncs.remove(&token));
                 let SyncCall { saved, .. } = sync.expect("a sync ends once");
                 if matches!(event, Event::Synced { .. }) {
-                    self.check_has_saved(tablet, saved, false);
+                    self.check_has_saved(tablet, saved, false, "a sync that has ended");
                     self.check_batches_on(tablet);
                     self.apps.entry(tablet).and_modify(|app| app.synced = app.synced.max(saved));
                 }

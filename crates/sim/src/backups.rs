@@ -101,12 +101,15 @@ pub fn restore_until(stage: &mut dyn Stage, sources: &[&SimDisk], until_ms: u64)
 }
 
 /// Restores what stopped devices hold as once saved, also beyond the present rights of the `trusted` authors.
+/// Reports name a folder by its place, as in `folder 0`.
 pub fn restore_from_devices(stage: &mut dyn Stage, folders: &[&SimDisk], trusted: &[DeviceId]) -> Result<Restored> {
     let world = stage.world();
     world.trace(OPERATOR, format_args!("RESTORE from devices"));
-    let open = |disk: &&SimDisk| DeviceSource::open("a device".into(), disk.snapshot().shared(), world.admin.id());
+    let open = |(at, disk): (usize, &&SimDisk)| {
+        DeviceSource::open(format!("folder {at}"), disk.snapshot().shared(), world.admin.id())
+    };
     let plan = DevicePlan {
-        sources: folders.iter().map(open).collect::<Result<_>>()?,
+        sources: folders.iter().enumerate().map(open).collect::<Result<_>>()?,
         spaces: world.spaces.iter().copied().collect(),
         trusted: trusted.iter().copied().collect(),
     };

@@ -90,6 +90,7 @@ impl World {
             self.name(witness)
         );
         for change in self.record.save(change) {
+            self.record.saved_at.push(self.now);
             self.check_not_refused(change, witness);
             let written = &self.record.changes[&change];
             assert!(
@@ -171,6 +172,7 @@ impl World {
         if !self.is_up(tablet) || self.apps[&tablet].selection().is_none() {
             return;
         }
+        self.check_members(tablet);
         let Some(entries) = self.tolerate(tablet, "list", self.list(tablet)) else { return };
         for entry in &entries {
             self.check_entry(tablet, entry);
@@ -191,6 +193,7 @@ impl World {
         assert!(!status.in_step || listed.pending + status.unsaved == 0, "{name} is in step too early: {status:?}");
         if status.in_step && !corrupted {
             self.check_on_demand_are_stubs(tablet, &entries);
+            self.check_is_recent(tablet);
         }
 
         let listed: BTreeSet<_> = entries.iter().map(|entry| entry.id).collect();
@@ -383,8 +386,8 @@ impl World {
         assert!(is_right, "{} has wrong bytes for {id:?}", self.name(tablet));
     }
 
-    /// The tablet has the heads, or else the selected content, of the first `count` changes that were saved.
-    pub(crate) fn check_has_saved(&self, tablet: Tablet, count: usize, content: bool) {
+    /// The tablet has the heads, or else the selected content, of the first `count` changes that were saved. `why` says what has promised that.
+    pub(crate) fn check_has_saved(&self, tablet: Tablet, count: usize, content: bool, why: &str) {
         let selection = self.apps[&tablet].selection();
         let is_sound = !self.machines[tablet.host.0].is_corrupted();
         for (id, tree) in self.record.trees.iter().filter(|(id, _)| self.is_object_of(tablet, **id)) {
@@ -392,13 +395,20 @@ impl World {
                 self.check_has_expired(tablet, *id, count);
             }
             if !content || selection.is_some_and(|types| types.contains(&tree.ty)) {
-                self.check_object_has_saved(tablet, *id, count, content);
+                self.check_object_has_saved(tablet, *id, count, content, why);
             }
         }
     }
 
     /// [`World::check_has_saved`], for one object.
-    pub(crate) fn check_object_has_saved(&self, tablet: Tablet, object: TreeId, count: usize, content: bool) {
+    pub(crate) fn check_object_has_saved(
+        &self,
+        tablet: Tablet,
+        object: TreeId,
+        count: usize,
+        content: bool,
+        why: &str,
+    ) {
         if count == 0 || self.machines[tablet.host.0].is_corrupted() {
             return;
         }
@@ -416,10 +426,6 @@ impl World {
             !self.record.may_be_lost(**id) && self.record.changes[id].saved.is_some_and(|place| place < count)
         };
         let missed = self.record.trees[&object].changes.iter().filter(is_due).find(|id| !covered.contains(id));
-        assert!(
-            missed.is_none(),
-            "{} lacks {missed:?}, which was saved before a sync or fetch that has ended: {entry:?}",
-            self.name(tablet)
-        );
+        assert!(missed.is_none(), "{} lacks {missed:?}, which was saved before {why}: {entry:?}", self.name(tablet));
     }
 }

@@ -39,12 +39,19 @@ impl World {
         }
     }
 
-    fn markers_of(&self, objects: &[TreeId], may_stay: impl Fn(ChangeId) -> bool) -> Vec<Bytes> {
+    /// What shows these objects on the disk of `host`, or on any.
+    fn markers_of(&self, objects: &[TreeId], host: Option<Host>) -> Vec<Bytes> {
         let changes = objects.iter().flat_map(|object| &self.record.trees[object].changes);
         // A refused repeat of a keyed write is an object of its own, with the payload of its original.
-        let is_also_of_another = |payload: &Bytes| {
-            self.record.second_objects.iter().any(|id| self.record.changes[id].payload.as_ref() == Some(payload))
+        let may_be_here = |other: &Written| {
+            !objects.contains(&other.tree) && (other.saved.is_some() || host.is_none_or(|it| it == other.author.host))
         };
+        let is_also_of_another = |payload: &Bytes| {
+            let has_it = |other: &Written| other.payload.as_ref() == Some(payload);
+            self.record.second_objects.iter().any(|id| has_it(&self.record.changes[id]))
+                && self.record.changes.values().any(|other| has_it(other) && may_be_here(other))
+        };
+        let may_stay = |change| host.is_some_and(|host| self.may_stay_refused(host, change));
         let mut markers = Vec::new();
         for written in changes.filter(|id| !may_stay(**id)).map(|id| &self.record.changes[id]) {
             let Some(payload) = &written.payload else { continue };
@@ -57,7 +64,7 @@ impl World {
 
     /// The files of a disk that have a record, or the beginning of a payload, of one of these objects.
     pub fn files_with(&self, disk: &SimDisk, objects: &[TreeId]) -> Vec<String> {
-        files_with_markers(&disk.snapshot(), &self.markers_of(objects, |_| false))
+        files_with_markers(&disk.snapshot(), &self.markers_of(objects, None))
     }
 
     /// Whether a tablet has its own write to an expired object on its refused list, and an owner no longer knows of the erasure.
@@ -87,7 +94,7 @@ impl World {
                 && (self.nodes.contains(&host) || self.readers(space).contains(&Tablet { host, space }))
         };
         let objects = Vec::from_iter(self.record.erased.iter().copied().filter(can_know));
-        let markers = self.markers_of(&objects, |change| self.may_stay_refused(host, change));
+        let markers = self.markers_of(&objects, Some(host));
         let disk = self.disk(host).snapshot();
         files_with_markers(&disk, &markers).into_iter().find(|path| {
             let Some(copied) = self.record.copied_into_caches.get(&(host, path.clone())) else { return true };

@@ -42,6 +42,7 @@ impl World {
         if how != Crash::Kill || machine.fails_syncs {
             for (_, app) in self.apps.iter_mut().filter(|(tablet, _)| tablet.host == host) {
                 app.seen.clear();
+                app.last_member_edit = None;
             }
         }
         match how {

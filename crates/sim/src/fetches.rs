@@ -43,7 +43,7 @@ impl World {
             let passage = self.try_replica(tablet.host).map(|it| it.passage(tablet.space, call.barrier, call.object));
             let has_passed = matches!(passage, Some(Ok(Passage::Passed)));
             if has_passed {
-                self.check_object_has_saved(tablet, call.object, call.saved, false);
+                self.check_object_has_saved(tablet, call.object, call.saved, false, "a fetch that has ended");
             }
             !has_passed
         });

@@ -41,6 +41,7 @@ mod reports;
 mod retention;
 mod settle;
 mod slow_disks;
+mod views;
 mod wiretap;
 mod world;
 

@@ -52,6 +52,8 @@ pub(crate) enum Kind {
     Device {
         first_map: usize,
         beat: Duration,
+        /// The longest that it has been given.
+        longest_beat: Duration,
     },
     Operator,
     Command,
@@ -269,7 +271,7 @@ impl World {
                 config.scrub_trees_per_s = self.options.scrub_trees_per_s.unwrap_or(config.scrub_trees_per_s);
                 Process::Node(Box::new(Node::open(disk, config, seed, Now::ZERO).map_err(|error| error.to_string())?))
             }
-            Kind::Device { first_map, beat } => {
+            Kind::Device { first_map, beat, .. } => {
                 let usual = instep_replica::Config::new(machine.key.clone(), self.maps[first_map].clone());
                 let stash_bytes = self.options.stash_bytes.unwrap_or(usual.stash_bytes);
                 let reserve_bytes = self.options.reserve_bytes.unwrap_or(usual.reserve_bytes);

@@ -211,7 +211,7 @@ impl World {
     }
 
     /// The edits of a space's membership that the operator knows of, in order.
-    fn member_edits(&self, space: SpaceId) -> impl Iterator<Item = &Change> {
+    pub(crate) fn member_edits(&self, space: SpaceId) -> impl Iterator<Item = &Change> {
         let Some(Process::Operator(operator)) = &self.machines[OPERATOR.0].process else {
             panic!("the operator never stops")
         };
@@ -220,6 +220,7 @@ impl World {
 
     /// Has the operator go by the memberships as they were after the edit `last`, as a restored cluster shows them.
     pub fn forget_member_edits_after(&mut self, last: ChangeId) {
+        self.record.has_forked_members = true;
         self.instruct_operator(|Operator { edits, unsaved, .. }| {
             edits.truncate(edits.iter().position(|(_, record)| record.change.id() == last).expect("a known edit") + 1);
             // An edit whose verdict was still on its way would be offered to the restored cluster, and so not be lost.
@@ -239,6 +240,7 @@ impl World {
     pub fn forget_lost_member_edits(&mut self) {
         let edits = self.spaces.iter().flat_map(|space| self.member_edits(*space)).map(Change::id);
         let lost = Vec::from_iter(edits.filter(|edit| !self.nodes.iter().any(|node| self.has_record(*edit, *node))));
+        self.record.has_forked_members |= !lost.is_empty();
         self.instruct_operator(|Operator { edits, unsaved, .. }| {
             edits.retain(|(_, record)| !lost.contains(&record.change.id()));
             unsaved.retain(|edit| edits.contains(edit));
@@ -332,6 +334,9 @@ impl World {
         if !losses.is_empty() && !is_under_way {
             self.trace(OPERATOR, format_args!("OPEN"));
             self.instruct_operator(|operator| operator.unopened.clone_from(&losses));
+        }
+        if !losses.is_empty() {
+            self.record.closed_at = self.now;
         }
         !losses.is_empty()
     }

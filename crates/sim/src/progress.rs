@@ -74,7 +74,14 @@ impl World {
             is_hung && self.record.may_lack_support(id) || self.record.support_of(id).into_iter().any(is_dead)
         };
         let mut own = self.record.owed().filter(|(_, it)| it.author == tablet && !self.has_expired(it.tree));
-        !self.is_sound(tablet.host) && own.all(|(id, _)| waits(*id))
+        (is_hung || self.has_spent_its_reserve(tablet.host)) && own.all(|(id, _)| waits(*id))
+    }
+
+    /// Whether a device's disk is limited, and it has less than its whole reserve. The rest of that is kept for its own writes.
+    fn has_spent_its_reserve(&self, host: Host) -> bool {
+        let files = self.disk(host).files().into_iter().filter(|(path, _)| path.starts_with("reserve"));
+        let left: u64 = files.map(|(_, len)| len).sum();
+        self.disk(host).is_limited() && self.options.reserve_bytes.is_none_or(|whole| left < whole)
     }
 
     fn is_in_step(&self, tablet: Tablet) -> bool {

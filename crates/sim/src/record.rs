@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use instep_model::{ChangeId, Heads, Role, Root, Signature, SpaceId, TreeId, TypeName};
 use instep_rules::PeriodWatch;
+use instep_wire::Now;
 
 use crate::{Host, Tablet, keyed::Slot, retention::Cutoff};
 
@@ -63,6 +64,8 @@ pub(crate) struct Record {
     pub(crate) second_objects: BTreeSet<ChangeId>,
     /// The changes that a node has called saved or shown, in that order.
     pub(crate) saved: Vec<ChangeId>,
+    /// When each of those was first known to be saved.
+    pub(crate) saved_at: Vec<Now>,
     /// Each tablet's roles, oldest first, with the membership changes that gave them.
     pub(crate) roles: BTreeMap<Tablet, Vec<(ChangeId, Option<Role>)>>,
     /// The tablets that have had a grant by type, with the types that all such grants have let them write.
@@ -86,6 +89,10 @@ pub(crate) struct Record {
     pub(crate) lossy_node: Option<Host>,
     /// How often the whole cluster has gone back to a backup.
     restores: usize,
+    /// The operator has forgotten edits of the members that a restore has lost, so that they are no longer one line.
+    pub(crate) has_forked_members: bool,
+    /// When a space was last seen closed.
+    pub(crate) closed_at: Now,
     /// Nodes from before a rebuild may not have heard of it, and so may still save and answer.
     pub(crate) has_old_nodes: bool,
     /// The changes whose authors have been told that their refusal is final, and have not retried them since.

@@ -23,7 +23,8 @@ const HEAD_BYTES: usize = 64;
 /// A dial, a subscription and a comparison.
 const HEADS_ROUND_TRIPS: u32 = 4;
 /// New names of create-only types wait for two minutes at most after a restore, and a device pauses between two offers.
-const HEAD_START: Duration = Duration::from_secs(120 + 20);
+const HEAD_START: Duration = secs(120).saturating_add(LAST_OFFER);
+const LAST_OFFER: Duration = secs(20);
 
 impl World {
     /// Ends the faults, and checks that digests agree within 60 s, that content follows, and that every replica then
@@ -34,8 +35,34 @@ impl World {
         self.trace(OPERATOR, format_args!("SETTLE"));
         self.end_faults();
         self.go_live();
-        self.wait_until("the head start for saved names is over", HEAD_START, |world| !world.has_held_back_put());
-        let (began, limit) = (self.now, CONVERGENCE + self.time_for_thin_content());
+        let limit = CONVERGENCE + self.time_for_thin_content();
+        let mut began = self.now;
+        self.wait_for_digests(limit);
+        if self.apps.keys().any(|tablet| self.has_held_back_put(*tablet)) {
+            self.wait_for_head_start();
+            began = self.now;
+            self.wait_for_digests(limit);
+        }
+        let took = self.now - began;
+        self.wait_until("all replicas have their content", limit, |world| world.is_at_rest());
+        self.wait_for_repairs(limit);
+        self.note_recovery();
+        self.retire_removed_nodes();
+        for space in self.spaces.clone() {
+            self.check_space(space);
+        }
+        self.check_refused_are_on_no_disk();
+        for space in Vec::from_iter(self.record.deletions.keys().copied()) {
+            self.check_deleted(space, limit);
+        }
+        self.wait_until_erased();
+        took
+    }
+
+    /// Waits for all but the tablets whose puts are held back.
+    #[track_caller]
+    fn wait_for_digests(&mut self, limit: Duration) {
+        let began = self.now;
         self.wait_until("the writes on thin links are decided", limit, |world| {
             let is_going_up = |(id, change): (&ChangeId, &Written)| {
                 let Tablet { host, space } = change.author;
@@ -64,28 +91,26 @@ impl World {
             }
             self.wait_until("thin links have brought back what was lost", left(self), |it| !it.is_bringing_back());
         }
-        let took = self.now - began;
-        self.wait_until("all replicas have their content", limit, |world| world.is_at_rest());
-        self.wait_for_repairs(limit);
-        self.note_recovery();
-        self.retire_removed_nodes();
-        for space in self.spaces.clone() {
-            self.check_space(space);
-        }
-        self.check_refused_are_on_no_disk();
-        for space in Vec::from_iter(self.record.deletions.keys().copied()) {
-            self.check_deleted(space, limit);
-        }
-        self.wait_until_erased();
-        took
+    }
+
+    /// A head start begins when a space is opened, and again when a node starts.
+    #[track_caller]
+    fn wait_for_head_start(&mut self) {
+        let starts = self.nodes.iter().filter(|node| self.is_up(**node)).map(|node| self.now - self.clock(*node));
+        let ends_at = starts.fold(self.record.closed_at, Duration::max) + HEAD_START;
+        self.wait_until(
+            "the head start for saved names is over",
+            ends_at.saturating_sub(self.now).max(LAST_OFFER),
+            |world| !world.apps.keys().any(|tablet| world.has_held_back_put(*tablet)),
+        );
     }
 
     pub(crate) fn is_on_thin_link(&self, host: Host) -> bool {
         self.machines[host.0].link.bits_per_second < THIN_BITS_PER_SECOND
     }
 
-    /// Whether a put under a create-only name is unsaved in a restored cluster, which may hold it back. That write has not stopped.
-    fn has_held_back_put(&self) -> bool {
+    /// Whether a tablet's put under a create-only name is unsaved in a restored cluster, which may hold it back. That write has not stopped.
+    fn has_held_back_put(&self, tablet: Tablet) -> bool {
         let is_held_back = |(id, change): (&ChangeId, &Written)| {
             let (author, ty) = (change.author, self.record.trees[&change.tree].ty.plain());
             let is_create_only = self.record.limited.get(&author).is_some_and(|free_types| !free_types.contains(&ty));
@@ -95,7 +120,7 @@ impl World {
                 && !self.is_on_thin_link(author.host)
                 && matches!(state(), Some(Ok(SaveState::Unsaved)))
         };
-        self.record.is_restored() && self.record.changes.iter().any(is_held_back)
+        self.record.is_restored() && self.record.changes.iter().filter(|(_, it)| it.author == tablet).any(is_held_back)
     }
 
     /// Whether a device on a thin link is uploading what a restored cluster has lost. Those are writes that have not stopped.
@@ -194,7 +219,9 @@ impl World {
     }
 
     fn undecided_write(&self) -> Option<ChangeId> {
-        self.record.owed().map(|(id, _)| *id).find(|id| !self.is_decided(*id))
+        let is_due =
+            |(id, change): &(&ChangeId, &Written)| !self.is_decided(**id) && !self.has_held_back_put(change.author);
+        self.record.owed().find(is_due).map(|(id, _)| *id)
     }
 
     /// Whether a change is saved, or has a reason not to be: a refusal that it deserved, or a harmed disk.
@@ -225,7 +252,8 @@ impl World {
         self.spaces.iter().all(|&space| {
             let of_nodes = self.owners(space).map(|node| Some(self.try_node(node)?.space(space)?.digest));
             let of_tablet = |tablet: Tablet| self.try_replica(tablet.host)?.digest(space).ok();
-            let mut all = of_nodes.into_iter().chain(self.readers(space).into_iter().map(of_tablet));
+            let readers = self.readers(space).into_iter().filter(|tablet| !self.has_held_back_put(*tablet));
+            let mut all = of_nodes.into_iter().chain(readers.map(of_tablet));
             all.all(|digest| digest.is_some() && digest == of_nodes[0])
         })
     }

@@ -148,12 +148,14 @@ impl Run {
         let mut unsaved = BTreeSet::from_iter(world.record.changes.keys().copied());
         unsaved.retain(|change| !world.is_saved(*change) && !is_logged(world, *change));
         let tablets = BTreeSet::from_iter(self.tablets.iter().map(|tablet| tablet.host));
-        let folders = Vec::from_iter(tablets.iter().map(|tablet| world.disk(*tablet).snapshot()));
-        let folders = Vec::from_iter(folders.iter().filter(|folder| DeviceSource::is_in(&*folder.shared())));
+        let mut copies = Vec::from_iter(tablets.iter().map(|tablet| (*tablet, world.disk(*tablet).snapshot())));
+        copies.retain(|(_, folder)| DeviceSource::is_in(&*folder.shared()));
+        let folders = Vec::from_iter(copies.iter().map(|(_, folder)| folder));
         let trusted = Vec::from_iter(tablets.iter().map(|tablet| world.id_of(*tablet)));
         let restored = restore_from_devices(world, &folders, &trusted).expect("tablets' folders are restored");
-        let is_any_damaged = tablets.iter().any(|tablet| world.machines[tablet.0].is_corrupted());
-        let is_damage_true = restored.damage.is_empty() || is_any_damaged;
+        let damaged = copies.iter().enumerate().filter(|(_, (tablet, _))| world.machines[tablet.0].is_corrupted());
+        let damaged = Vec::from_iter(damaged.map(|(at, _)| format!("folder {at}:")));
+        let is_damage_true = restored.damage.iter().all(|report| damaged.iter().any(|name| report.starts_with(name)));
         assert!(is_damage_true && restored.withheld.is_empty(), "sound folders fail: {restored:?}");
         let taken = unsaved.into_iter().find(|change| is_logged(world, *change));
         assert_eq!(taken, None, "a restore has taken a tablet's unsaved write");

@@ -33,10 +33,10 @@ fn the_first_seeds_that_damage_logs_meet_holes_and_keep_every_promise() {
 
 #[test]
 fn the_first_seeds_with_zones_lose_some_and_keep_every_promise() {
-    let (mut outages, mut maps, mut went_on) = (0, 0, 0);
+    let (mut outages, mut maps, mut went_on, mut played) = (0, 0, 0, 0);
     for seed in 0..40 {
         // Changes of map are rare, and any change to the protocol alters which seeds have one.
-        if seed >= 20 && maps >= 8 && went_on >= 100 {
+        if seed >= 20 && maps >= 8 && went_on >= 5 * played {
             break;
         }
         println!("to replay: cargo run --release -p instep-sim -- --zones --first {seed} --trace");
@@ -44,8 +44,9 @@ fn the_first_seeds_with_zones_lose_some_and_keep_every_promise() {
         outages += outcome.faults.get("ZoneOutage").unwrap_or(&0);
         maps += outcome.faults.get("MapChange").unwrap_or(&0);
         went_on += outcome.went_on;
+        played += 1;
     }
-    assert!(outages >= 20 && maps >= 8 && went_on >= 100, "{outages} outages, {maps} maps, {went_on} checks");
+    assert!(outages >= 20 && maps >= 8 && went_on >= 5 * played, "{outages} outages, {maps} maps, {went_on} checks");
 }
 
 #[test]

@@ -1,0 +1,49 @@
+//! Two things that a tablet shows besides its objects: who the members are, and that it is in step.
+
+use std::time::Duration;
+
+use instep_model::Members;
+use instep_replica::Pace;
+
+use crate::{Tablet, World, machine::Kind, secs};
+
+/// What a tablet that is in step may lack, beyond three beats and four round trips. An owner that is cut off beats on for 5 s,
+/// a beat counts for 3 s more, and may have been on its way for 5.5 s.
+const IN_STEP_SLACK: Duration = secs(14);
+
+impl World {
+    /// A tablet's members are what the operator's first so many edits make them. Those are saved, and never become fewer.
+    pub(crate) fn check_members(&mut self, tablet: Tablet) {
+        let Ok(shown) = self.replica(tablet).members(tablet.space) else { return };
+        if self.record.has_forked_members || self.machines[tablet.host.0].is_corrupted() {
+            return;
+        }
+        let (mut members, mut applied) = (Members::new(tablet.space, self.admin.id()), Vec::new());
+        let mut edits = self.member_edits(tablet.space);
+        while members != *shown {
+            let Some(edit) = edits.next() else { panic!("{} has false members: {shown:?}", self.name(tablet)) };
+            members.apply(edit);
+            applied.push(edit.id());
+        }
+        drop(edits);
+        let before = self.apps[&tablet].last_member_edit;
+        let is_kept = |edit| applied.contains(&edit) || self.record.may_be_lost(edit);
+        assert!(before.is_none_or(is_kept), "the members of {} have gone back from {before:?}", self.name(tablet));
+        if let Some(&last) = applied.last() {
+            self.note_saved(last, tablet.host);
+        }
+        self.apps.entry(tablet).and_modify(|app| app.last_member_edit = applied.last().copied());
+    }
+
+    /// A tablet that says that it is in step has the heads of all that was saved a few beats ago.
+    pub(crate) fn check_is_recent(&self, tablet: Tablet) {
+        let machine = &self.machines[tablet.host.0];
+        let Kind::Device { longest_beat, .. } = machine.kind else { return };
+        if self.pace_of(tablet.host) != Pace::Live || self.is_on_thin_link(tablet.host) {
+            return;
+        }
+        let window = 3 * longest_beat + 8 * (machine.link.delay + machine.link.jitter) + IN_STEP_SLACK;
+        let count = self.record.saved_at.partition_point(|at| *at + window < self.now);
+        self.check_has_saved(tablet, count, false, "it said that it is in step");
+    }
+}
