@@ -20,6 +20,11 @@ impl World {
         }
         let (mut members, mut applied) = (Members::new(tablet.space, self.admin.id()), Vec::new());
         let mut edits = self.member_edits(tablet.space);
+        // A node tells of the space's deletion ahead of the edits before it.
+        let deletion = self.record.deletions.get(&tablet.space).copied().filter(|_| shown.is_deleted());
+        for edit in self.member_edits(tablet.space).filter(|edit| Some(edit.id()) == deletion) {
+            members.apply(edit);
+        }
         while members != *shown {
             let Some(edit) = edits.next() else { panic!("{} has false members: {shown:?}", self.name(tablet)) };
             members.apply(edit);
@@ -29,8 +34,8 @@ impl World {
         let before = self.apps[&tablet].last_member_edit;
         let is_kept = |edit| applied.contains(&edit) || self.record.may_be_lost(edit);
         assert!(before.is_none_or(is_kept), "the members of {} have gone back from {before:?}", self.name(tablet));
-        if let Some(&last) = applied.last() {
-            self.note_saved(last, tablet.host);
+        for edit in applied.last().copied().into_iter().chain(deletion) {
+            self.note_saved(edit, tablet.host);
         }
         self.apps.entry(tablet).and_modify(|app| app.last_member_edit = applied.last().copied());
     }

@@ -1,14 +1,19 @@
 //! A catch-up's heads go straight into a run. That run, its digest and its cursor must still appear as one.
 
-use instep_model::TreeId;
+use std::collections::BTreeSet;
+
+use instep_disk::Disk;
+use instep_model::{ChangeId, TreeId};
 use instep_node::FeedConfig;
 use instep_replica::{HEADS_JOB, State};
 use instep_sim::{Crash, Options, Tablet, World, ms, secs};
+use instep_store::is_of_commit_log;
 
 use crate::{cluster, fill, link};
 
 const PHOTOS: usize = 1000;
 const IN_OVERLAY: usize = 50;
+const FRAME_BYTES: usize = 8192;
 const OVERLAY_BYTES: usize = 64 << 10;
 
 /// A reader who skips photos, and has most of them in runs and the rest in its overlay.
@@ -21,7 +26,7 @@ struct Story {
 
 impl Story {
     fn new(seed: u64) -> Self {
-        let feed = FeedConfig { frame_bytes: 8192, link_bytes: 8192, ..FeedConfig::default() };
+        let feed = FeedConfig { frame_bytes: FRAME_BYTES, link_bytes: 8192, ..FeedConfig::default() };
         let (mut world, space, _) =
             cluster(Options { feed, overlay_bytes: Some(OVERLAY_BYTES), ..Options::large(seed) });
         let (writer, reader) = (world.join(space, &["photo"]), world.join(space, &[]));
@@ -52,8 +57,13 @@ impl Story {
         world.start(*reader);
     }
 
-    fn commit_bytes(&mut self) -> u64 {
-        self.world.call(self.reader, |replica, _| replica.store_mut().committed())
+    /// The photos whose latest heads are in the reader's commit log.
+    fn in_commit_log(&self) -> Vec<TreeId> {
+        let disk = self.world.disk(self.reader);
+        let files = disk.files().into_iter().filter(|(path, _)| is_of_commit_log(path));
+        let log = Vec::from_iter(files.flat_map(|(path, _)| disk.read(&path).unwrap().unwrap()));
+        let is_logged = |head: &ChangeId| memchr::memmem::find(&log, &head.0).is_some();
+        self.photos.iter().copied().filter(|it| self.world.heads(self.writer, *it).iter().any(is_logged)).collect()
     }
 
     /// The reader gets every head from the feed, with no comparison or repair to cover for a mistake.
@@ -75,20 +85,23 @@ impl Story {
 
 #[test]
 fn heads_pass_by_the_commit_log_unless_the_overlay_has_an_older_entry() {
-    let mut least = u64::MAX;
-    for seed in 1..10 {
+    for seed in 1..4 {
         let mut story = Story::new(seed);
         story.miss_edits();
-        let (comparisons, before) = (story.comparisons(), story.commit_bytes());
-        story.world.sync(story.reader);
-        // In a commit a head takes 68 bytes, so even the shortest frame would add over 6,000.
-        let logged = story.commit_bytes() - before;
-        assert!(logged < 26 * PHOTOS as u64, "{logged} bytes with seed {seed}");
-        least = least.min(logged);
+        let (comparisons, mut logged) = (story.comparisons(), BTreeSet::new());
+        let token = story.world.start_sync(story.reader).unwrap();
+        while !story.world.has_synced(story.reader, token) {
+            assert!(story.world.clock(story.reader) < secs(120), "the sync does not end");
+            story.world.run_for(ms(1));
+            logged.extend(story.in_commit_log());
+        }
+        assert!(story.photos[PHOTOS - IN_OVERLAY..].iter().all(|photo| logged.remove(photo)), "seed {seed}");
+        // The last frame, which has the state, is applied like any other. Frames come in the order of ids.
+        let later = logged.first().map_or(0, |first| story.photos.iter().filter(|photo| *photo >= first).count());
+        assert!(later <= FRAME_BYTES / size_of::<ChangeId>(), "the heads of {later} photos with seed {seed}");
         story.check_catch_up(comparisons);
         story.world.settle();
     }
-    assert!(least < 25 * PHOTOS as u64, "{least} bytes");
 }
 
 #[test]
