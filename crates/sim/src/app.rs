@@ -112,7 +112,7 @@ pub(crate) fn type_name(name: &str) -> TypeName {
 impl World {
     /// Starts a new device, which has no role in `space` and has not joined it.
     pub fn add_device(&mut self, space: SpaceId) -> Tablet {
-        let name = format!("tablet{}", self.machines.len() - self.nodes.len() - 1);
+        let name = format!("tablet{}", self.machines.len() - self.nodes.len() - self.boxes().len() - 1);
         let host = self.add_machine(
             name,
             Kind::Device { first_map: self.maps.len() - 1, beat: secs(1), longest_beat: secs(1) },

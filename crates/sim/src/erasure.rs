@@ -91,7 +91,9 @@ impl World {
                 && self.try_node(host).is_some_and(|node| node.status().former_spaces > 0);
             self.record.is_erased(*object)
                 && !is_excused
-                && (self.nodes.contains(&host) || self.readers(space).contains(&Tablet { host, space }))
+                && (self.nodes.contains(&host)
+                    || self.readers(space).contains(&Tablet { host, space })
+                    || self.boxes_of(space).contains(&host))
         };
         let objects = Vec::from_iter(self.record.erased.iter().copied().filter(can_know));
         let markers = self.markers_of(&objects, Some(host));
@@ -110,7 +112,9 @@ impl World {
             return;
         }
         let deadline = self.now + FREED_WITHIN;
-        let hosts = BTreeSet::from_iter(self.apps.keys().map(|tablet| tablet.host).chain(self.nodes_in_map()));
+        let hosts = BTreeSet::from_iter(
+            self.apps.keys().map(|tablet| tablet.host).chain(self.nodes_in_map()).chain(self.boxes()),
+        );
         while let Some((host, path)) =
             hosts.iter().filter(|host| self.is_up(**host)).find_map(|host| Some((*host, self.file_with_erased(*host)?)))
         {

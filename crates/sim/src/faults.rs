@@ -450,6 +450,12 @@ impl World {
 
     /// Ends every fault that can be ended, and starts every machine that is down.
     pub fn end_faults(&mut self) {
+        self.end_lies();
+        self.end_faults_but_lies();
+    }
+
+    /// The same, while boxes go on lying.
+    pub fn end_faults_but_lies(&mut self) {
         self.heal();
         self.wiretap.lies.clear();
         for host in (0..self.machines.len()).map(Host) {
@@ -474,8 +480,8 @@ impl World {
     /// A device that slept through the replacement of every node that it knows has to be given the new cluster file.
     fn hand_out_cluster_file(&mut self, host: Host) {
         let is_gone = |node: &NodeInfo| self.map().node(node.index).is_none();
-        if self.try_replica(host).is_some_and(|replica| replica.map().nodes.iter().all(is_gone)) {
-            if let Kind::Device { first_map, .. } = &mut self.machines[host.0].kind {
+        if self.any_replica(host).is_some_and(|replica| replica.map().nodes.iter().all(is_gone)) {
+            if let Kind::Device { first_map, .. } | Kind::Box { first_map } = &mut self.machines[host.0].kind {
                 *first_map = self.maps.len() - 1;
             }
             self.crash(host, Crash::Kill);

@@ -8,6 +8,7 @@
 mod app;
 mod backups;
 mod batches;
+mod boxes;
 mod caches;
 mod checks;
 mod command;
@@ -50,6 +51,7 @@ pub use backups::{
     back_up, back_up_and_prune, back_up_spaces, back_up_unchecked, begin_run, carry_out, end_run, plan_restore,
     restore, restore_from_devices, restore_until,
 };
+pub use boxes::Lie;
 pub use command::{During, Meanwhile, Stage};
 pub use crowds::{Backlog, Watched};
 pub use disk_copies::DiskCopy;
@@ -61,7 +63,7 @@ pub use library::{Call, Library};
 pub use logs::{Holes, run_log_seed};
 pub use machine::{Host, ServingCost};
 pub use network::{Carried, Link, Radio, SharedLink, Site, Uplink};
-pub use random::{Outcome, run_crowd_seed, run_map_seed, run_mixed_seed, run_seed, run_zone_seed};
+pub use random::{Outcome, run_crowd_seed, run_map_seed, run_mixed_seed, run_seed, run_site_seed, run_zone_seed};
 pub use slow_disks::DiskSpeed;
 pub use wiretap::Traffic;
 pub use world::{Options, World, ms, secs};

@@ -55,6 +55,9 @@ pub(crate) enum Kind {
         /// The longest that it has been given.
         longest_beat: Duration,
     },
+    Box {
+        first_map: usize,
+    },
     Operator,
     Command,
 }
@@ -290,6 +293,13 @@ impl World {
                 }
                 Process::Device(Box::new(opened.map_err(|error| error.to_string())?))
             }
+            Kind::Box { first_map } => {
+                let usual = instep_replica::Config::new(machine.key.clone(), self.maps[first_map].clone());
+                let reserve_bytes = self.options.reserve_bytes.unwrap_or(usual.reserve_bytes);
+                let config = instep_replica::Config { relays: true, overlay_bytes, reserve_bytes, ..usual };
+                let replica = Replica::open(disk, config, seed, Now::ZERO).map_err(|error| error.to_string())?;
+                self.open_box(host, replica, seed)
+            }
             Kind::Operator => Process::Operator(Box::default()),
             Kind::Command => Process::Command(Default::default()),
         })
@@ -351,7 +361,7 @@ impl World {
         }
         let served = self.time_served(host);
         let machine = &mut self.machines[host.0];
-        let Some(process) = &machine.process else { return };
+        let Some(process) = &mut machine.process else { return };
         if std::mem::take(&mut machine.tick_due) || process.next_wake().is_some_and(|wake| wake <= now) {
             machine.call_process(|process| process.handle(Input::Tick, now));
         }
@@ -376,8 +386,9 @@ impl World {
                 return self.wake_by(host, self.now + took);
             }
         }
+        self.check_victims_on(host);
         let machine = &mut self.machines[host.0];
-        let Some(wake) = machine.process.as_ref().and_then(Process::next_wake) else { return };
+        let Some(wake) = machine.process.as_mut().and_then(Process::next_wake) else { return };
         machine.spins = if wake <= now { machine.spins + 1 } else { 0 };
         assert!(machine.spins < SPIN_LIMIT, "{} spins: its next wake is always in the past", machine.name);
         let at = self.now.saturating_add(wake.saturating_sub(now).min(secs(3600))) + self.jitter(10..200);
@@ -425,9 +436,14 @@ impl World {
                 self.note_dial(host);
                 self.dial(host, dial, self.nodes[usize::from(node)]);
             }
+            Action::DialBox(dial, key) => {
+                self.note_dial(host);
+                self.dial(host, dial, self.box_with_key(key));
+            }
             Action::Send(conn, frame) => self.send(host, conn, frame),
             Action::Close(conn) => self.close(host, conn),
             Action::Job(job) => self.start_job(host, job),
+            Action::Tell(event) if self.is_box(host) => self.trace(host, format_args!("{event:?}")),
             Action::Tell(event) => {
                 self.tell_library(host, &event);
                 self.tell_app(host, event);

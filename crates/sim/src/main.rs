@@ -15,7 +15,9 @@ use std::{
 };
 
 use clap::Parser;
-use instep_sim::{Holes, Outcome, run_crowd_seed, run_log_seed, run_map_seed, run_mixed_seed, run_seed, run_zone_seed};
+use instep_sim::{
+    Holes, Outcome, run_crowd_seed, run_log_seed, run_map_seed, run_mixed_seed, run_seed, run_site_seed, run_zone_seed,
+};
 
 /// Runs instep's nodes and devices under faults made up from seeds, and checks every promise.
 #[derive(Parser)]
@@ -38,6 +40,9 @@ struct Arguments {
     /// Run the family of seeds in which a crowd brings its backlogs through a narrow place.
     #[arg(long, group = "family")]
     crowds: bool,
+    /// Run the family of seeds whose tablets are at sites, with boxes that fail and lie.
+    #[arg(long, group = "family")]
+    sites: bool,
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     first: u64,
@@ -97,6 +102,8 @@ fn run_all(arguments: &Arguments) -> Results {
         (run_mixed_seed, "--mixed ")
     } else if arguments.crowds {
         (run_crowd_seed, "--crowds ")
+    } else if arguments.sites {
+        (run_site_seed, "--sites ")
     } else {
         (run_seed, "")
     };

@@ -12,6 +12,8 @@ use crate::{Host, Tablet, Traffic, World, app::type_name, random::TYPES, secs};
 
 /// Covers a hung node's falling silent, the time-outs of a link and the longest pause between retries.
 const PROGRESS: Duration = secs(45);
+/// A box that says that a tablet has to wait is believed for this long.
+const LONGEST_EXCUSE: Duration = secs(150);
 /// A device has this long to find out that it has to wait, and is then watched for as long.
 const WATCH: Duration = secs(25);
 /// What it may send and be sent meanwhile, in each space.
@@ -84,7 +86,7 @@ impl World {
         self.disk(host).is_limited() && self.options.reserve_bytes.is_none_or(|whole| left < whole)
     }
 
-    fn is_in_step(&self, tablet: Tablet) -> bool {
+    pub(crate) fn is_in_step(&self, tablet: Tablet) -> bool {
         self.replica(tablet).status(tablet.space, self.clock(tablet)).is_ok_and(|status| status.in_step)
     }
 
@@ -114,7 +116,8 @@ impl World {
             self.write_any(*tablet, None);
         }
         let (mut gone_on, lives) = (0, self.sound_lives());
-        let ended = self.run_until(PROGRESS, |world| {
+        let is_lied_to = bound.iter().any(|tablet| self.is_beside_a_liar(*tablet));
+        let ended = self.run_until(if is_lied_to { PROGRESS + LONGEST_EXCUSE } else { PROGRESS }, |world| {
             bound.retain(|tablet| world.can_save(*tablet));
             gone_on += bound.extract_if(.., |tablet| world.has_gone_on(*tablet)).count();
             bound.is_empty()

@@ -85,7 +85,7 @@ impl World {
         changes
     }
 
-    fn extend(&mut self, space: SpaceId, edit: &Extension) -> ChangeId {
+    pub(crate) fn extend(&mut self, space: SpaceId, edit: &Extension) -> ChangeId {
         let id = self.change_members(OPERATOR, space, Kind::Extension, edit.payload());
         self.trace(OPERATOR, format_args!("EDIT {id:?} in {space:?}: {edit:?}"));
         id
@@ -132,11 +132,11 @@ impl World {
             && self.edited_members(tree.space).retention(&tree.ty).has_periods()
     }
 
-    /// Waits until no owner has a byte of an object that has expired.
+    /// Waits until no owner or box has a byte of an object that has expired.
     #[track_caller]
     pub fn wait_until_expired_are_freed(&mut self) {
         for space in BTreeSet::from_iter(self.record.cutoffs.iter().map(|cutoff| cutoff.space)) {
-            self.wait_until_freed(&self.owners(space), space);
+            self.wait_until_freed(&[&self.owners(space)[..], &self.boxes_of(space)].concat(), space);
         }
     }
 

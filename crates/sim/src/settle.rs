@@ -46,6 +46,7 @@ impl World {
         let took = self.now - began;
         self.wait_until("all replicas have their content", limit, |world| world.is_at_rest());
         self.wait_for_repairs(limit);
+        self.wait_for_boxes(limit);
         self.note_recovery();
         self.retire_removed_nodes();
         for space in self.spaces.clone() {
@@ -319,6 +320,7 @@ impl World {
         for tablet in self.readers(space) {
             self.check_device(tablet);
             self.check_reported_losses(tablet);
+            self.check_signatures_are_true(tablet);
             let entries = self.list(tablet).expect("all damage is mended by now");
             let index = entries.into_iter().map(|entry| (entry.id, (entry.period, entry.heads))).collect();
             self.check_index(tablet.host, &index, &expected);
@@ -406,12 +408,18 @@ impl World {
                     (status.in_step, status.index_complete, status.storage_full, status.unsaved, status.refused);
                 let _ = write!(text, "\n  {space:?} {:?} {:?} {:?}", status.digest, status.link, status.counts);
                 let role = self.record.role(Tablet { host, space });
-                let _ = write!(text, " in step, complete, full, unsaved, refused {flags:?} {role:?}");
+                let source = self.source_of(Tablet { host, space }).map(|source| self.name(source));
+                let _ = write!(
+                    text,
+                    " in step, complete, full, unsaved, refused {flags:?} {role:?} at {source:?} {:?}",
+                    status.problem
+                );
                 let entries = self.list(Tablet { host, space }).unwrap_or_default();
                 for entry in entries.iter().filter(|entry| entry.state == State::Pending).take(3) {
                     let _ = write!(text, "\n    {entry:?}");
                 }
             }
+            text.push_str(&self.describe_box(host));
             text.push('\n');
         }
         text

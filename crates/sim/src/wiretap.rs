@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use instep_model::{Role, SpaceId};
+use instep_model::{ChangeId, Role, SpaceId};
 use instep_wire::{BatchName, Fetch, Finding, Offered, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -37,6 +37,8 @@ pub(crate) struct Wiretap {
     /// What has been sent of the records that go in pieces, by their batches and their places there. A batch that
     /// loses a dead change can keep its last one, and has other records in those places.
     pieces: BTreeMap<(BatchName, u32), Vec<u8>>,
+    /// Every change that has been offered since there is a box.
+    pub(crate) offered: BTreeMap<ChangeId, Record>,
     pub(crate) lies: BTreeMap<Host, Lie>,
     /// The devices to which a message has been altered.
     pub(crate) misled: BTreeSet<Host>,
@@ -80,7 +82,16 @@ impl World {
                 self.wiretap.shipped_to.entry(from).or_default().extend(sent.has_records().then_some(to));
                 self.check_facts_are_durable(from, to, &sent);
             }
-            (true, false) => return self.overhear_node(from, to, frame),
+            (true, false) => {
+                if self.is_box(to) {
+                    self.check_may_read(from, to, &frame);
+                }
+                return self.overhear_node(from, to, frame);
+            }
+            (false, false) if self.is_box(from) => {
+                self.wiretap.traffic.entry(to).or_default().bytes_down += frame.len();
+                self.overhear_box(from, to, &frame);
+            }
             (false, _) => self.overhear_device(from, to, &frame),
         }
         frame
@@ -139,6 +150,7 @@ impl World {
             frame.len()
         );
         let message = ToNode::read(frame).ok().flatten().expect("a device's frames can be decoded");
+        self.overhear_for_boxes(device, node, &message);
         let traffic = self.wiretap.traffic.entry(device).or_default();
         traffic.bytes_up += frame.len();
         traffic.reports += usize::from(matches!(message, ToNode::Report { .. }));
@@ -166,6 +178,9 @@ impl World {
     fn overhear_offer(&mut self, device: Host, node: Host, space: SpaceId, records: &Bytes) {
         for record in Offered::decode(records, space, limits::OFFER_CHANGES).expect("an offer holds records").records {
             self.record.roots.extend(record.root(space).map(|root| (record.change.tree(), root)));
+            if !self.boxes().is_empty() {
+                self.wiretap.offered.insert(record.change.id(), record.clone());
+            }
             let Record { ty, change, .. } = record;
             let id = change.id();
             self.record.note_period(change.tree(), &ty);

@@ -16,6 +16,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use crate::{
     Host, Link, Tablet,
     app::App,
+    boxes::Boxes,
     logs::Tally,
     machine::{Kind, Machine},
     network::{Network, Packet, PipeId, Step},
@@ -68,6 +69,8 @@ pub struct Options {
     pub segment_bytes: Option<u64>,
     /// The nodes' frame sizes and memory budgets.
     pub feed: instep_node::FeedConfig,
+    /// The boxes' sizes and budgets.
+    pub site: instep_site::Config,
     /// Whether to check each change and object as it moves, at a cost that grows with the square of the data.
     /// The checks of [`World::settle`] are always made.
     pub check_each_step: bool,
@@ -95,6 +98,7 @@ impl Options {
             has_parity: true,
             segment_bytes: None,
             feed: Default::default(),
+            site: Default::default(),
             check_each_step: true,
             trace: false,
         }
@@ -134,6 +138,7 @@ pub struct World {
     pub(crate) admin: SecretKey,
     pub(crate) spaces: Vec<SpaceId>,
     pub(crate) apps: BTreeMap<Tablet, App>,
+    pub(crate) boxes: Boxes,
     pub(crate) network: Network,
     pub(crate) record: Record,
     pub(crate) wiretap: Wiretap,
@@ -168,6 +173,7 @@ impl World {
             admin,
             spaces: Vec::new(),
             apps: BTreeMap::new(),
+            boxes: Boxes::default(),
             network: Network::default(),
             record: Record::default(),
             wiretap: Wiretap::default(),

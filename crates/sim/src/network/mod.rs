@@ -19,7 +19,7 @@ use instep_wire::{
 pub(crate) use self::flow::{Packet, Step};
 pub use self::shared::{Carried, Radio, SharedLink, Site, Uplink};
 use self::{flow::Flow, shared::SharedLinks};
-use crate::{Host, World, ms, process::Input, world::Event};
+use crate::{Host, World, boxes::TAKEN, ms, process::Input, world::Event};
 
 /// What a socket takes beyond the bytes that fill its path.
 const SOCKET_BUFFER_BYTES: usize = 32 << 10;
@@ -161,7 +161,7 @@ impl World {
             return self.input(from, Input::DialFailed(dial));
         }
         self.meter([from, to], HANDSHAKE_BYTES + 10 * HEADER_BYTES);
-        let given = ConnId(self.network.pipes.len() as u64);
+        let given = ConnId(self.network.pipes.len() as u64 | if self.is_box(to) { TAKEN } else { 0 });
         let (own, protocol) =
             if self.try_node(from).is_some() { (given, Protocol::Node) } else { (ConnId(dial), Protocol::Device) };
         self.trace(from, format_args!("connects to {} as {own:?}, there {given:?}", self.name(to)));
@@ -331,7 +331,9 @@ impl World {
             Some((_, Arrival::Bytes(bytes))) => self.input(to, Input::Arriving(conn, bytes)),
             Some((_, Arrival::Frame(frame))) => {
                 pipe.flying_bytes -= frame.len();
-                self.input(to, Input::Received(conn, frame));
+                for frame in self.frames_for(from, to, conn, frame) {
+                    self.input(to, Input::Received(conn, frame));
+                }
             }
             Some((_, Arrival::End)) => self.break_end(id.reverse()),
             None => {}

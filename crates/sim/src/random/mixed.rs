@@ -13,7 +13,10 @@ const LONE_RECORD_WEIGHT: u32 = 6;
 
 /// Like [`run_seed`](super::run_seed), with the same faults.
 pub fn run_mixed_seed(seed: u64, trace: bool) -> Outcome {
-    let mut run = Run::new(World::new(options_of(seed, [3, 3, 3, 4, 5], trace)));
+    play_mixed(Run::new(World::new(options_of(seed, [3, 3, 3, 4, 5], trace))), seed)
+}
+
+pub(super) fn play_mixed(mut run: Run, seed: u64) -> Outcome {
     // That fault's grants are of all types.
     run.faults.retain(|(fault, _)| *fault != Fault::RoleChange);
     run.faults.push((Fault::LoneRecord, LONE_RECORD_WEIGHT));
@@ -47,7 +50,9 @@ pub fn run_mixed_seed(seed: u64, trace: bool) -> Outcome {
         run.take_turn(fault_percent);
         run.pass_time();
     }
+    run.outlast_the_liars();
     let converged_in = run.rest();
+    run.check_boxes_are_used();
     run.check_names_are_taken_once();
     run.world.check_content_is_served();
     run.world.wait_until_expired_are_freed();

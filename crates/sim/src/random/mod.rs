@@ -20,6 +20,7 @@ mod retention;
 mod revoked_work;
 mod rights;
 mod single_files;
+mod sites;
 mod strikes;
 mod work;
 mod zones;
@@ -32,7 +33,9 @@ use instep_wire::Now;
 use rand::{Rng, seq::IndexedRandom};
 
 use self::strikes::FAULTS;
-pub use self::{crowds::run_crowd_seed, maps::run_map_seed, mixed::run_mixed_seed, zones::run_zone_seed};
+pub use self::{
+    crowds::run_crowd_seed, maps::run_map_seed, mixed::run_mixed_seed, sites::run_site_seed, zones::run_zone_seed,
+};
 pub(crate) use self::{strikes::Fault, work::TYPES};
 use crate::{
     DiskCopy, Holes, Host, Link, Options, Tablet, World,
@@ -81,6 +84,7 @@ pub(crate) struct Run {
     stretch: u32,
     undos: Vec<(Now, Undo)>,
     pub(crate) backups: BTreeMap<Host, DiskCopy>,
+    box_copies: BTreeMap<Host, DiskCopy>,
     /// The unsaved writes that were durable when those were taken.
     owed_in_backups: Vec<ChangeId>,
     cluster_backup: Vec<SimDisk>,
@@ -187,8 +191,10 @@ fn play(mut run: Run, seed: u64) -> Outcome {
         }
         run.pass_time();
     }
+    run.outlast_the_liars();
+    let converged_in = run.world.settle();
+    run.check_boxes_are_used();
     let world = &mut run.world;
-    let converged_in = world.settle();
     if seed % 4 == 1 || world.record.lossy_node.is_some() || world.maps.len() > 1 {
         world.check_content_is_served();
     }
@@ -249,6 +255,7 @@ impl Run {
             stretch: 1,
             undos: Vec::new(),
             backups: BTreeMap::new(),
+            box_copies: BTreeMap::new(),
             owed_in_backups: Vec::new(),
             cluster_backup: Vec::new(),
             struck: BTreeMap::new(),
@@ -300,7 +307,8 @@ impl Run {
     }
 
     pub(crate) fn outcome(self, converged_in: Duration) -> Outcome {
-        let Self { world, struck, went_on, waited, heads_first, .. } = self;
+        let Self { world, mut struck, went_on, waited, heads_first, .. } = self;
+        struck.extend(world.lies_told().into_iter().map(|(lie, count)| (format!("Lie({lie:?})"), count)));
         let (fingerprint, saved) = (world.wiretap.fingerprint, world.record.saved.len());
         let holes = world.tally.map(|tally| tally.holes).unwrap_or_default();
         Outcome {

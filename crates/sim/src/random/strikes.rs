@@ -11,7 +11,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 
-use super::{Run, Undo};
+use super::{Run, Undo, sites::SiteFault};
 use crate::{Crash, Host, Tablet, World, ms};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -52,6 +52,8 @@ pub(crate) enum Fault {
     Withdrawal,
     /// Only in the mixed seeds.
     LoneRecord,
+    /// Only in the seeds that have sites.
+    Site(SiteFault),
 }
 
 /// Each fault, the percentage of seeds that have it, and its weight among the faults of such a seed.
@@ -266,7 +268,8 @@ impl Run {
             Fault::LossBesideAbsence if !self.lose_beside_absence(tablet) => return,
             Fault::RestartBesideThird if !self.restart_beside_the_third(tablet) => return,
             Fault::LoneRecord if !self.crash_with_a_lone_record(tablet) => return,
-            Fault::LossBesideAbsence | Fault::RestartBesideThird | Fault::LoneRecord => {}
+            Fault::Site(fault) if !self.strike_site(fault, tablet) => return,
+            Fault::LossBesideAbsence | Fault::RestartBesideThird | Fault::LoneRecord | Fault::Site(_) => {}
             Fault::RestoredCluster if self.cluster_backup.is_empty() => {
                 return self.cluster_backup = self.world.back_up_cluster();
             }

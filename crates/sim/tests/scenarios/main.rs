@@ -27,6 +27,7 @@ mod journals;
 mod large_data;
 mod links;
 mod lost_entries;
+mod lying_boxes;
 mod maps;
 mod moving_goals;
 mod names;

@@ -1,0 +1,60 @@
+//! Lies that last: the box holds a tablet at an old state, and tells it that all is well.
+
+use instep_wire::{Answer, MerklePath, SignedCut, Signer, ToDevice};
+
+use super::{Lie, Scene};
+
+impl Scene<'_> {
+    /// Begins such a lie behind a true beat.
+    pub(super) fn begin_to_stall(&mut self, lie: Lie, message: &ToDevice) -> Option<Vec<ToDevice>> {
+        use Lie::*;
+        if let (NoTypes, ToDevice::Started { channel, .. }) = (lie, message) {
+            let cut = self.liar.pictures.get(&self.victim.tablet.space)?.back()?.cut.clone();
+            let messages =
+                vec![ToDevice::Started { channel: *channel, types: Vec::new() }, self.signed(&cut), self.beat()];
+            self.victim.stalled = Some((NoSteps, cut));
+            return Some(messages);
+        }
+        let lasts = matches!(lie, StaleAnswers | OwnAnswers | StaleCuts | NoSteps | NoMembers | Excuses | Silence);
+        let cut = self.victim.cut.clone().filter(|_| lasts && matches!(message, ToDevice::Beat { .. }))?;
+        self.victim.stalled = Some((lie, cut));
+        Some(vec![message.clone()])
+    }
+
+    /// What goes in place of a true message. The tablet is held at `cut`.
+    pub(super) fn stall(&mut self, lie: Lie, cut: &SignedCut, message: ToDevice) -> Vec<ToDevice> {
+        let is_answer = matches!(message, ToDevice::Answer { .. });
+        match (lie, &message) {
+            (Lie::Silence, _) => Vec::new(),
+            (Lie::Excuses, ToDevice::Answer { .. }) => {
+                vec![message, ToDevice::Gated { channel: self.victim.channel, waiting: 1 }]
+            }
+            (Lie::Excuses, _) => Vec::new(),
+            (Lie::NoSteps | Lie::NoMembers, ToDevice::Feed { ty, .. })
+                if ty.is_members() == (lie == Lie::NoMembers) =>
+            {
+                Vec::new()
+            }
+            (Lie::NoSteps | Lie::NoMembers, _) => vec![message],
+            (Lie::StaleCuts, _) => {
+                is_answer.then_some(message).into_iter().chain([self.signed(cut), self.beat()]).collect()
+            }
+            _ => [self.answer_falsely(lie, cut), vec![self.signed(cut), self.beat()]].concat(),
+        }
+    }
+
+    fn answer_falsely(&mut self, lie: Lie, cut: &SignedCut) -> Vec<ToDevice> {
+        let (seal, victim) = (cut.seal(), &mut self.victim);
+        let signer = Signer { key: &self.world.machines[self.thief.0].key, node: seal.word.node, era: seal.word.era };
+        let answer = |(request, challenge)| {
+            let (answer, path) = match lie {
+                Lie::OwnAnswers => {
+                    (Answer::sign(signer, victim.tablet.space, challenge, seal.place()?), MerklePath::default())
+                }
+                _ => victim.last_answer.clone()?,
+            };
+            Some(ToDevice::Answer { channel: victim.channel, request, answer: answer.into(), path })
+        };
+        std::mem::take(&mut victim.challenges).into_iter().filter_map(answer).collect()
+    }
+}
