@@ -13,6 +13,8 @@ use instep_wire::{Challenge, ChallengeTree, Channel, ConnId, Now, Position, Requ
 const GATHERING: Duration = Duration::from_millis(5);
 /// While nobody waits for a barrier, inquiries are this far apart.
 const SPACING: Duration = Duration::from_millis(250);
+/// A box is catching up if its cut does not include an answer after this long.
+const LATE: Duration = Duration::from_secs(3);
 
 /// Each subscription's latest challenge.
 type Challenges = BTreeMap<(ConnId, Channel), (RequestId, Challenge)>;
@@ -70,9 +72,13 @@ impl Inquiries {
         if let Some((request, answer)) = relayed.take_answer()
             && let Some(Sent { at, tree, challenges, .. }) = self.sent.take_if(|sent| sent.request == request)
         {
+            // Devices leave a box that brings them nothing, unless it says why.
+            let is_late = self.answered.first().is_some_and(|(_, asked_at)| now >= *asked_at + LATE);
+            let lacked = is_late.then(|| relayed.changes_behind().max(1));
             for (leaf, ((conn, channel), (request, _))) in challenges.into_iter().enumerate() {
                 let answer = ToDevice::Answer { channel, request, answer: answer.into(), path: tree.path(leaf) };
                 notices.push(Notice::Send(conn, answer.into()));
+                notices.extend(lacked.map(|changes| Notice::Send(conn, ToDevice::Lacked { channel, changes }.into())));
             }
             self.answered.truncate(1);
             self.answered.push((answer.place, at));

@@ -3,17 +3,24 @@
 //! It has the changes of the *carried* types in its log, and only the heads of the others. All of it is a copy of what the replica
 //! has, so after any failure it is thrown away and made again.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use instep_disk::{Disk, Job, Subfolder};
-use instep_model::{Selection, SpaceId, TypeName};
-use instep_store::{Error, Offset, Result, Store};
+use instep_model::{Selection, SpaceId, TreeId, TypeName};
+use instep_store::{Entry, Error, Offset, Result, Store};
 use instep_wire::{Now, SignedCut};
 
 use crate::{config::Config, marks::Marks, packing::Packing};
 
 const CUT_KEY: &[u8] = b"c";
 const CARRIED_KEY: &[u8] = b"t";
+const FRONTIER_KEY: &[u8] = b"f";
+/// With a tree's id: the log has records of it that no history leads to, and they end by this offset.
+const STRAY_KEY: &[u8] = b"x";
 /// A power cut takes the store back by this long at most. The replica's own commits are fsynced as often.
 const SYNC_EVERY: Duration = Duration::from_secs(1);
 /// A cut that stays the latest is stored again this often, with the time.
@@ -57,7 +64,35 @@ impl Served {
             store,
         };
         served.is_at_cut = served.last_cut().is_some_and(|cut| served.differing(cut).next().is_none());
+        served.note_strays()?;
         Ok(served)
+    }
+
+    /// A crash can leave changes in the log that never came into the index. They are logged again, and an erasure has to find both.
+    fn note_strays(&mut self) -> Result<()> {
+        let indexed = self.number(FRONTIER_KEY)?.unwrap_or(0);
+        let mut strays = BTreeSet::new();
+        for record in self.store.read_log(indexed) {
+            if let Entry::Change(logged, _) = record?.entry {
+                strays.insert(logged.tree);
+            }
+        }
+        for tree in strays {
+            self.store.put_meta(&[STRAY_KEY, &tree.0].concat(), &instep_wire::encode(&self.frontier))?;
+        }
+        Ok(())
+    }
+
+    fn number(&self, key: &[u8]) -> Result<Option<Offset>> {
+        Ok(self.store.meta(key)?.map(|value| instep_wire::decode(&value)).transpose()?)
+    }
+
+    /// Sees to it that all of a tree that has just been erased leaves the disk.
+    pub fn note_erased(&mut self, tree: TreeId) -> Result<()> {
+        if let Some(end) = self.number(&[STRAY_KEY, &tree.0].concat())? {
+            self.store.search_for_erased(self.id, end);
+        }
+        Ok(())
     }
 
     pub fn last_cut(&self) -> Option<&Arc<SignedCut>> {
@@ -102,7 +137,9 @@ impl Served {
 
     /// Commits what has been indexed, which is all of the log. Says whether the index is then at `cut`.
     pub fn commit(&mut self, cut: Option<&Arc<SignedCut>>, time_of_day: Duration) -> Result<bool> {
-        self.frontier = self.store.log_end();
+        if std::mem::replace(&mut self.frontier, self.store.log_end()) != self.frontier {
+            self.store.put_meta(FRONTIER_KEY, &instep_wire::encode(&self.frontier))?;
+        }
         let cut = cut.filter(|cut| self.differing(cut).next().is_none());
         let is_stored = |cut: &&Arc<SignedCut>| {
             self.last

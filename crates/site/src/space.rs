@@ -11,7 +11,7 @@ use instep_feed::{Notice, Recorder};
 use instep_model::{Deletion, DeviceId, Digest, Members, Selection, SpaceId, TypeName};
 use instep_replica::Relayed;
 use instep_rules::Cause;
-use instep_store::{Error, Result};
+use instep_store::{Error, Listed, Result};
 use instep_wire::{Backoff, Now};
 
 use crate::{
@@ -422,9 +422,13 @@ impl Copy {
         means.notices.extend(means.recorder.take());
         let ended = self.copying.take_if(|(copying, _)| !copying.has_more());
         let is_at_cut = self.served.commit(ended.as_ref().map(|(copying, _)| &copying.cut), means.started + now)?;
-        for listed in &self.served.store.deletions()[deletions..] {
-            if let Cause::Signed(Deletion::Cutoff { ty, end_ms }) = listed.cause.clone() {
-                means.notices.push(Notice::CutOff { space: listed.space, ty, end_ms });
+        for Listed { space, cause, .. } in self.served.store.deletions()[deletions..].to_vec() {
+            match cause {
+                Cause::Signed(Deletion::Cutoff { ty, end_ms }) => {
+                    means.notices.push(Notice::CutOff { space, ty, end_ms })
+                }
+                Cause::Signed(Deletion::Purge(tree)) => self.served.note_erased(tree)?,
+                _ => {}
             }
         }
         let Some((copying, searched)) = ended else { return Ok(false) };

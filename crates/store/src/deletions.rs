@@ -381,6 +381,11 @@ impl Store {
         self.side.deletions.put(&mut self.index, listed);
     }
 
+    /// Has the log searched up to `end` for the erased records of a space, since the index has not led to all of them.
+    pub fn search_for_erased(&mut self, space: SpaceId, end: Offset) {
+        self.side.erased.add_search(space, end);
+    }
+
     pub(crate) fn omissions(&self) -> Omissions {
         Omissions { spaces: self.side.deletions.committed.clone(), durable: self.synced(), spared: Arc::default() }
     }

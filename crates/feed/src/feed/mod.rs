@@ -9,6 +9,7 @@ mod outcomes;
 mod pooling;
 mod questions;
 mod reading;
+mod returns;
 mod riding;
 mod sightings;
 mod state;

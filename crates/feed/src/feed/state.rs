@@ -10,7 +10,7 @@ use instep_disk::{Disk, Job};
 use instep_model::{ClusterMap, DeviceId, NodeIndex, OWNERS, SpaceId};
 use instep_wire::{Channel, ConnId, End, Now, ToDevice, ToNode};
 
-use super::{gate::Gates, sightings::Sightings, waiting::Waiting};
+use super::{gate::Gates, returns::Returns, sightings::Sightings, waiting::Waiting};
 use crate::{
     config::Config,
     connection::{Connection, Scheduler, Slack},
@@ -80,6 +80,7 @@ pub struct Feed {
     pub(super) waiting: Waiting,
     pub(super) doubts: Doubts,
     pub(super) gates: Gates,
+    pub(super) returns: Returns,
     pub(super) sightings: Sightings,
     pub(super) outputs: VecDeque<Output>,
     /// The time of the last input that told it.
@@ -122,6 +123,7 @@ impl Feed {
             waiting,
             doubts: Doubts::default(),
             gates: Gates::default(),
+            returns: Returns::default(),
             sightings: Sightings::default(),
             outputs,
             awake,

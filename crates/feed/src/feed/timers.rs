@@ -79,6 +79,7 @@ impl Feed {
     pub(super) fn flush(&mut self) {
         self.spread_map();
         self.tend_gates();
+        self.tend_returns();
         let (now, mut next) = (self.now, None::<Now>);
         for conn in std::mem::take(&mut self.awake) {
             let Some(connection) = self.connections.get_mut(&conn) else { continue };
@@ -104,7 +105,7 @@ impl Feed {
             }
         }
         let for_rings = self.rings.flush(&mut self.spaces, now);
-        for next in next.into_iter().chain(for_rings) {
+        for next in next.into_iter().chain(for_rings).chain(self.returns_due_at()) {
             self.flush_by(next.min(now + TIDY));
         }
         // The line moves as answers come, unless the devices that they were for have gone.

@@ -135,7 +135,7 @@ impl Following {
         round
     }
 
-    pub(super) fn changes_to(&self, space: &Space, goal: &Mark) -> u64 {
+    pub fn changes_to(&self, space: &Space, goal: &Mark) -> u64 {
         self.tracks.iter().zip(&space.types).map(|(track, history)| history.estimate(track.heads, goal.offset)).sum()
     }
 

@@ -1,6 +1,7 @@
 //! What goes first when a device is far behind: the app's types in its order, and in a join soon the index beside them.
 
-use instep_wire::ToDevice;
+use instep_model::Selection;
+use instep_wire::{Now, ToDevice};
 
 use super::{following::Following, frames::Framed};
 use crate::{
@@ -26,6 +27,28 @@ impl Following {
             }
         }
         best.map(|(_, place)| place)
+    }
+
+    /// Whether the type that the app has named first has reached the round's goal.
+    pub fn has_sent_first_type(&self, space: &Space) -> bool {
+        let (Some(round), Selection::Only(_)) = (&self.round, &self.selection) else { return true };
+        self.tracks.iter().zip(&space.types).all(|(track, history)| {
+            !track.selected
+                || self.selection.rank(&history.ty) > 0
+                || !track.has_news(history, round.walk.goal.offset, Aim::Content)
+        })
+    }
+
+    /// What its round has sent so far.
+    pub fn round_bytes(&self) -> usize {
+        self.round.as_ref().map_or(0, |round| round.sent_bytes)
+    }
+
+    /// Has a long round leave its link to others for a while.
+    pub fn rest_until(&mut self, time: Now) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.is_long) {
+            round.resumes_at = time;
+        }
     }
 
     /// Whether a join's next frame is of the skipped types' index, although content is owed. The whole index takes long, and a

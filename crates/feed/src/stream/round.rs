@@ -91,7 +91,7 @@ pub(crate) struct Round {
     pub is_to_share: bool,
     /// Over how many slots of time that crowd may have come. A power of two.
     pub shared_slots: u32,
-    /// If it has sent all its content before that goal is known, when it will be.
+    /// It rests until then: if it has sent all its content before that goal is known, or makes way for earlier returns.
     pub resumes_at: Now,
     /// Whether the device has yet to be told the goal.
     pub is_untold: bool,

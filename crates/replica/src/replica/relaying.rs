@@ -75,6 +75,11 @@ impl Relayed<'_> {
         self.space().stream().channel()
     }
 
+    /// About how many saved changes it has yet to get.
+    pub fn changes_behind(&self) -> u64 {
+        self.replica.status(self.id, self.replica.core.clock.now).map_or(0, |status| status.changes_behind)
+    }
+
     /// The checked changes of a tree that wait for large payloads, parents first.
     pub fn waiting(&self, tree: TreeId) -> &[Change] {
         self.trees().downloads().stash().changes_of(tree)
