@@ -5,13 +5,14 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use instep_feed::Recorder;
+use instep_feed::{Notice, Recorder};
 use instep_model::{Heads, Prefix, Root, TreeId, TypeName};
 use instep_replica::Relayed;
 use instep_store::{Logged, Offset, Result, Tip};
 use instep_wire::SignedCut;
 
 use crate::{
+    carriage::Mode,
     lacking::{self, Lacked},
     served::Served,
 };
@@ -65,19 +66,26 @@ pub(crate) struct Slice {
 }
 
 impl Slice {
-    /// Puts it in the index, and tells the `recorder`. The log must be durable.
-    pub fn index(self, served: &mut Served, recorder: &mut Recorder) -> Result<()> {
-        let store = &mut served.store;
+    /// Puts it in the index, and gives the feed `notices` of that through its `recorder`. The log must be durable.
+    pub fn index(self, served: &mut Served, recorder: &mut Recorder, notices: &mut Vec<Notice>) -> Result<()> {
         for (Move { ty, tree, root, heads }, stamp) in self.moves.into_iter().zip(self.first_stamp..) {
-            recorder.stamping(store, (served.id, &ty, tree), root.as_ref(), &heads, stamp);
-            store.stamp_heads((served.id, &ty, tree), root.as_ref(), heads, stamp)?;
+            recorder.stamping(&served.store, (served.id, &ty, tree), root.as_ref(), &heads, stamp);
+            served.store.stamp_heads((served.id, &ty, tree), root.as_ref(), heads, stamp)?;
         }
         for mut logged in self.changes {
+            if logged.is_purge() {
+                let erased = served.store.stub(served.id, &logged.ty, logged.tree)?;
+                notices.extend(erased.map(|it| Notice::Erasing(served.id, logged.ty.clone(), it.created..=it.changed)));
+            } else if served.carriage().mode(&logged.ty) == Mode::Filling {
+                served.store.attach_change(&logged)?;
+                continue;
+            }
             // The replica does not keep the bounds of batches. So only a whole cut is known to have no part of one.
             logged.ties.to_next = true;
-            recorder.showing(store, &logged);
-            store.index_change(&logged)?;
+            recorder.showing(&served.store, &logged);
+            served.store.index_change(&logged)?;
         }
+        notices.extend(recorder.take());
         Ok(())
     }
 }
@@ -143,7 +151,7 @@ impl Copying {
     }
 }
 
-/// Finds what one tree lacks, as its `history` or as one of the `moves`. Says false if the replica lacks some of that too.
+/// Finds what one tree lacks, as its `history` and as one of the `moves`. Says false if the replica lacks some of that too.
 fn look_at(
     (relayed, served): (&Relayed<'_>, &Served),
     ty: &TypeName,
@@ -153,22 +161,24 @@ fn look_at(
 ) -> Result<bool> {
     let Ok(stub) = relayed.store().stub(served.id, ty, tree) else { return Ok(false) };
     let own = served.store.stub(served.id, ty, tree)?;
-    let Some(stub) = stub.filter(|stub| own.as_ref().is_none_or(|own| own.known != stub.known)) else {
-        return Ok(true);
-    };
-    let root = || relayed.store().root(served.id, ty, tree).ok().flatten();
-    if !served.carried().contains(ty) {
-        let root = own.is_none().then(root);
+    let (mode, has_moved) =
+        (served.carriage().mode(ty), own.as_ref().map(|it| &it.known) != stub.as_ref().map(|it| &it.known));
+    let is_unfilled = mode == Mode::Filling && own.as_ref().is_some_and(|own| !own.is_present());
+    let Some(stub) = stub.filter(|_| has_moved || is_unfilled) else { return Ok(true) };
+    if mode != Mode::Heads {
+        let tip = own.as_ref().map(|own| own.held.clone()).unwrap_or_default();
+        let Some(lacked) = lacking::changes((relayed, served), ty, &stub, &tip)? else { return Ok(false) };
+        *history = Some(History { tree, root: None, tip, lacked });
+    }
+    // A purge moves the heads itself.
+    if has_moved && (mode == Mode::Heads || mode == Mode::Filling && !stub.known.has_purge_of(tree)) {
+        let root = own.is_none().then(|| relayed.store().root(served.id, ty, tree).ok().flatten());
         if root == Some(None) {
             return Ok(false);
         }
         moves.push(Move { ty: ty.clone(), tree, root: root.flatten(), heads: stub.known });
-        return Ok(true);
     }
-    let tip = own.map(|own| own.held).unwrap_or_default();
-    *history =
-        lacking::changes((relayed, served), ty, &stub, &tip)?.map(|lacked| History { tree, root: None, tip, lacked });
-    Ok(history.is_some())
+    Ok(true)
 }
 
 impl History {

@@ -36,6 +36,21 @@ pub(crate) fn differing_trees(
     Ok((trees, None))
 }
 
+/// Up to so many `trees` of a type that the served store has without all their history, starting `from` a prefix. Also says where
+/// to go on, which after the last is the start.
+pub(crate) fn unfilled_trees(
+    served: &Served,
+    ty: &TypeName,
+    from: Prefix,
+    trees: usize,
+) -> Result<(Vec<TreeId>, Prefix)> {
+    let (mut unfilled, mut stubs) = (Vec::new(), served.store.scan(served.id, ty, from));
+    for stub in stubs.by_ref().take(trees) {
+        unfilled.extend(Some(stub?).filter(|stub| !stub.is_present()).map(|stub| stub.id));
+    }
+    Ok((unfilled, stubs.next().transpose()?.map_or(Prefix::MIN, |next| next.id.prefix())))
+}
+
 /// A change that is to be copied.
 #[derive(Debug)]
 pub(crate) enum Lacked {

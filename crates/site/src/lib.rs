@@ -12,16 +12,20 @@
 //! | `config`, `status` | the terms of the interface |
 //! | `budget` | which type to give up when the disk is short |
 //! | `marks` | where a device's cursor lies in the box's own log |
+//! | `carriage` | which types have their content served |
 //! | `packing` | taking erased and expired content off the disk |
 //! | `served` | one space's store, and the cut that it is at |
-//! | `lacking`, `copying` | taking that store to the replica's cut |
+//! | `lacking`, `copying` | taking that store to one of the replica's cuts |
+//! | `copy` | keeping it at the latest, and closing it to devices when it has to be |
 //! | `inquiries` | asking an owner how fresh the box is, for many devices at once |
 //! | `space` | one space, from its first device to its last |
 //! | `spaces` | all of them, as the feed's source |
 //! | `site` | the driver's calls |
 
 mod budget;
+mod carriage;
 mod config;
+mod copy;
 mod copying;
 mod inquiries;
 mod lacking;

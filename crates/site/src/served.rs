@@ -14,10 +14,10 @@ use instep_model::{Selection, SpaceId, TreeId, TypeName};
 use instep_store::{Entry, Error, Offset, Result, Store};
 use instep_wire::{Now, SignedCut};
 
-use crate::{config::Config, marks::Marks, packing::Packing};
+use crate::{carriage::Carriage, config::Config, marks::Marks, packing::Packing};
 
 const CUT_KEY: &[u8] = b"c";
-const CARRIED_KEY: &[u8] = b"t";
+const CARRIAGE_KEY: &[u8] = b"t";
 const FRONTIER_KEY: &[u8] = b"f";
 /// With a tree's id: the log has records of it that no history leads to, and they end by this offset.
 const STRAY_KEY: &[u8] = b"x";
@@ -35,7 +35,7 @@ pub(crate) struct Served {
     is_at_cut: bool,
     /// All that the index has lies before it.
     frontier: Offset,
-    carried: Selection,
+    carriage: Carriage,
     pub marks: Marks,
     packing: Packing,
     synced_at: Now,
@@ -47,8 +47,8 @@ impl Served {
         let settings = instep_store::Config { overlay_bytes: config.overlay_bytes, ..instep_store::Config::node(seed) };
         let mut store = Store::open(Arc::new(Subfolder::new(disk.clone(), folder)), settings)?;
         store.trust_writers_to_wait();
-        let carried = store.meta(CARRIED_KEY)?.map(|value| instep_wire::decode(&value)).transpose()?;
-        if carried.is_none() && store.log_end() > 0 || store.has_lost_a_deletion() {
+        let carriage = store.meta(CARRIAGE_KEY)?.map(|value| instep_wire::decode(&value)).transpose()?;
+        if carriage.is_none() && store.log_end() > 0 || store.has_lost_a_deletion() {
             return Err(Error::Damaged("the index does not describe the log"));
         }
         let last = store.meta(CUT_KEY)?.map(|value| instep_wire::decode(&value)).transpose()?;
@@ -57,7 +57,7 @@ impl Served {
             last: last.map(|(cut, heard_at)| (Arc::new(cut), heard_at)),
             is_at_cut: false,
             frontier: store.log_synced(),
-            carried: carried.unwrap_or(Selection::from_iter([])),
+            carriage: carriage.unwrap_or_else(|| Carriage::new(Selection::from_iter([]))),
             marks: Marks::load(&store)?,
             packing: Packing::default(),
             synced_at: Now::ZERO,
@@ -112,8 +112,12 @@ impl Served {
         self.frontier
     }
 
+    pub fn carriage(&self) -> &Carriage {
+        &self.carriage
+    }
+
     pub fn carried(&self) -> &Selection {
-        &self.carried
+        &self.carriage.carried
     }
 
     /// The types that are not as they are at `cut`. One may come twice.
@@ -122,17 +126,19 @@ impl Served {
         types.filter(|ty| self.store.digest(self.id, ty) != cut.state(ty).digest)
     }
 
-    /// Carries more types from now on. Their heads go, so that their histories can be copied. Gives the types that had heads.
-    pub fn carry(&mut self, carried: Selection) -> Result<Vec<TypeName>> {
-        let types = self.store.types(self.id).map(|(ty, _)| ty);
-        let dropped = Vec::from_iter(types.filter(|ty| carried.contains(ty) && !self.carried.contains(ty)).cloned());
-        for ty in &dropped {
-            self.store.remove_type(self.id, ty);
-            self.is_at_cut = false;
+    pub fn set_carriage(&mut self, carriage: Carriage) -> Result<()> {
+        self.store.put_meta(CARRIAGE_KEY, &instep_wire::encode(&carriage))?;
+        self.carriage = carriage;
+        self.store.commit_written()
+    }
+
+    /// [`instep_feed::last_changes`].
+    pub fn last_changes(&self) -> Vec<(TypeName, Offset)> {
+        let mut types = instep_feed::last_changes(&self.store, self.id);
+        for (ty, changed) in &mut types {
+            *changed = self.carriage.filled_at.get(ty).map_or(*changed, |filled_at| *filled_at.max(changed));
         }
-        self.store.put_meta(CARRIED_KEY, &instep_wire::encode(&carried))?;
-        self.carried = carried;
-        self.store.commit_written().map(|()| dropped)
+        types
     }
 
     /// Commits what has been indexed, which is all of the log. Says whether the index is then at `cut`.

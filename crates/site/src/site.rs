@@ -11,7 +11,8 @@ use instep_wire::Now;
 use crate::{
     budget::{self, Budget, Candidate},
     config::Config,
-    space::{FOLDER, Means, Space},
+    copy::Means,
+    space::{FOLDER, Space},
     spaces::Spaces,
     status::Status,
 };

@@ -1,22 +1,18 @@
 //! One space on a box: which types it carries, whether it is served, and the order in which its parts take their turn.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    sync::Arc,
+    collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use instep_disk::{Disk, Job};
-use instep_feed::{Notice, Recorder};
-use instep_model::{Deletion, DeviceId, Digest, Members, Selection, SpaceId, TypeName};
+use instep_disk::Job;
+use instep_model::{DeviceId, Digest, Members, Selection, SpaceId, TypeName};
 use instep_replica::Relayed;
-use instep_rules::Cause;
-use instep_store::{Error, Listed, Result};
+use instep_store::Result;
 use instep_wire::{Backoff, Now};
 
 use crate::{
-    config::Config,
-    copying::{Copying, Slice, Task},
+    copy::{Copy, Means},
     inquiries::Inquiries,
     served::Served,
     status::{Condition, SpaceStatus},
@@ -30,38 +26,6 @@ pub(crate) const IN_STEP: Duration = Duration::from_secs(5);
 const PAUSES: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(60));
 /// The wishes of so many devices are kept until the members are here.
 const MOST_WISHES: usize = 256;
-
-/// What all spaces share.
-#[derive(Debug)]
-pub(crate) struct Means {
-    pub config: Config,
-    pub disk: Arc<dyn Disk>,
-    pub seed: u64,
-    /// The time of day at the start of the driver's clock, since 1970.
-    pub started: Duration,
-    pub recorder: Recorder,
-    pub notices: Vec<Notice>,
-    pub jobs: VecDeque<Job>,
-}
-
-/// Which types cannot be copied by the replica's hints alone.
-#[derive(Debug)]
-enum Unsure {
-    /// The hints began after the store was opened.
-    All,
-    Types(BTreeSet<TypeName>),
-}
-
-#[derive(Debug)]
-struct Copy {
-    served: Served,
-    /// Whether the feed may read it. It is closed while a change is copied that must not be seen in part.
-    is_open: bool,
-    unsure: Unsure,
-    /// The way to the next cut, the types that are searched in full on it, and the slice that waits for its fsync.
-    copying: Option<(Copying, BTreeSet<TypeName>)>,
-    slice: Option<Slice>,
-}
 
 #[derive(Debug)]
 pub(crate) struct Space {
@@ -132,7 +96,7 @@ impl Space {
 
     /// Its store, if devices may be served from it.
     pub fn open_store(&self) -> Option<&Served> {
-        self.copy.as_ref().filter(|copy| copy.is_open).map(|copy| &copy.served)
+        self.copy.as_ref().filter(|copy| copy.is_open()).map(|copy| &copy.served)
     }
 
     pub fn members(&self) -> Option<&Members> {
@@ -292,8 +256,7 @@ impl Space {
             if let Some(cut) = served.last_cut() {
                 relayed.follow_on_from(cut.seal());
             }
-            let is_open = served.cut().is_some();
-            self.copy = Some(Copy { served, is_open, unsure: Unsure::All, copying: None, slice: None });
+            self.copy = Some(Copy::new(served));
         }
         let Some(copy) = &mut self.copy else { return Ok(false) };
         let has_new_cut = copy.go_on(relayed, means, now)?;
@@ -324,134 +287,4 @@ impl Space {
         };
         means.jobs.push_back(Job::new("remove a served copy", remove).0);
     }
-}
-
-impl Copy {
-    /// Ends its sessions, and begins none before its next cut.
-    fn close(&mut self, means: &mut Means) {
-        if std::mem::take(&mut self.is_open) {
-            means.notices.push(Notice::Reset(vec![self.served.id]));
-        }
-    }
-
-    /// Whether it can go on without waiting for the replica or a job.
-    fn has_work(&self) -> bool {
-        let store = &self.served.store;
-        match self.slice {
-            Some(_) => store.log_synced() == store.log_end(),
-            None => self.copying.is_some() && !store.is_backlogged(),
-        }
-    }
-
-    /// Takes one step towards the replica's cut, and says whether it has come to that.
-    fn go_on(&mut self, relayed: &mut Relayed<'_>, means: &mut Means, now: Now) -> Result<bool> {
-        if self.slice.is_some() {
-            let is_at_cut = self.index_slice(means, now)?;
-            if self.copying.is_none() {
-                self.begin(relayed, means)?;
-            }
-            return Ok(is_at_cut);
-        }
-        if self.copying.is_none() {
-            self.begin(relayed, means)?;
-        }
-        let Some((copying, _)) = self.copying.as_mut().filter(|_| !self.served.store.is_backlogged()) else {
-            return Ok(false);
-        };
-        self.slice = Some(copying.log_slice(relayed, &mut self.served, means.config.slice_items)?);
-        means.jobs.extend(self.served.store.log_sync_job());
-        let members = TypeName::members();
-        let is_members_due = self.served.store.digest(self.served.id, &members) != copying.cut.state(&members).digest;
-        let is_whole = !copying.has_more() && !copying.has_fallen_short;
-        if !copying.has_more() {
-            relayed.release_cut();
-        }
-        // Otherwise a revoked device could fetch what was written after its revocation.
-        if is_members_due && !is_whole {
-            self.close(means);
-        }
-        Ok(false)
-    }
-
-    /// Sets out for the replica's cut, if it is at one and has its content.
-    fn begin(&mut self, relayed: &mut Relayed<'_>, means: &mut Means) -> Result<()> {
-        let Some(cut) = relayed.hold_cut() else { return Ok(()) };
-        if self.served.last_cut().is_some_and(|last| last.seal().word.era != cut.seal().word.era) {
-            return Err(Error::Invalid("the cluster has been restored"));
-        }
-        if !relayed.selection().covers(self.served.carried()) {
-            return Err(Error::Invalid("fewer types are kept than before"));
-        }
-        let lacking = Vec::from_iter(cut.types().keys().filter(|ty| !relayed.has_all_changes(ty)));
-        let differing = BTreeSet::from_iter(self.served.differing(&cut).cloned());
-        let is_first = self.served.last_cut().is_none();
-        // The first copy waits for all that is wanted, or it would soon be made again.
-        let needed = if is_first { relayed.selection() } else { self.served.carried() };
-        if lacking.iter().any(|ty| needed.contains(ty) && differing.contains(*ty)) {
-            relayed.release_cut();
-            relayed.hold_cut();
-            return Ok(());
-        }
-        let (mut searched, mut tasks) = (BTreeSet::new(), Vec::new());
-        let carried = widest(self.served.carried(), relayed.selection(), &lacking);
-        if is_first || carried != *self.served.carried() {
-            searched.extend(self.served.carry(carried)?);
-        }
-        if !searched.is_empty() {
-            self.close(means);
-        }
-        let mut changed = relayed.take_changed();
-        for ty in Vec::from_iter(differing.union(&searched).cloned()) {
-            let is_sure = matches!(&self.unsure, Unsure::Types(types) if !types.contains(&ty));
-            let trees = changed.take(&ty).filter(|_| is_sure && !searched.contains(&ty));
-            searched.extend(trees.is_none().then(|| ty.clone()));
-            tasks.push(Task::new(ty, trees));
-        }
-        self.copying = Some((Copying::new(cut, tasks), searched));
-        Ok(())
-    }
-
-    /// Indexes the slice once it is durable, and says whether the store has then come to the cut.
-    fn index_slice(&mut self, means: &mut Means, now: Now) -> Result<bool> {
-        let store = &mut self.served.store;
-        // The job may have been started before the slice was logged.
-        means.jobs.extend(store.log_sync_job());
-        let Some(slice) = self.slice.take_if(|_| store.log_synced() == store.log_end()) else { return Ok(false) };
-        let deletions = store.deletions().len();
-        slice.index(&mut self.served, &mut means.recorder)?;
-        means.notices.extend(means.recorder.take());
-        let ended = self.copying.take_if(|(copying, _)| !copying.has_more());
-        let is_at_cut = self.served.commit(ended.as_ref().map(|(copying, _)| &copying.cut), means.started + now)?;
-        for Listed { space, cause, .. } in self.served.store.deletions()[deletions..].to_vec() {
-            match cause {
-                Cause::Signed(Deletion::Cutoff { ty, end_ms }) => {
-                    means.notices.push(Notice::CutOff { space, ty, end_ms })
-                }
-                Cause::Signed(Deletion::Purge(tree)) => self.served.note_erased(tree)?,
-                _ => {}
-            }
-        }
-        let Some((copying, searched)) = ended else { return Ok(false) };
-        let differing = BTreeSet::from_iter(self.served.differing(&copying.cut).cloned());
-        if !copying.has_fallen_short && !differing.is_disjoint(&searched) {
-            return Err(Error::Invalid("it has changes that the cluster lacks"));
-        }
-        self.unsure = Unsure::Types(differing);
-        self.is_open |= is_at_cut;
-        Ok(is_at_cut)
-    }
-}
-
-/// What can be carried of the `wanted` types, while the replica is `lacking` content of some.
-fn widest(carried: &Selection, wanted: &Selection, lacking: &[&TypeName]) -> Selection {
-    let mut widest = carried.clone();
-    match wanted {
-        Selection::All if lacking.iter().all(|ty| carried.contains(ty)) => widest = Selection::All,
-        Selection::All => {}
-        Selection::Only(types) => {
-            let is_whole = |ty: &&TypeName| lacking.iter().all(|period| period.plain() != **ty);
-            widest.widen(&types.iter().filter(is_whole).cloned().collect());
-        }
-    }
-    widest
 }

@@ -13,8 +13,9 @@ use instep_store::{Offset, Store};
 use instep_wire::{Challenge, Channel, ConnId, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId};
 
 use crate::{
+    copy::Means,
     served::Served,
-    space::{IN_STEP, Means, Space},
+    space::{IN_STEP, Space},
 };
 
 /// A barrier waits this long for an owner, and not at all while the box is behind. The device then gets what the
@@ -54,7 +55,7 @@ impl Source for Spaces {
     }
 
     fn last_changes(&self, space: SpaceId) -> Vec<(TypeName, Offset)> {
-        self.store(space).map(|store| instep_feed::last_changes(store, space)).unwrap_or_default()
+        self.served(space).map(Served::last_changes).unwrap_or_default()
     }
 
     /// No node has this number.

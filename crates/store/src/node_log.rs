@@ -108,7 +108,7 @@ impl DurableLog {
         if stub.changed <= offset {
             return Ok(Some((stub.known, stub.changed)));
         }
-        if stub.held.last.is_none() {
+        if stub.held.last.is_none() || self.moves.has(stub.changed) {
             return self.moves.heads_at(&stub, offset);
         }
         Walk::apart(self.log.view(), space, ty, stub.id, stub.held.last).heads_at(&stub.held.heads, offset)

@@ -2,6 +2,7 @@
 //!
 //! Such a tree has no records. Each move of its heads takes one byte of a note in the log instead, whose offset is its *stamp*.
 //! So it has a place in the log's order like any other change. Its earlier heads are kept in memory, for the latest moves.
+//! Its history can be *attached* later, which moves nothing.
 
 use std::{
     collections::VecDeque,
@@ -10,7 +11,7 @@ use std::{
 
 use instep_model::{Heads, Root, SpaceId, TreeId, TypeName};
 
-use crate::{Error, Offset, Result, Store, Stub};
+use crate::{Error, Logged, Offset, Result, Store, Stub, Tip};
 
 /// No other note begins with it.
 const FILLER: u8 = 0xff;
@@ -28,6 +29,11 @@ struct Before {
 pub(crate) struct Moves(RwLock<VecDeque<Before>>);
 
 impl Moves {
+    /// Whether a move that is kept has this stamp.
+    pub fn has(&self, stamp: Offset) -> bool {
+        self.0.read().unwrap_or_else(PoisonError::into_inner).binary_search_by_key(&stamp, |it| it.stamp).is_ok()
+    }
+
     /// [`crate::DurableLog::heads_at`], for a tree that has moved since `offset`.
     pub fn heads_at(&self, stub: &Stub, offset: Offset) -> Result<Option<(Heads, Offset)>> {
         let (moves, mut stamp) = (self.0.read().unwrap_or_else(PoisonError::into_inner), stub.changed);
@@ -50,7 +56,7 @@ impl Store {
         Ok(self.log_note(&vec![FILLER; count])? + 1 - count as Offset)
     }
 
-    /// Moves the heads of a tree that has no records, as part of the next commit. A new tree needs its `root`.
+    /// Moves the known heads of a tree, as part of the next commit. A new tree needs its `root`.
     ///
     /// The `stamp` must be durable, and later than any before it. The commit must not be rolled back.
     pub fn stamp_heads(
@@ -67,7 +73,6 @@ impl Store {
         let number = self.index.add_type(space, ty);
         let old = self.index.stub(number, id)?;
         match (&old, root) {
-            (Some(old), _) if old.held.last.is_some() => return Err(Error::Invalid("the tree has records")),
             (Some(old), _) => {
                 let before = Before { stamp, changed: old.changed, known: old.known.clone() };
                 self.side.moves.0.write().unwrap_or_else(PoisonError::into_inner).push_back(before);
@@ -75,9 +80,24 @@ impl Store {
             (None, Some(root)) => self.put_root(number, id, root, false)?,
             (None, None) => return Err(Error::Invalid("a new tree needs its root")),
         }
-        let created = old.as_ref().map_or(stamp, |old| old.created);
-        let new = Stub { id, known, created, changed: stamp, ..Stub::default() };
-        self.index.advance_stub(number, id, old.as_ref(), Some(new))
+        let (created, held) = old.as_ref().map_or((stamp, Tip::default()), |old| (old.created, old.held.clone()));
+        self.index.put_stub(number, id, old.as_ref(), Some(Stub { id, known, held, created, changed: stamp }))
+    }
+
+    /// Adds a logged, durable change to the history of a stamped tree, as part of the next commit. Its known heads stay, and so does
+    /// its place in the log's order.
+    pub fn attach_change(&mut self, logged: &Logged) -> Result<()> {
+        self.index.check_room()?;
+        let number = self.index.add_type(logged.space, &logged.ty);
+        let old = self.index.stub(number, logged.tree)?.filter(|old| old.held.last == logged.previous);
+        let Some(old) = old.filter(|_| logged.end <= self.log_synced()) else {
+            return Err(Error::Invalid(
+                "a change has to be durable, and follow its tree's last, before it is attached",
+            ));
+        };
+        let mut held = Tip { last: logged.tip.last, heads: logged.tip.heads.clone(), ..old.held.clone() };
+        self.note_place(number, logged.tree, &mut held, logged.id)?;
+        self.index.put_stub(number, logged.tree, Some(&old), Some(Stub { held, ..old.clone() }))
     }
 
     /// How many earlier heads of stamped trees are kept.

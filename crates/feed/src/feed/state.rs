@@ -207,6 +207,7 @@ impl Feed {
             Notice::CutOff { space, ty, end_ms } => {
                 self.drop_periods(space, |period| (&ty..=&ty.in_period(end_ms)).contains(&period));
             }
+            Notice::Erasing(space, ty, changes) => self.end_unprovable_rounds(space, &ty, &changes),
             Notice::FromNode(node, message) => self.errands.push_back(Errand::FromNode(node, message)),
             Notice::NodeLost(node) => self.errands.push_back(Errand::NodeLost(node)),
             Notice::Seeking(space, list) => self.tell_relays_of_seeking(space, list),

@@ -1,6 +1,6 @@
 //! What the saving side tells the feed, in order, and the part of the feed that runs there to note saved changes.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use instep_compare::StoredType;
@@ -39,6 +39,8 @@ pub enum Notice {
         /// They are the periods that end by this time.
         end_ms: u64,
     },
+    /// On a box: a purge is about to take a tree's history, which has changes between these offsets.
+    Erasing(SpaceId, TypeName, RangeInclusive<Offset>),
     /// A message from another node's [`crate::Feed::poll_relay`].
     FromNode(NodeIndex, Bytes),
     /// The link to another node has dropped, and with it any messages on their way.

@@ -1,6 +1,9 @@
 //! What goes first when a device is far behind: the app's types in its order, and in a join soon the index beside them.
 
+use std::ops::RangeInclusive;
+
 use instep_model::Selection;
+use instep_store::Offset;
 use instep_wire::{Now, ToDevice};
 
 use super::{following::Following, frames::Framed};
@@ -37,6 +40,12 @@ impl Following {
                 || self.selection.rank(&history.ty) > 0
                 || !track.has_news(history, round.walk.goal.offset, Aim::Content)
         })
+    }
+
+    /// Whether its round may yet send a change of the type at `place` that ends within `span`.
+    pub fn needs_any_of(&self, place: usize, span: &RangeInclusive<Offset>) -> bool {
+        let rest = self.tracks.get(place).zip(self.round.as_ref()).map(|(it, round)| it.heads..round.walk.goal.offset);
+        rest.is_some_and(|rest| !rest.is_empty() && rest.start < *span.end() && *span.start() <= rest.end)
     }
 
     /// What its round has sent so far.

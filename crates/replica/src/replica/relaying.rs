@@ -113,6 +113,14 @@ impl Relayed<'_> {
         relay.held().cloned()
     }
 
+    /// Has the last cut count as new, unless more has arrived.
+    pub fn offer_cut_again(&mut self) {
+        let stream = self.parts().0.stream_mut();
+        if stream.inbox().is_some_and(|inbox| inbox.is_empty()) {
+            stream.relay.note_beat();
+        }
+    }
+
     /// What has changed since the last call.
     pub fn take_changed(&mut self) -> Unrelayed {
         self.parts().0.local_mut().take_unrelayed()

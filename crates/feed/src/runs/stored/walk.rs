@@ -122,7 +122,8 @@ impl Walk {
                 *first = prefix;
                 return Ok(());
             }
-            if stub.changed > self.from {
+            // On a box, a history may have been logged after its tree last changed.
+            if stub.changed > self.from || stub.held.last >= Some(self.from) {
                 self.next.extend(stub.held.last);
             }
         }
