@@ -1,0 +1,280 @@
+//! A real box between real nodes and real devices, over loopback sockets.
+
+use std::{
+    fs,
+    io::Read,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use instep_device::{Content, Device, Options, Role, Selection, Space, SpaceId, TreeId, Write, types};
+use instep_model::{DeviceId, Extension, Site};
+use instep_net::LocalPorts;
+use instep_server::{
+    SiteConfig, SiteOptions, SiteServer, SiteStatus, listen,
+    testing::{TestCluster, block_on, reserve_port, wait_for},
+};
+use instep_site::Condition;
+use serde_json::json;
+use tempfile::TempDir;
+
+/// Only a failing test waits this long.
+const WAIT: Duration = Duration::from_secs(30);
+
+/// A cluster with one space, an office that writes there, and a box.
+struct Depot {
+    server: Option<SiteServer>,
+    office: Space,
+    cluster: TestCluster,
+    space: SpaceId,
+    box_id: DeviceId,
+    port: (LocalPorts, SocketAddr),
+    folders: TempDir,
+}
+
+impl Depot {
+    fn new() -> Self {
+        let (cluster, folders, port) = (TestCluster::start(3), TempDir::new().unwrap(), reserve_port());
+        let space = cluster.create_space("north");
+        let init = |name| Device::init(folders.path().join(name), cluster.folder().cluster_file()).unwrap();
+        cluster.grant(space, &[init("office")], Role::Writer);
+        let office = Device::open(folders.path().join("office")).unwrap().join(space, Selection::All).unwrap();
+        let depot = Self { server: None, office, box_id: init("box"), cluster, space, port, folders };
+        depot.admit_box(space);
+        depot
+    }
+
+    fn admit_box(&self, space: SpaceId) {
+        self.cluster.grant(space, &[self.box_id], Role::Reader);
+        let site = Extension::Site(Site { device: self.box_id, addresses: vec![self.port.1.to_string()] });
+        block_on(self.cluster.client().extend(space, &site)).unwrap();
+    }
+
+    fn folder(&self, name: &str) -> PathBuf {
+        self.folders.path().join(name)
+    }
+
+    /// Starts the box, with slices so short that most cuts take several.
+    fn start_box(&mut self, adjust: impl FnOnce(&mut SiteOptions)) {
+        self.server = None;
+        let mut options = SiteOptions::new(self.folder("box"), listen(&self.port.1.to_string()).unwrap());
+        options.config = SiteConfig { slice_items: 64, ..SiteConfig::default() };
+        options.http = Some(listen("127.0.0.1:0").unwrap());
+        adjust(&mut options);
+        self.server = Some(SiteServer::start(options).unwrap());
+    }
+
+    /// Starts it with some types, and waits until it has them.
+    fn fill_box(&mut self, selection: Selection) {
+        let space = self.space;
+        self.start_box(|options| options.keep = vec![(space, selection)]);
+        self.wait_for_box("to be ready", SiteStatus::is_ready);
+    }
+
+    fn status(&self) -> SiteStatus {
+        self.server.as_ref().unwrap().status().unwrap()
+    }
+
+    fn wait_for_box(&self, what: &str, is_so: impl Fn(&SiteStatus) -> bool) {
+        wait_for(&format!("the box {what}"), || is_so(&self.status()).then_some(()));
+    }
+
+    /// Opens a tablet, which is made a writer at the first call.
+    fn tablet(&self, name: &str, selection: Selection) -> Tablet {
+        if !self.folder(name).exists() {
+            let id = Device::init(self.folder(name), self.cluster.folder().cluster_file()).unwrap();
+            self.cluster.grant(self.space, &[id], Role::Writer);
+        }
+        let options = Options { beat: Some(Duration::from_millis(200)), ..Options::default() };
+        let device = Device::open_with(self.folder(name), options).unwrap();
+        let space = device.join(self.space, selection).unwrap();
+        Tablet(device, space)
+    }
+
+    /// Has the office save so many new objects of each of two types, and edit some of the `earlier` ones. Gives the new ones.
+    fn write(&self, count: usize, earlier: &[TreeId]) -> Vec<TreeId> {
+        let content = |n| Content::json(&json!({ "n": n }));
+        let create = |n: usize| Write::create(["order", "log"][n % 2].parse().unwrap(), content(n));
+        let created = self.office.batch((0..2 * count).map(create)).unwrap();
+        self.office.wait_saved(created.last().unwrap(), WAIT).unwrap();
+        for (n, object) in earlier.iter().step_by(7).enumerate() {
+            self.office.change(*object, content(n + count)).unwrap();
+        }
+        wait_for("the office's writes to be saved", || (self.office.status().unwrap().unsaved == 0).then_some(()));
+        created.iter().map(|written| written.id).collect()
+    }
+
+    /// Checks that a tablet comes to have all that is saved, and has it from the box.
+    fn check(&self, tablet: &Tablet) {
+        wait_for("the tablet to be at the box", || is_at_box(tablet).then_some(()));
+        tablet.sync(WAIT).unwrap();
+        let status = tablet.status().unwrap();
+        assert_eq!((status.digest, status.pending), (self.cluster.agreed_digest(self.space), 0));
+        assert!(is_at_box(tablet), "{:?}", tablet.site());
+        assert!(self.status().spaces.iter().all(|space| space.rebuilds == 0), "{:?}", self.status());
+    }
+
+    fn get(&self, path: &str) -> String {
+        let address = self.server.as_ref().unwrap().http_address().unwrap();
+        let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+        agent.get(format!("http://{address}{path}")).call().unwrap().body_mut().read_to_string().unwrap()
+    }
+
+    fn fetched_bytes(&self) -> u64 {
+        serde_json::from_str::<serde_json::Value>(&self.get("/v1/status")).unwrap()["fetched_bytes"].as_u64().unwrap()
+    }
+}
+
+struct Tablet(Device, Space);
+
+impl std::ops::Deref for Tablet {
+    type Target = Space;
+
+    fn deref(&self) -> &Space {
+        &self.1
+    }
+}
+
+impl Tablet {
+    fn site(&self) -> Option<(bool, Option<String>)> {
+        let status = self.0.lend_replica(|replica, now| replica.status(self.id(), now)).unwrap().unwrap();
+        status.site.map(|site| (site.is_in_use, site.obstacle))
+    }
+}
+
+fn is_at_box(tablet: &Tablet) -> bool {
+    tablet.site().is_some_and(|(is_in_use, _)| is_in_use)
+}
+
+fn orders() -> Selection {
+    types(["order"]).unwrap()
+}
+
+/// Whether any file in a folder has these bytes.
+fn has_bytes(folder: &Path, bytes: &[u8]) -> bool {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).any(|path| match fs::read(&path) {
+        Ok(file) => file.windows(bytes.len()).any(|window| window == bytes),
+        Err(_) => has_bytes(&path, bytes),
+    })
+}
+
+#[test]
+fn a_tablet_joins_stays_in_step_and_returns_through_a_box_that_restarts() {
+    let mut depot = Depot::new();
+    let first = depot.write(1500, &[]);
+    depot.fill_box(orders());
+    let all = depot.fetched_bytes();
+    let tablet = depot.tablet("tablet", orders());
+    depot.check(&tablet);
+    let second = depot.write(20, &first[..100]);
+    depot.check(&tablet);
+    drop(tablet);
+
+    depot.write(300, &first);
+    depot.check(&depot.tablet("other", orders()));
+    depot.server = None;
+    depot.write(10, &second);
+    depot.start_box(|_| {});
+    let tablet = depot.tablet("tablet", orders());
+    depot.check(&tablet);
+    assert!(depot.fetched_bytes() < all / 4, "{} of {all}", depot.fetched_bytes());
+    assert!(tablet.status().unwrap().bytes_received < all / 2, "it is sent what it had");
+    assert!(depot.get("/metrics").contains("instep_site_ready 1"));
+}
+
+#[test]
+fn a_box_fetches_the_spaces_and_types_that_its_tablets_bring() {
+    let mut depot = Depot::new();
+    let objects = depot.write(400, &[]);
+    let photo = Vec::from_iter((0..300_000u32).flat_map(|n| n.wrapping_mul(n).to_le_bytes()));
+    let written = depot.office.create("photo", Content::bytes(photo.clone())).unwrap();
+    depot.office.wait_saved(&written, WAIT).unwrap();
+    depot.start_box(|_| {});
+    let tablet = depot.tablet("tablet", orders());
+    depot.check(&tablet);
+
+    let wider = types(["order", "log", "photo"]).unwrap();
+    tablet.select(wider.clone()).unwrap();
+    depot.wait_for_box("to widen", |status| status.spaces[0].served.covers(&wider));
+    depot.write(5, &objects);
+    depot.check(&tablet);
+    let mut bytes = Vec::new();
+    tablet.bytes(written.id).unwrap().unwrap().read_to_end(&mut bytes).unwrap();
+    assert!(bytes == photo);
+    let later = depot.office.create("photo", Content::bytes(photo[1..].to_vec())).unwrap();
+    depot.office.wait_saved(&later, WAIT).unwrap();
+    depot.check(&tablet);
+}
+
+#[test]
+fn a_box_that_restarts_without_its_uplink_serves_what_it_has_until_that_is_too_old() {
+    let mut depot = Depot::new();
+    let objects = depot.write(200, &[]);
+    depot.fill_box(orders());
+    let tablet = depot.tablet("tablet", orders());
+    depot.check(&tablet);
+    drop(tablet);
+    depot.write(100, &objects);
+    depot.check(&depot.tablet("other", orders()));
+    let digest = depot.cluster.agreed_digest(depot.space);
+    (0..3).for_each(|node| depot.cluster.stop(node));
+
+    depot.start_box(|_| {});
+    let tablet = depot.tablet("tablet", orders());
+    wait_for("the tablet to have what the box has", || (tablet.digest().unwrap() == digest).then_some(()));
+    assert!(!tablet.status().unwrap().in_step);
+
+    depot.start_box(|options| options.config.offline_limit = Duration::from_secs(1));
+    depot.wait_for_box("to stop serving", |status| status.spaces[0].condition == Condition::Stale);
+    wait_for("the tablet to be turned away", || (depot.status().spaces[0].devices == 0).then_some(()));
+    assert_eq!(depot.status().spaces[0].served, types([""; 0]).unwrap());
+}
+
+#[test]
+fn erased_content_leaves_a_box_and_a_revoked_box_serves_nothing() {
+    let mut depot = Depot::new();
+    depot.write(50, &[]);
+    let secret = Vec::from_iter((0..64u64).flat_map(|n| (n + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()));
+    let written = depot.office.create("order", Content::bytes(secret.clone())).unwrap();
+    depot.office.wait_saved(&written, WAIT).unwrap();
+    depot.fill_box(orders());
+    let tablet = depot.tablet("tablet", orders());
+    depot.check(&tablet);
+    let (folder, served) = (depot.folder("box"), depot.folder("box").join("served"));
+    assert!(has_bytes(&served, &secret[..32]));
+
+    depot.cluster.erase(depot.space, &[written.id]);
+    depot.check(&tablet);
+    wait_for("the content to leave the disk", || (!has_bytes(&folder, &secret[..32])).then_some(()));
+    depot.check(&depot.tablet("other", orders()));
+
+    depot.cluster.revoke(depot.space, &[depot.box_id]);
+    depot.wait_for_box("to be shut out", |status| status.spaces[0].condition == Condition::Denied);
+    wait_for("its served copy to go", || (!has_bytes(&served, b"instep")).then_some(()));
+    depot.write(1, &[]);
+    tablet.sync(WAIT).unwrap();
+    assert!(!is_at_box(&tablet) && tablet.digest().unwrap() == depot.cluster.agreed_digest(depot.space));
+}
+
+#[test]
+fn a_box_gives_up_the_type_that_does_not_fit_and_says_so() {
+    let mut depot = Depot::new();
+    depot.write(50, &[]);
+    depot.fill_box(orders());
+    depot.wait_for_box("to be measured", |status| status.disk_bytes > 0);
+    let budget = depot.status().disk_bytes + (8 << 20);
+    depot.start_box(|options| options.config.disk_budget_bytes = Some(budget));
+    let tablet = depot.tablet("tablet", orders());
+    depot.check(&tablet);
+
+    let video = depot.office.create("video", Content::bytes(vec![7; 24 << 20])).unwrap();
+    depot.office.wait_saved(&video, WAIT).unwrap();
+    let greedy = depot.tablet("greedy", types(["order", "video"]).unwrap());
+    depot.wait_for_box("to give up", |status| status.spaces[0].refused == types(["video"]).unwrap());
+    depot.wait_for_box("to free its disk", |status| status.disk_bytes <= budget && status.is_ready());
+    assert!(depot.get("/readyz").contains("disk budget"));
+    greedy.sync(WAIT).unwrap();
+    assert_eq!(greedy.status().unwrap().pending, 0);
+    wait_for("the first tablet to be at the box", || is_at_box(&tablet).then_some(()));
+}
