@@ -208,6 +208,30 @@ fn a_box_fetches_the_spaces_and_types_that_its_tablets_bring() {
 }
 
 #[test]
+fn a_type_that_a_box_comes_to_carry_is_not_sent_again_to_those_who_skip_it() {
+    let mut depot = Depot::new();
+    let objects = depot.write(3000, &[]);
+    depot.fill_box(orders());
+    let (staying, returning) = (depot.tablet("staying", orders()), depot.tablet("returning", Selection::All));
+    depot.check(&staying);
+    let joined = staying.status().unwrap().bytes_received;
+    returning.sync(WAIT).unwrap();
+    drop(returning);
+    // Objects change while their histories are attached.
+    wait_for("the box to carry all types", || {
+        depot.write(1, &objects[1..30]);
+        (depot.status().spaces[0].served == Selection::All).then_some(())
+    });
+    depot.check(&staying);
+    let further = staying.status().unwrap().bytes_received - joined;
+    assert!(further < 3000 * 32, "{further}");
+
+    depot.start_box(|_| {});
+    depot.check(&depot.tablet("returning", Selection::All));
+    depot.check(&depot.tablet("joining", types(["log"]).unwrap()));
+}
+
+#[test]
 fn a_box_that_restarts_without_its_uplink_serves_what_it_has_until_that_is_too_old() {
     let mut depot = Depot::new();
     let objects = depot.write(200, &[]);

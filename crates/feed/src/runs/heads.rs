@@ -35,7 +35,8 @@ pub(super) fn encode(
 ) -> Run {
     let stubs = stubs.map(|(run, from)| changed_after(run, from, slice)).unwrap_or_default();
     let entries = entries.by_tree(slice.first, slice.last());
-    let trees = merge(&stubs, &entries);
+    let entries = &entries[entries.partition_point(|entry| entry.tree.prefix() < slice.first)..];
+    let trees = merge(&stubs, entries);
     let (changed, piece_trees) = ((trees.len() as u64) << slice.depth, piece_bytes.div_ceil(STUB_BYTES));
     let is_dense = |all: &u64| changed >= piece_trees as u64 && changed * BRIEF_SPARSENESS >= *all;
     let writer =

@@ -3,6 +3,7 @@
 use instep_model::{DeviceId, Prefix, SpaceId};
 use instep_store::Offset;
 
+use super::run::Run;
 use crate::{
     history::{Detail, SLICE_BITS},
     space::LogId,
@@ -56,6 +57,23 @@ impl Key {
         Some(Self { form: Form::Stubs(log, slice), from, to, piece_bytes: 0, ..*self })
     }
 
+    /// The same without the trees before `first`, if that lies in its slice of heads.
+    pub fn starting_at(&self, first: Prefix) -> Self {
+        let mut key = self.clone();
+        if let Form::Heads(slice) | Form::Merged(slice, _) = &mut key.form
+            && (slice.first..=slice.last()).contains(&first)
+        {
+            slice.first = first;
+        }
+        key
+    }
+
+    /// Whether a piece of its `run` of heads begins exactly at `next`.
+    pub fn has_piece_at(&self, run: &Run, next: Prefix) -> bool {
+        matches!(self.form, Form::Heads(slice) | Form::Merged(slice, _) if slice.first == next)
+            || run.pieces.iter().any(|piece| piece.through.checked_add(1) == Some(next.0))
+    }
+
     /// The same for the next slice, if it is for one that is not the last.
     pub fn next_slice(&self) -> Option<Self> {
         let form = match self.form {
@@ -95,7 +113,7 @@ impl Form {
     }
 }
 
-/// The trees whose ids start with the same `depth` bits.
+/// The trees whose ids start with the same `depth` bits as `first`, from that on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Slice {
     pub first: Prefix,

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     history::{Detail, History},
-    runs::{Form, Key, Piece, Slice, merged_heads},
+    runs::{Form, Key, Piece, Run, Slice, merged_heads},
     space::Mark,
 };
 
@@ -37,11 +37,13 @@ pub(super) struct Span {
     bounds: Option<(Offset, Offset)>,
     /// About how many changes it stands for.
     pub changes: u64,
+    /// Where its last run of its own began.
+    detour: Prefix,
 }
 
 impl Span {
     fn new(goal: Arc<Mark>, resumed: Option<(Prefix, bool)>) -> Self {
-        Self { goal, resumed, bounds: None, changes: 0 }
+        Self { goal, resumed, bounds: None, changes: 0, detour: Prefix::MIN }
     }
 }
 
@@ -78,7 +80,7 @@ impl Track {
             span.changes = history.estimate(self.heads, goal.offset);
             self.merged_key(turn, (place, &goal), piece_bytes).ok_or(End::Unavailable)?
         };
-        let run = self.run(turn, &key)?;
+        let run = self.run_from(turn, &key, next)?;
         foresee(turn, &key);
         let Piece { batch, through, .. } = next.0.checked_sub(1).map_or(&run.pieces[0], |had| piece_after(&run, had));
         let next = through.checked_add(1).map(Prefix);
@@ -97,6 +99,21 @@ impl Track {
             (None, _) => self.reach(&goal),
         }
         Ok((batch.clone(), self.stated.then_some(self.heads)))
+    }
+
+    /// A run with the heads from `next` on, of the slice that `key` has.
+    ///
+    /// The bounds of pieces move if the link's frames change their size, or the history is trimmed. A node then sends a few heads
+    /// again. A box must not, so it makes a run of its own for the rest of that slice.
+    fn run_from(&mut self, turn: &mut Turn<'_, '_>, key: &Key, next: Prefix) -> Result<Arc<Run>, Halt> {
+        let key = key.starting_at(self.span.as_ref().map_or(Prefix::MIN, |span| span.detour));
+        let run = self.run(turn, &key)?;
+        let Some(span) = self.span.as_mut().filter(|_| turn.space.has_signed_source && !key.has_piece_at(&run, next))
+        else {
+            return Ok(run);
+        };
+        span.detour = next;
+        self.run(turn, &key.starting_at(next))
     }
 
     /// Forgets that some trees are ahead of the others, if that spares little on the way to `goal`. A cursor holds only one such
