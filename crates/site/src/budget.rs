@@ -65,7 +65,8 @@ pub(crate) fn candidates(
     {
         let large: u64 = payloads.keys_of(space, period).unwrap_or_default().iter().map(|key| key.len).sum();
         // Small changes are in the served copy too.
-        *bytes.entry(period.plain()).or_default() += large + 2 * relayed.store().content_bytes(space, period);
+        *bytes.entry(period.plain()).or_default() +=
+            large + relayed.awaited_bytes(period) + 2 * relayed.store().content_bytes(space, period);
     }
     let candidate = |(ty, bytes)| {
         let devices = selections.iter().filter(|selection| selection.contains(&ty)).count();

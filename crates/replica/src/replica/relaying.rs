@@ -85,6 +85,11 @@ impl Relayed<'_> {
         self.trees().downloads().stash().changes_of(tree)
     }
 
+    /// The length of the large payloads of a type that are being fetched.
+    pub fn awaited_bytes(&self, ty: &TypeName) -> u64 {
+        self.trees().downloads().stash().payloads().filter(|key| key.ty == *ty).map(|key| key.len).sum()
+    }
+
     /// Whether each tree of a type is present, or waits only for large payloads.
     pub fn has_all_changes(&self, ty: &TypeName) -> bool {
         let summary = self.store().summary(self.id, ty);
