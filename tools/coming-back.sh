@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Plays one measure of coming back, cut to fit a quarter of an hour on 32 cores, and prints its main lines.
-#   tools/coming-back.sh ROW [SEED]
+# Plays one measure of coming back, and prints its main lines. All but shift-change fit a quarter of an hour on 32 cores.
+#   tools/coming-back.sh ROW [SEED [OPTION...]]
 # PROGRAMS names the folder with instep and instep-fleet, and SCRATCH the one for the data, the report and the full log.
-# EDIT is a further sed script for the workload. Rows with sites need root, and are played without boxes.
+# EDIT is a further sed script for the workload. The options are those of `instep-fleet run`, such as --no-boxes. Rows with sites need root.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 row=${1:?name a row} programs=${PROGRAMS:-$root/target/release} scratch=${SCRATCH:-/var/tmp/coming-back}
@@ -31,7 +31,7 @@ case $row in
     s/^duration_s = 480/duration_s = 150/; s/^drain_s = 600/drain_s = 240/; s/radios = 10/radios = 2/
     s/count = 12, light = 138/count = 8, light = 22/; s/count = 3, light = 47/count = 3, light = 7/
     s/spread_s = 60, for_s = 300/spread_s = 12, for_s = 30/; s/at_s = 325/at_s = 39/; s/at_s = 350/at_s = 44/' ;;
-  night-hundredth | new-tablets | thin-depot | van) file=$row edit= ;;
+  shift-change | night-hundredth | new-tablets | thin-depot | van) file=$row edit= ;;
   absences-after-restart) file=targets/absences
     edit='/^event = /a { at_s = 512, do = "kill_node", zone = 0, for_s = 1 },' ;;
   absences | widening-hour | sync-beside-widening) file=targets/$row edit= ;;
@@ -43,8 +43,8 @@ sed -e "$edit" -e "${EDIT:-}" -e "s|^types_from = .*|types_from = \"$root/worklo
   "$root/workloads/$file.toml" >"$scratch/$row.toml"
 status=0
 "$programs/instep-fleet" run "$scratch/$row.toml" ${2:+--seed "$2"} --dir "$scratch" --report "$scratch/$row.json" \
-  --no-boxes --summary >"$scratch/$row.log" 2>&1 || status=$?
+  --summary "${@:3}" >"$scratch/$row.log" 2>&1 || status=$?
 grep -E '^(error|VIOLATION)' "$scratch/$row.log" | head -3 | cut -c-200 || true
-sed '1,/^$/d' "$scratch/$row.log" |
+tac "$scratch/$row.log" | sed '/^$/q' | tac |
   grep -E 'fetch_ms|type_|join_ms|^(crowd|return|join|widening) of|^  |^uplink|backlog_ms|^(save_ms|nodes|runner):|^saved' || true
 exit $status

@@ -14,7 +14,7 @@ use instep_fleet::cores::{self, Cores};
 use instep_fleet::plan::workload::Workload;
 use instep_fleet::plan::{Part, Plan};
 use instep_fleet::play::{Cache, Role, Scratch, Start, Stores, play};
-use instep_fleet::report::{Report, Summary, plot, pool};
+use instep_fleet::report::{Report, Summary, Tables, plot, pool};
 use instep_fleet::site::leave_machines_network;
 use instep_net::ClusterFolder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -69,6 +69,11 @@ enum Command {
     },
     /// Print the waits of several runs taken together, as JSON
     Pool(PoolArgs),
+    /// Print where the time of each crowd went, as tables in Markdown
+    Tables {
+        /// The report of a run
+        report: PathBuf,
+    },
     /// Print a plot, as SVG
     #[command(subcommand)]
     Plot(Plot),
@@ -211,6 +216,7 @@ impl Command {
                 return write_files(&*workload.plan()?, &nodes, &ClusterFolder(out)).map(|_| true);
             }
             Self::Pool(reports) => serde_json::to_string_pretty(&reports.pool()?)?,
+            Self::Tables { report } => tables(&Report::read(&report)?),
             Self::Plot(Plot::Waits(reports)) => plot::waits(&reports.pool()?)?,
             Self::Plot(Plot::Crowds { reports }) => {
                 let name = |path: &PathBuf| path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
@@ -258,12 +264,16 @@ fn run(plan: Arc<Plan>, scratch: &ScratchArgs, cache: Option<&Path>) -> Result<R
     Ok(report)
 }
 
+fn tables(report: &Report) -> String {
+    report.crowds.iter().filter(|crowd| crowd.step_ms.n > 0).map(|crowd| format!("{}\n", Tables(crowd))).collect()
+}
+
 fn publish(report: &Report, path: Option<&Path>, summary: bool) -> Result<bool> {
     let written = path.map_or(Ok(()), |path| {
         std::fs::write(path, serde_json::to_string_pretty(report)? + "\n")
             .with_context(|| format!("cannot write {}", path.display()))
     });
-    write!(std::io::stdout(), "{report}")?;
+    write!(std::io::stdout(), "{}{report}", tables(report))?;
     if summary {
         write!(std::io::stdout(), "\n{}", Summary(report))?;
     }
@@ -275,6 +285,7 @@ impl WorkloadArgs {
         let mut workload = Workload::read(&self.workload)?;
         workload.seed = self.seed.unwrap_or(workload.seed);
         workload.preload_seed = self.preload_seed.or(workload.preload_seed);
+        workload.no_boxes |= self.no_boxes;
         Plan::new(workload)
             .map(Arc::new)
             .with_context(|| format!("{} is not a valid workload", self.workload.display()))
@@ -282,7 +293,7 @@ impl WorkloadArgs {
 
     fn playable_plan(&self) -> Result<Arc<Plan>> {
         let plan = self.plan()?;
-        if let Some(site) = plan.workload.sites.iter().find(|site| site.has_box && !self.no_boxes) {
+        if let Some(site) = plan.workload.sites.iter().find(|site| site.has_box && !plan.workload.no_boxes) {
             bail!("the site {:?} has a box, and instep has no site relay yet: play it with --no-boxes", site.name);
         }
         Ok(plan)

@@ -1,14 +1,16 @@
 //! Sorts the returns into crowds, and sets each return and widening beside what its link and its machine did meanwhile.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use super::account::{Return, account};
+use super::traffic::Save;
 use super::waits::Life;
 use super::{Merged, machines};
-use crate::plan::{DevicePlan, schedule};
-use crate::record::Time;
-use crate::report::{Crowd, Distribution, Measure, Phases, Visit, Wait, milliseconds};
+use crate::plan::{DevicePlan, Plan, schedule};
+use crate::record::{Phase, Time};
+use crate::report::{Account, Crowd, Distribution, Measure, Phases, Visit, Wait, milliseconds};
 
 /// A return is recorded no sooner than it was due, but for rounding.
 pub(super) const ROUNDING: Duration = Duration::from_millis(1);
@@ -20,6 +22,8 @@ pub(super) struct Crowds {
     crowds: Vec<Gathering>,
     /// For each space, the crowds that have devices in it.
     by_space: Vec<Vec<usize>>,
+    /// The crowd of each return and its place there, by the device and when it came back.
+    places: BTreeMap<(usize, Time), Vec<(usize, usize)>>,
 }
 
 struct Gathering {
@@ -31,8 +35,10 @@ struct Gathering {
     ends: Vec<Time>,
     /// The sites that its devices came back to.
     sites: BTreeSet<usize>,
-    bystander_save_ms: Vec<f64>,
-    bystander_lag_ms: Vec<f64>,
+    /// Those that were not widening.
+    returns: Vec<Return>,
+    /// The single requests meanwhile, and whether each was at one of `sites`.
+    requests: BTreeMap<Measure, Vec<(f64, bool)>>,
 }
 
 impl Crowds {
@@ -49,23 +55,38 @@ impl Crowds {
                 by_space[space].push(index);
             }
         }
-        Self { crowds, by_space }
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        for (index, crowd) in crowds.iter().enumerate() {
+            for (place, it) in crowd.returns.iter().enumerate() {
+                places.entry((it.device, it.time.start)).or_default().push((index, place));
+            }
+        }
+        Self { crowds, by_space, places }
     }
 
-    /// Takes a save or a content lag of a real device that was in step `at` its beginning.
-    pub fn note_bystander(&mut self, device: &DevicePlan, measure: Measure, at: Time, waited: Duration) {
+    /// Takes a request of a real device that began `at` that time: a save or a content lag in step, or a save while catching up.
+    pub fn note_request(&mut self, plan: &Plan, device: &DevicePlan, measure: Measure, at: Time, waited: Duration) {
         for &crowd in &self.by_space[device.space] {
             let crowd = &mut self.crowds[crowd];
             if crowd.time_until(100).contains(&at) {
-                let ms =
-                    if measure == Measure::Save { &mut crowd.bystander_save_ms } else { &mut crowd.bystander_lag_ms };
-                ms.push(milliseconds(waited));
+                let is_there = plan.place_at(device.index, at).site().is_some_and(|site| crowd.sites.contains(&site));
+                crowd.requests.entry(measure).or_default().push((milliseconds(waited), is_there));
             }
         }
     }
 
-    pub fn sum_up(self, run: &Merged) -> Vec<Crowd> {
-        self.crowds.into_iter().map(|crowd| crowd.sum_up(run)).collect()
+    /// Takes in that a device which came `back` then had finished a phase no sooner than `at`. Some of its backlog may be saved with that.
+    pub fn note_phase(&mut self, device: usize, back: Time, phase: Phase, at: Time, backlog_bytes: u64) {
+        for &(crowd, place) in self.places.get(&(device, back)).into_iter().flatten() {
+            let it = &mut self.crowds[crowd].returns[place];
+            let latest = it.reached.entry(phase).or_default();
+            *latest = at.max(*latest);
+            it.backlog_bytes += backlog_bytes;
+        }
+    }
+
+    pub fn sum_up(self, run: &Merged, saves: &[Vec<Save>]) -> Vec<Crowd> {
+        self.crowds.into_iter().map(|crowd| crowd.sum_up(run, saves)).collect()
     }
 }
 
@@ -73,7 +94,7 @@ impl Gathering {
     /// A device that another fault holds for longer counts with its next return.
     fn new(run: &Merged, lives: &[Life], planned: schedule::Crowd) -> Self {
         let (mut step_ms, mut widening_step_ms, mut ends) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut first_return, mut sites) = (Time::MAX, BTreeSet::new());
+        let (mut first_return, mut sites, mut returns) = (Time::MAX, BTreeSet::new(), Vec::new());
         for &(device, due) in &planned.members {
             let life = &lives[device];
             let Some(time) = life.returns(run).find(|time| time.start + ROUNDING >= due) else { continue };
@@ -85,6 +106,10 @@ impl Gathering {
             } else {
                 step_ms.push(ms);
                 ends.push(time.end);
+                let told = run.reached[device].iter().rev().filter(|(at, _)| time.contains(at));
+                let reached = told.map(|(at, phase)| (*phase, *at)).collect();
+                let (types, left) = (life.types_at(time.start), life.left_before(time.start));
+                returns.push(Return { device, types, left, time, reached, backlog_bytes: 0 });
             }
         }
         ends.sort_unstable();
@@ -95,8 +120,8 @@ impl Gathering {
             first_return,
             ends,
             sites,
-            bystander_save_ms: Vec::new(),
-            bystander_lag_ms: Vec::new(),
+            returns,
+            requests: BTreeMap::new(),
         }
     }
 
@@ -106,12 +131,23 @@ impl Gathering {
         self.first_return..last.map_or(self.first_return, |last| self.ends[last])
     }
 
-    fn sum_up(mut self, run: &Merged) -> Crowd {
+    fn sum_up(mut self, run: &Merged, saves: &[Vec<Save>]) -> Crowd {
         let [half, ninety, last] = [50, 90, 100].map(|percent| self.time_until(percent));
         let ms = |time: &Range<Time>| milliseconds(time.end - time.start);
         let busy = |time: &Range<Time>| machines::busy(run, &self.sites, time);
         let groups = self.planned.groups(&run.plan).into_iter().map(|group| &*run.plan.workload.groups[group].name);
+        let requests = |measure, only_there: bool| {
+            let all = self.requests.get(&measure).into_iter().flatten();
+            Distribution::of(&mut Vec::from_iter(all.filter(|(_, is_there)| *is_there || !only_there).map(|it| it.0)))
+        };
+        let account = Account {
+            site_save_ms: requests(Measure::SaveInStep, true),
+            site_lag_ms: requests(Measure::ContentLag, true),
+            catching_up_save_ms: requests(Measure::SaveCatchingUp, false),
+            ..account(run, saves, &mut self.returns, &self.sites, &ninety, self.planned.site.is_some())
+        };
         Crowd {
+            account,
             devices: Vec::from_iter(groups).join(", "),
             at_s: self.planned.back.as_secs_f64(),
             half_ms: ms(&half),
@@ -121,8 +157,8 @@ impl Gathering {
             site: self.planned.site,
             step_ms: Distribution::of(&mut self.step_ms),
             widening_step_ms: Distribution::of(&mut self.widening_step_ms),
-            bystander_save_ms: Distribution::of(&mut self.bystander_save_ms),
-            bystander_lag_ms: Distribution::of(&mut self.bystander_lag_ms),
+            bystander_save_ms: requests(Measure::SaveInStep, false),
+            bystander_lag_ms: requests(Measure::ContentLag, false),
         }
     }
 }

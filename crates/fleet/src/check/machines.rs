@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::{Merged, seconds};
-use crate::record::{CoreShares, Time, Worker};
+use crate::record::{Activity, Actor, CoreShares, Time, Worker};
 use crate::report::{Busy, Site, milliseconds};
 use crate::site::{BothWays, Counts};
 
@@ -19,26 +19,48 @@ const LONGEST_FULL: Duration = Duration::from_secs(2);
 const TAKEN: f64 = 0.25;
 
 /// The share of a `reading`'s time that lies in `time`.
-fn share_in(reading: &Range<Time>, time: &Range<Time>) -> f64 {
+pub(super) fn share_in(reading: &Range<Time>, time: &Range<Time>) -> f64 {
     let overlap = reading.end.min(time.end).saturating_sub(reading.start.max(time.start));
     if overlap.is_zero() { 0.0 } else { overlap.div_duration_f64(reading.end - reading.start) }
 }
 
-/// The part that lies in `time` of something that a site's uplink has counted.
-fn uplink_sum(run: &Merged, site: usize, time: &Range<Time>, of: impl Fn(&BothWays<Counts>) -> f64) -> f64 {
-    let readings = &run.uplinks[site];
+/// The part that lies in `time` of an amount that each of some `readings` has, which are in order.
+fn sum_in<T>(readings: &[(Range<Time>, T)], time: &Range<Time>, of: impl Fn(&Range<Time>, &T) -> f64) -> f64 {
     let first = readings.partition_point(|(reading, _)| reading.end <= time.start);
     let touched = readings[first..].iter().take_while(|(reading, _)| reading.start < time.end);
-    touched.fold(0.0, |sum, (reading, counts)| sum + of(counts) * share_in(reading, time))
+    touched.fold(0.0, |sum, (reading, value)| sum + of(reading, value) * share_in(reading, time))
+}
+
+fn length_s(time: &Range<Time>) -> f64 {
+    time.end.saturating_sub(time.start).as_secs_f64().max(f64::MIN_POSITIVE)
+}
+
+/// The part that lies in `time` of something that a site's uplink has counted.
+fn uplink_sum(run: &Merged, site: usize, time: &Range<Time>, of: impl Fn(&BothWays<Counts>) -> f64) -> f64 {
+    sum_in(&run.uplinks[site], time, |_, counts| of(counts))
+}
+
+/// The share of `time` in which one `way` of a site's uplink was sending.
+pub(super) fn uplink_share(run: &Merged, site: usize, time: &Range<Time>, way: fn(&BothWays<Counts>) -> Counts) -> f64 {
+    uplink_sum(run, site, time, |counts| way(counts).busy.as_secs_f64()) / length_s(time)
+}
+
+/// The same for a radio, towards the devices.
+pub(super) fn radio_share(run: &Merged, site: usize, radio: usize, time: &Range<Time>) -> f64 {
+    sum_in(&run.radios[site], time, |_, busy| busy.get(radio).map_or(0.0, Duration::as_secs_f64)) / length_s(time)
+}
+
+/// What the threads of an actor did in `time`, if they were ever looked at.
+pub(super) fn activity(run: &Merged, actor: Actor, time: &Range<Time>) -> Option<Activity> {
+    let readings = run.activities.get(&actor)?;
+    let mean = |of: fn(&Activity) -> f64| sum_in(readings, time, |reading, it| of(it) * length_s(reading)) / length_s(time);
+    Some(Activity { computing: mean(|it| it.computing), on_disk: mean(|it| it.on_disk) })
 }
 
 /// How busy the nodes and the uplinks of `sites` were in `time`. Each share is that of the busiest.
 pub(super) fn busy(run: &Merged, sites: &BTreeSet<usize>, time: &Range<Time>) -> Busy {
-    let length_s = (time.end - time.start).as_secs_f64().max(f64::MIN_POSITIVE);
-    let busiest_uplink = |way: fn(&BothWays<Counts>) -> Counts| {
-        let busy_s = sites.iter().map(|&site| uplink_sum(run, site, time, |counts| way(counts).busy.as_secs_f64()));
-        busy_s.fold(0.0, f64::max) / length_s
-    };
+    let length_s = length_s(time);
+    let busiest_uplink = |way| sites.iter().map(|&site| uplink_share(run, site, time, way)).fold(0.0, f64::max);
     let [mut saving_s, mut disk_s] = [(); 2].map(|()| vec![0.0; run.plan.all_nodes()]);
     let mut cpu_s = 0.0;
     for (worker, reading, busy_s) in &run.busy {
@@ -47,7 +69,7 @@ pub(super) fn busy(run: &Merged, sites: &BTreeSet<usize>, time: &Range<Time>) ->
             Worker::Node(_) => cpu_s += busy_s,
             Worker::CoreThread(node) => saving_s[node] += busy_s,
             Worker::Disk(node) => disk_s[node] += busy_s,
-            Worker::Runner | Worker::Sending(_) => {}
+            Worker::Runner | Worker::Sending(_) | Worker::Box(_) | Worker::BoxSending(_) => {}
         }
     }
     let own_s = |(reading, shares): &(Range<Time>, CoreShares)| {
@@ -81,13 +103,14 @@ pub(super) fn sites(run: &Merged) -> Vec<Site> {
         let (down_bytes, up_bytes) = (sum(&play, |it| it.down.bytes), sum(&play, |it| it.up.bytes));
         let mbit_s = |bytes: f64| bytes / 125_000.0 / run.plan.workload.duration_s.max(f64::MIN_POSITIVE);
         let packets = sum(&play, |it| it.down.packets + it.up.packets);
+        let usage = run.box_usage.get(&site).copied().unwrap_or_default();
         Site {
             name: run.plan.sites[site].name.clone(),
             down_bytes: down_bytes.round() as u64,
             up_bytes: up_bytes.round() as u64,
             dropped: sum(&play, |it| it.down.dropped + it.up.dropped) / packets.max(1.0),
-            box_cpu_s: 0.0,
-            box_peak_rss_mb: 0.0,
+            box_cpu_s: usage.cpu_s,
+            box_peak_rss_mb: usage.peak_rss_mb,
             down_mbit_s: mbit_s(down_bytes),
             up_mbit_s: mbit_s(up_bytes),
             down_queued_ms: longest_wait_ms(|counts| counts.down),

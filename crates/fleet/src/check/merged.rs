@@ -10,10 +10,11 @@ use foldhash::{HashMap, HashSet};
 use instep_model::Digest;
 
 use crate::link::Trace;
+use crate::plan::json::BLOCK_BYTES;
 use crate::plan::workload::Workload;
 use crate::plan::{Part, Plan};
 use crate::record::{
-    self, CoreShares, Difference, Entry, Happening, Mark, Probe, Refill, Replica, Sighting, Time, Turn, Usage, View,
+    self, Activity, Actor, CoreShares, Difference, Entry, Happening, Mark, Phase, Probe, Refill, Replica, Sighting, Time, Turn, Usage, View,
     Violation, Worker, Wrote,
 };
 use crate::site::{BothWays, Counts};
@@ -49,8 +50,8 @@ pub struct Merged {
     pub busy: Vec<(Worker, Range<Time>, f64)>,
     /// Writes that no device could make.
     pub unwritten: u64,
-    /// What each block of selected payloads shrank to.
-    pub shrunk_bytes: Vec<u64>,
+    /// The bytes of all blocks of selected payloads, and what they shrank to.
+    shrunk: [u64; 2],
     /// The refills, by their beginning and node.
     pub refills: BTreeMap<(Time, usize), Refill>,
     /// For each device, the connections that their nodes ended, from the dial on.
@@ -61,6 +62,14 @@ pub struct Merged {
     pub(super) fetches: Vec<Vec<Range<Time>>>,
     /// For each site, what its uplink did between two readings.
     pub(super) uplinks: Vec<Vec<(Range<Time>, BothWays<Counts>)>>,
+    /// For each site, how long each of its radios was busy between two readings.
+    pub(super) radios: Vec<Vec<(Range<Time>, Vec<Time>)>>,
+    /// What the threads of each did between two readings.
+    pub(super) activities: HashMap<Actor, Vec<(Range<Time>, Activity)>>,
+    /// For each light device, the phases that it finished.
+    pub(super) reached: Vec<Vec<(Time, Phase)>>,
+    /// What the box of each site used.
+    pub(super) box_usage: BTreeMap<usize, Usage>,
     /// The devices that said at the end that they were not in step.
     pub(super) behind: BTreeSet<usize>,
     /// When the first part stopped waiting.
@@ -115,12 +124,16 @@ impl Merged {
             usage: BTreeMap::new(),
             busy: Vec::new(),
             unwritten: 0,
-            shrunk_bytes: Vec::new(),
+            shrunk: [0; 2],
             refills: BTreeMap::new(),
             hang_ups: vec![Vec::new(); plan.devices.len()],
             traces: vec![Vec::new(); plan.devices.len()],
             fetches: vec![Vec::new(); plan.devices.len()],
             uplinks: vec![Vec::new(); plan.sites.len()],
+            radios: vec![Vec::new(); plan.sites.len()],
+            activities: HashMap::default(),
+            reached: vec![Vec::new(); plan.devices.len()],
+            box_usage: BTreeMap::new(),
             behind: BTreeSet::new(),
             first_ended: Time::MAX,
             vanished: BTreeSet::new(),
@@ -186,7 +199,7 @@ impl Merged {
             Entry::Violation(violation) => self.violations.push(violation),
             Entry::MapComplete { at } => self.map_complete = self.map_complete.max(Some(at)),
             Entry::Busy { worker, during, busy_s } => self.busy.push((worker, during, busy_s)),
-            Entry::Shrunk { bytes } => self.shrunk_bytes.push(bytes),
+            Entry::Shrunk { bytes } => self.shrunk = [self.shrunk[0] + BLOCK_BYTES as u64, self.shrunk[1] + bytes],
             Entry::Refill(refill) => drop(self.refills.insert((refill.began, refill.node), refill)),
             Entry::HungUp { device, during } => self.hang_ups[device].push(during),
             Entry::Fetched { device, during } => self.fetches[device].push(during),
@@ -194,6 +207,10 @@ impl Merged {
             Entry::Uplink { site, during, counts } => self.uplinks[site].push((during, counts)),
             Entry::Cores { during, shares } => self.machine().cores.push((during, shares)),
             Entry::Behind { device } => drop(self.behind.insert(device)),
+            Entry::Activity { actor, during, activity } => self.activities.entry(actor).or_default().push((during, activity)),
+            Entry::Radios { site, during, busy } => self.radios[site].push((during, busy)),
+            Entry::Reached { device, at, phase } => self.reached[device].push((at, phase)),
+            Entry::BoxUsage { site, usage } => drop(self.box_usage.insert(site, usage)),
             Entry::End { at } => {
                 self.first_ended = self.first_ended.min(at);
                 self.parts.insert(self.part.index, true);
@@ -223,8 +240,9 @@ impl Merged {
             | Entry::HungUp { device, .. }
             | Entry::Fetched { device, .. }
             | Entry::Behind { device }
+            | Entry::Reached { device, .. }
             | Entry::Trace { device, .. } => *device < devices,
-            Entry::Uplink { site, .. } => *site < self.plan.sites.len(),
+            Entry::Uplink { site, .. } | Entry::Radios { site, .. } => *site < self.plan.sites.len(),
             Entry::Sighting { device, sighting, .. } => *device < devices && seen(sighting),
             Entry::Probe(probe) => probe.device < devices && probe.sightings.iter().all(seen),
             Entry::Digest { replica, space, .. } => known(replica) && *space < spaces,
@@ -263,6 +281,11 @@ impl Merged {
         }
         gaps.extend(self.vanished.iter().map(|node| format!("node {node} has vanished")));
         gaps
+    }
+
+    /// How many times the selected payloads shrink, or 0 if they made no block.
+    pub fn payload_ratio(&self) -> f64 {
+        self.shrunk[0] as f64 / self.shrunk[1].max(1) as f64
     }
 
     /// Whether the part that played `device` lived to the end.

@@ -2,11 +2,13 @@
 //!
 //! It knows what was written from the record and the seed alone. The product's digests only time the settling.
 
+mod account;
 mod arrivals;
 mod crowds;
 mod endings;
 mod fills;
 mod ledger;
+mod limit;
 mod live;
 mod loads;
 mod machines;
@@ -81,7 +83,7 @@ pub fn check(run: &Merged, skew: Duration) -> Report {
         settle = endings::check_digests(run, &findings);
     }
     let [returns, widenings] = crowds::explain(run, &lives);
-    tally.keep_waits(crowds.sum_up(run), returns, widenings);
+    tally.keep_waits(crowds.sum_up(run, &saves), returns, widenings);
     let mut report = tally.into_report(run, settle, findings.into_list());
     report.loads = loads::list(run, &saves, &lives, &report.timeline);
     report.sites = machines::sites(run);

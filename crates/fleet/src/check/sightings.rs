@@ -135,10 +135,10 @@ pub(super) fn follow(
         for (measure, saved, lag) in lags {
             tally.sample(device, measure, saved, lag);
             if measure == Measure::ContentLag {
-                crowds.note_bystander(device, measure, saved, lag);
+                crowds.note_request(&run.plan, device, measure, saved, lag);
             }
         }
-        arrivals.tally(device, &lives[device.index], tally);
+        arrivals.tally(run, device, &lives[device.index], tally, crowds);
     }
 }
 
@@ -171,6 +171,7 @@ impl Follower<'_, '_> {
         ledger.extend(&tree, &mut seen.known, &sighting.known, |change| {
             gone.retain(|head| !change.wrote.parents.contains(head));
             self.time(Measure::StubLag, change, at);
+            self.arrive(Measure::StubLag, change, at);
         });
         let preload = if gone.is_empty() {
             Vec::new()
@@ -185,9 +186,7 @@ impl Follower<'_, '_> {
         let had_preload = seen.held.preload;
         ledger.extend(&tree, &mut seen.held, &sighting.held, |change| {
             self.time(Measure::ContentLag, change, at);
-            if let Some(saved) = change.saved.filter(|_| change.wrote.device != self.device.index) {
-                self.arrivals.note(tree.kind, Some(saved), at);
-            }
+            self.arrive(Measure::ContentLag, change, at);
         });
         if seen.held.preload && !had_preload {
             self.arrivals.note(tree.kind, None, at);
@@ -213,6 +212,15 @@ impl Follower<'_, '_> {
         self.seen.insert(sighting.tree, seen);
     }
 
+    /// Tells the device's waits that it has shown the head or the content of another's change.
+    fn arrive(&mut self, measure: Measure, change: &Change, shown: Time) {
+        match change.saved.filter(|_| change.wrote.device != self.device.index) {
+            Some(saved) if measure == Measure::ContentLag => self.arrivals.note(change.wrote.kind, Some(saved), shown),
+            Some(saved) => self.arrivals.note_head(saved, shown),
+            None => {}
+        }
+    }
+
     /// Takes a sample if the device was in step when another's change was saved, counting until it no longer was.
     fn time(&mut self, measure: Measure, change: &Change, seen: Time) {
         let Some(saved) = change.lags_from().filter(|_| change.wrote.device != self.device.index) else { return };
@@ -231,11 +239,15 @@ impl Follower<'_, '_> {
     /// Counts the changes that the device never showed, with the time waited, and adds its waits until it was live.
     fn finish(mut self) -> (Vec<(Measure, Time, Duration)>, Arrivals) {
         let space = &self.run.plan.spaces[self.device.space];
+        let (is_unfinished, types) = (self.arrivals.is_unfinished(self.run.ended), self.life.types_at(self.run.ended));
         for (prefix, tree) in self.ledger.spaces[self.device.space].iter().filter(|(tree, _)| space.watches(**tree)) {
             let seen = self.seen.remove(prefix).unwrap_or_else(|| unseen(tree));
             for (measure, cover) in [(Measure::StubLag, seen.known), (Measure::ContentLag, seen.held)] {
                 for (change, _) in tree.changes.iter().zip(cover.changes).filter(|(_, covered)| !covered) {
                     self.time(measure, change, self.run.ended);
+                    if is_unfinished && (measure == Measure::StubLag || types.has(tree.kind)) {
+                        self.arrive(measure, change, self.run.ended);
+                    }
                 }
             }
         }

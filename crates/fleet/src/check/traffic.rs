@@ -20,7 +20,7 @@ pub(super) struct Save {
     pub at: Time,
     pub kind: usize,
     /// When the tree's change before it was saved.
-    previous: Option<Time>,
+    pub previous: Option<Time>,
     pub payload_bytes: u64,
     pub starts_tree: bool,
 }

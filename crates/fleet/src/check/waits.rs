@@ -7,7 +7,7 @@ use super::crowds::{Crowds, ROUNDING};
 use super::ledger::Ledger;
 use super::{Findings, Merged, seconds};
 use crate::plan::workload::TypeSet;
-use crate::record::{Broken, Happening, Time, Turn, Wrote};
+use crate::record::{Broken, Happening, Phase, Time, Turn, Wrote};
 use crate::report::{Measure, Save, Tally, milliseconds};
 
 /// What a device was doing for a while.
@@ -143,6 +143,17 @@ impl Life {
         (stretch.doing == Doing::InStep).then_some(stretch)
     }
 
+    /// What it selected at a time.
+    pub fn types_at(&self, at: Time) -> TypeSet {
+        let stretch = self.stretches.iter().find(|stretch| stretch.time.end > at).or(self.stretches.last());
+        stretch.map_or(TypeSet::NONE, |stretch| stretch.types)
+    }
+
+    /// When the absence began from which it came `back`.
+    pub fn left_before(&self, back: Time) -> Time {
+        self.away.iter().find(|away| away.end == back).map_or(back, |away| away.start)
+    }
+
     /// Each stretch but the first, with the one before it.
     pub fn changes_of_stretch(&self) -> impl Iterator<Item = &[Stretch; 2]> {
         self.stretches.windows(2).filter_map(|pair| pair.try_into().ok())
@@ -181,7 +192,7 @@ impl Life {
 
     /// Whether the device was widening at any time in `wait`, or in the absence that ended as it began.
     pub fn was_widening_around(&self, wait: &Range<Time>) -> bool {
-        let left = self.away.iter().find(|away| away.end == wait.start).map_or(wait.start, |away| away.start);
+        let left = self.left_before(wait.start);
         let mut widenings = self.times_of(Measure::Widen, Time::MAX).chain(self.withdrawn.iter().cloned());
         widenings.any(|widening| widening.start < wait.end && left < widening.end)
     }
@@ -258,17 +269,17 @@ pub(super) fn tally_saves(
         {
             let last = backlogs.entry((author, back)).or_default();
             *last = acknowledged.max(*last);
+            crowds.note_phase(author, back, Phase::BacklogSaved, acknowledged, change.wrote.bytes);
         }
         if change.wrote.online && !lost_in_crash {
             let (device, waited) = (&run.plan.devices[author], life.present_in(planned..acknowledged));
             tally.sample(device, Measure::Save, planned, waited);
-            let was_in_step = life.in_step_at(planned).is_some();
+            let measure = if life.in_step_at(planned).is_some() { Measure::SaveInStep } else { Measure::SaveCatchingUp };
             if run.plan.shape_at(author, planned).is_shaped() {
-                let measure = if was_in_step { Measure::SaveInStep } else { Measure::SaveCatchingUp };
                 tally.sample(device, measure, planned, waited);
             }
-            if was_in_step && !device.light {
-                crowds.note_bystander(device, Measure::Save, planned, waited);
+            if !device.light {
+                crowds.note_request(&run.plan, device, measure, planned, waited);
             }
             let submitting = life.present_in(planned..change.wrote.made);
             tally.sample(&run.plan.devices[author], Measure::Submit, planned, submitting);

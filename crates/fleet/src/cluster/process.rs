@@ -111,6 +111,11 @@ impl NodeProcess {
         self.state().child.is_some()
     }
 
+    /// Its process, while it runs.
+    pub fn pid(&self) -> Option<u32> {
+        self.state().child.as_ref().map(Child::id)
+    }
+
     /// The folder that is its disk.
     pub fn data(&self) -> &Path {
         &self.data

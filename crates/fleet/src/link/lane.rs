@@ -1,6 +1,7 @@
 //! Booking the time of a link, or of a radio that several links share.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -43,12 +44,18 @@ impl Lanes {
 pub struct Radio {
     bytes_per_s: f64,
     lanes: Lanes,
+    down_bytes: AtomicU64,
 }
 
 impl Radio {
     /// An idle one.
     pub fn new(bytes_per_s: f64) -> Self {
-        Self { bytes_per_s, lanes: Lanes::new() }
+        Self { bytes_per_s, lanes: Lanes::new(), down_bytes: AtomicU64::new(0) }
+    }
+
+    /// For how long it has been booked towards the devices since the last call.
+    pub fn take_busy(&self) -> Duration {
+        Duration::from_secs_f64(self.down_bytes.swap(0, Relaxed) as f64 / self.bytes_per_s)
     }
 
     pub(super) fn shape(&self) -> Shape {
@@ -56,6 +63,9 @@ impl Radio {
     }
 
     pub(super) fn book(&self, way: Way, bytes: usize, queued: bool) -> Instant {
+        if matches!(way, Way::Down) {
+            self.down_bytes.fetch_add(bytes as u64, Relaxed);
+        }
         self.lanes.book(way, bytes, Some(self.bytes_per_s), queued)
     }
 }

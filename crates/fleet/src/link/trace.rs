@@ -23,8 +23,8 @@ pub struct Trace {
 /// What one connection did during a wait.
 #[derive(Clone, Debug, Default, Deserialize, PartialEq, Serialize)]
 pub struct Visit {
-    /// The node at its far end.
-    pub node: usize,
+    /// The node at its far end, or `None` for a box.
+    pub node: Option<usize>,
     /// When it was dialled, unless that was before the wait.
     pub dialled: Option<Duration>,
     /// When its first and last bytes arrived.
@@ -78,8 +78,8 @@ impl Tracer {
         Some(running.trace)
     }
 
-    /// Notes a dial to `node`, and returns what follows that connection.
-    pub fn dial(self: &Arc<Self>, node: usize) -> Tap {
+    /// Notes a dial to `node`, or else to a box, and returns what follows that connection.
+    pub fn dial(self: &Arc<Self>, node: Option<usize>) -> Tap {
         let tap = Tap { tracer: self.clone(), connection: self.connections.fetch_add(1, Relaxed), node };
         tap.note(|running, visit, at| running.trace.visits[visit].dialled = Some(at));
         tap
@@ -88,7 +88,7 @@ impl Tracer {
     /// Notes that `node` has sent the device elsewhere.
     pub fn redirected(&self, node: usize) {
         if let Some(Running { began, trace, .. }) = &mut *self.running()
-            && let Some(visit) = trace.visits.iter_mut().rfind(|visit| visit.node == node)
+            && let Some(visit) = trace.visits.iter_mut().rfind(|visit| visit.node == Some(node))
         {
             visit.redirected = Some(began.elapsed());
         }
@@ -104,7 +104,7 @@ impl Tracer {
 pub struct Tap {
     tracer: Arc<Tracer>,
     connection: u64,
-    node: usize,
+    node: Option<usize>,
 }
 
 impl Tap {
@@ -145,20 +145,20 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_trace_has_each_connections_bytes_and_the_pauses_of_all() {
         let (tracer, ms) = (Arc::new(Tracer::default()), Duration::from_millis);
-        let old = tracer.dial(1);
+        let old = tracer.dial(Some(1));
         old.arrived(9);
         tracer.begin();
         advance(ms(50)).await;
         old.arrived(5);
         old.hung_up();
-        let new = tracer.dial(2);
+        let new = tracer.dial(Some(2));
         advance(ms(1_000)).await;
         new.arrived(7);
         tracer.redirected(2);
         let trace = tracer.end().unwrap();
         assert_eq!(trace.pauses, [ms(50)..ms(1_050)]);
         let [old, new] = &trace.visits[..] else { panic!("{trace:?}") };
-        assert_eq!((old.node, old.dialled, old.hung_up, &old.bytes_by_second[..]), (1, None, Some(ms(50)), &[5][..]));
+        assert_eq!((old.node, old.dialled, old.hung_up, &old.bytes_by_second[..]), (Some(1), None, Some(ms(50)), &[5][..]));
         assert_eq!((new.dialled, new.heard, new.redirected), (Some(ms(50)), Some([ms(1_050); 2]), Some(ms(1_050))));
         assert_eq!(new.bytes_by_second, [0, 7]);
         assert_eq!(tracer.end(), None);

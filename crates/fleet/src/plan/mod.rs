@@ -24,7 +24,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use self::json::Schema;
 use self::objects::Preloaded;
 use self::sites::{SitePlan, Stay};
-use self::workload::{GroupTable, Payloads, TypeSet, Workload};
+use self::workload::{GroupTable, Payloads, TypeSet, Types, Workload};
 
 /// The seeded generator behind every draw.
 pub type Rng = Xoshiro256PlusPlus;
@@ -277,6 +277,12 @@ impl Plan {
     pub fn backlog_of(&self, device: usize) -> Option<(usize, usize)> {
         let backlog = self.group_of(device).backlog.as_ref().filter(|_| self.devices[device].slot == 0)?;
         Some((self.workload.kind(&backlog.ty).ok()?, backlog.count))
+    }
+
+    /// The type that a device's group names first, or else the first that there is.
+    pub fn first_type(&self, device: usize) -> usize {
+        let Types::Named(names) = &self.group_of(device).types else { return 0 };
+        names.first().and_then(|name| self.workload.kind(name).ok()).unwrap_or(0)
     }
 
     /// The type that a device has on demand while it selects `types`.

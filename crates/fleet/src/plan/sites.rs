@@ -246,6 +246,11 @@ impl Plan {
         &self.workload.sites[self.sites[site].table]
     }
 
+    /// Whether a site has a box in this run.
+    pub fn has_box(&self, site: usize) -> bool {
+        self.site_table(site).has_box && !self.workload.no_boxes
+    }
+
     /// Where a device is when play begins, and then each of its moves.
     pub fn stays(&self, device: usize) -> &[Stay] {
         &self.stays[self.devices[device].number]
@@ -268,13 +273,16 @@ impl Plan {
         if place == Place::MobileLink { MOBILE_LINK } else { Shape::of(group.rtt_ms, group.mbit_s) }
     }
 
+    /// That and its radio, which is its way from a box.
+    pub fn near_shape(&self, device: usize, place: Place) -> Shape {
+        let own = self.own_shape(device, place);
+        place.site().map_or(own, |site| self.site_table(site).radio().then(own))
+    }
+
     /// The whole way from the cluster to a device at `place`, as it is if nobody else uses it.
     pub fn whole_shape(&self, device: usize, place: Place) -> Shape {
-        let own = self.own_shape(device, place);
-        match place.site().map(|site| self.site_table(site)) {
-            Some(site) => site.down().then(site.radio()).then(own),
-            None => own,
-        }
+        let near = self.near_shape(device, place);
+        place.site().map_or(near, |site| self.site_table(site).down().then(near))
     }
 
     /// The same for where it is at a time of play.

@@ -50,6 +50,9 @@ pub struct Workload {
     /// About how many of a space's changes a second are followed to every device, for lag and backward moves.
     #[serde(default = "default_watched_per_s")]
     pub watched_per_s: f64,
+    /// Whether sites are played without their boxes, as a control.
+    #[serde(default)]
+    pub no_boxes: bool,
     /// What payloads are made of.
     #[serde(default)]
     pub payloads: Payloads,
@@ -412,7 +415,7 @@ impl GroupTable {
 }
 
 /// A set of types, each named by the index of its table.
-#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub struct TypeSet(u64);
 
 impl std::fmt::LowerHex for TypeSet {

@@ -113,8 +113,9 @@ impl Gauges {
     fn read_uplinks(&mut self, stage: &Stage) {
         let now = stage.recorder.now();
         let during = std::mem::replace(&mut self.uplinks_read_at, now)..now;
-        for (site, uplink) in stage.sites.uplinks() {
-            let counts = uplink.take_counts();
+        for (site, place) in stage.sites.iter() {
+            let counts = place.uplink.take_counts();
+            stage.recorder.note(&Entry::Radios { site, during: during.clone(), busy: place.take_radios_busy() });
             stage.recorder.note(&Entry::Uplink { site, during: during.clone(), counts });
             stage.recorder.note(&Entry::Late { at: now, by: counts.down.late.max(counts.up.late) });
         }

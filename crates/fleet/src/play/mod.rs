@@ -1,5 +1,6 @@
 //! Playing one part of a run: load, play, settle, and the last reading of its replicas. It leaves a record, and no verdict.
 
+mod activity;
 mod audit;
 mod cache;
 mod chronicle;
@@ -39,11 +40,11 @@ use self::settle::Outcome;
 use self::station::Cue;
 use self::{audit::Audit, fleet::Fleet, reads::Trail, real::Real, writes::Job, writes::Writes};
 pub use self::{cache::Cache, joins::Stores, scratch::Scratch, start::Start};
-use crate::cluster::{Cluster, Faults, Placement};
+use crate::cluster::{Cluster, Faults, NodeProcess, Placement};
 use crate::plan::event::{NodePick, Verb};
 use crate::plan::schedule::{self, Action, Condition, DeviceAction, Moment, UplinkAction};
 use crate::plan::{Part, Plan, Rng, Stream};
-use crate::record::{Broken, Entry, Mark, Recorder, Time, Wrote};
+use crate::record::{Actor, Broken, Entry, Mark, Recorder, Time, Wrote};
 use crate::site::Sites;
 
 /// The longest that loading may take when no start time is set.
@@ -107,6 +108,11 @@ impl Stage {
         self.cluster.processes().next().is_some()
     }
 
+    /// The processes that this part runs.
+    fn processes(&self) -> impl Iterator<Item = (Actor, &NodeProcess)> {
+        self.cluster.processes().map(|(node, process)| (Actor::Node(node), process))
+    }
+
     fn plays(&self, device: usize) -> bool {
         self.part.plays(&self.plan.devices[device])
     }
@@ -165,8 +171,8 @@ impl Stage {
 
     /// From now on, the uplinks are as the workload says, and what devices do goes on record.
     fn begin_play(&self) {
-        for (_, uplink) in self.sites.uplinks() {
-            uplink.start_shaping();
+        for (_, site) in self.sites.iter() {
+            site.uplink.start_shaping();
         }
         self.playing.store(true, SeqCst);
     }
@@ -256,6 +262,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         std::thread::sleep(start.saturating_duration_since(Instant::now()));
     }
     gauges::watch_processes(&stage)?;
+    activity::watch(&stage);
     // Worked out once, ahead of the threads that need it.
     let is_needed = |&space: &usize| stage.part.has(space) || stage.follows_writes(space);
     for space in stage.spaces().into_iter().filter(is_needed) {

@@ -163,6 +163,7 @@ enum Phase {
 
 impl Actor {
     fn run(mut self, inbox: &mpsc::Receiver<(usize, Command)>) {
+        super::activity::mark_threads_of(self.index);
         // On a full machine all threads get equal shares, and one of a hundred is far too little for a large space.
         let plan = &self.stage.plan;
         if plan.spaces[plan.devices[self.index].space].is_large() && !self.stage.has_nodes() {

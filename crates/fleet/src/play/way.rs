@@ -109,7 +109,7 @@ impl Dialer for Way {
                     stage.recorder.note(&Entry::HungUp { device: device.index, during: dialled..stage.recorder.now() });
                 }
             };
-            let watchers = Watchers { on_end: Some(Box::new(on_end)), tap: node.map(|node| self.tracer.dial(node)) };
+            let watchers = Watchers { on_end: Some(Box::new(on_end)), tap: Some(self.tracer.dial(node)) };
             stay.link.connect(address, gates, Some(watchers)).await
         })
     }

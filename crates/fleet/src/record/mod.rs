@@ -138,6 +138,63 @@ pub enum Entry {
     Cores { during: Range<Time>, shares: CoreShares },
     /// When the part gave up waiting, this device said itself that it was not in step.
     Behind { device: usize },
+    /// What the threads of a process or a device did between two readings.
+    Activity { actor: Actor, during: Range<Time>, activity: Activity },
+    /// For how long each of a site's radios sent to devices between two readings.
+    Radios { site: usize, during: Range<Time>, busy: Vec<Duration> },
+    /// A light device finished a phase of its latest wait. For a real one, the sightings tell.
+    Reached { device: usize, at: Time, phase: Phase },
+    /// What the processes of a site's box used during play and settle.
+    BoxUsage { site: usize, usage: Usage },
+}
+
+/// Something that has threads of its own.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq, Hash, Serialize)]
+pub enum Actor {
+    /// The node with this index.
+    Node(usize),
+    /// The box of the site with this index.
+    Box(usize),
+    /// The real device with this index.
+    Device(usize),
+}
+
+/// Shares of some time. In the rest, all of an [`Actor`]'s threads waited.
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Serialize)]
+pub struct Activity {
+    /// One of them ran, or was ready to.
+    pub computing: f64,
+    /// None did, and one waited for the disk.
+    pub on_disk: f64,
+}
+
+/// What a device finishes on its way back. The middle three may come in any order.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// A node or a box has answered.
+    Dial,
+    /// It has what it missed of the type that its group names first.
+    FirstType,
+    /// It has what it missed of all selected types.
+    Content,
+    /// It has the heads that it missed.
+    Heads,
+    /// It is in step.
+    InStep,
+    /// Its backlog is saved.
+    BacklogSaved,
+}
+
+impl Phase {
+    /// All of them, in order.
+    pub const ALL: [Self; 6] =
+        [Self::Dial, Self::FirstType, Self::Content, Self::Heads, Self::InStep, Self::BacklogSaved];
+
+    /// What tables call it.
+    pub fn name(self) -> &'static str {
+        ["dial", "first type current", "content", "heads", "in step", "backlog saved"][self as usize]
+    }
 }
 
 /// How busy some cores were, each as a share of all of them. Threads of low priority are left out.
@@ -181,6 +238,10 @@ pub enum Worker {
     Sending(usize),
     /// The disk that has a node's data, in the time that it had requests from anybody.
     Disk(usize),
+    /// The process of a site's box, in CPU time.
+    Box(usize),
+    /// What that sends to devices, in bytes in place of seconds.
+    BoxSending(usize),
 }
 
 /// A change that a device made.

@@ -1,5 +1,6 @@
 //! The report of a run: its JSON form, the tally that builds it, pooling over runs, and plots.
 
+mod account;
 mod fill;
 mod load;
 pub mod plot;
@@ -17,6 +18,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+pub use self::account::{Account, Limit, MachineUse, PhaseTimes, Spent, Tables, Waiting};
 pub use self::load::{Load, Share};
 pub(crate) use self::tally::{Measure, Tally, milliseconds};
 pub use self::wait::{Busy, Crowd, Phases, Visit, Wait};
@@ -262,6 +264,12 @@ pub struct Second {
     /// The same for the busiest machine that played devices.
     #[serde(default)]
     pub runner_machine_busy: f64,
+    /// The cores that all boxes used together.
+    #[serde(default)]
+    pub box_cores: f64,
+    /// The bytes that they sent to devices.
+    #[serde(default)]
+    pub box_sent_bytes: f64,
     /// The cores that the runner used, with all its devices.
     #[serde(default)]
     pub runner_cores: f64,

@@ -10,7 +10,6 @@ use super::{
     Wait,
 };
 use crate::check::{Machine, Merged};
-use crate::plan::json::BLOCK_BYTES;
 use crate::plan::{DevicePlan, Plan};
 use crate::record::{self, Time, Usage, Violation, Worker};
 
@@ -169,6 +168,8 @@ impl Tally {
                 Worker::Sending(node) => &mut second.node_sent_bytes[node],
                 Worker::Runner => &mut second.runner_cores,
                 Worker::Disk(node) => &mut second.node_disk_busy[node],
+                Worker::Box(_) => &mut second.box_cores,
+                Worker::BoxSending(_) => &mut second.box_sent_bytes,
             } += busy_s * overlap / (during.end - during.start).as_secs_f64();
         }
     }
@@ -246,8 +247,7 @@ impl Tally {
             settle_ms: milliseconds(settle),
             offered_per_s: per_s(self.written),
             saved_per_s: per_s(self.saved),
-            payload_ratio: (run.shrunk_bytes.len() * BLOCK_BYTES) as f64
-                / run.shrunk_bytes.iter().sum::<u64>().max(1) as f64,
+            payload_ratio: run.payload_ratio(),
             unwritten: run.unwritten,
             devices: count(false),
             light_devices: count(true),

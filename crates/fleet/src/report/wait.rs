@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::Distribution;
+use super::{Account, Distribution};
 
 /// One time that the devices of an `offline` event came back, or the uplinks of a `cut_uplink` event did.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
@@ -38,6 +38,9 @@ pub struct Crowd {
     /// The content lag on the same devices, of the changes that were saved in that time.
     #[serde(default)]
     pub bystander_lag_ms: Distribution,
+    /// Where the time of those that were not widening went.
+    #[serde(default)]
+    pub account: Account,
 }
 
 /// What was busy from a crowd's first return on.
@@ -102,8 +105,8 @@ pub struct Wait {
 /// What one connection did during a [`Wait`].
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Visit {
-    /// The node at its far end.
-    pub node: usize,
+    /// The node at its far end, or `None` for a box.
+    pub node: Option<usize>,
     /// When it was dialled, unless that was before the wait.
     pub dialled_ms: Option<f64>,
     /// When its first byte arrived, which in a new connection is part of the handshake.
@@ -159,7 +162,8 @@ impl fmt::Display for Wait {
 
 impl fmt::Display for Visit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "node {} {:.1} MB", self.node, self.bytes_by_second.iter().sum::<u64>() as f64 / 1e6)?;
+        let server = self.node.map_or("box".into(), |node| format!("node {node}"));
+        write!(f, "{server} {:.1} MB", self.bytes_by_second.iter().sum::<u64>() as f64 / 1e6)?;
         let times = [
             ("dial", self.dialled_ms),
             ("first", self.first_byte_ms),

@@ -90,6 +90,11 @@ impl Site {
         self.radios.get(radio).cloned()
     }
 
+    /// For how long each of those has been busy towards the devices since the last call.
+    pub fn take_radios_busy(&self) -> Vec<Duration> {
+        self.radios.iter().map(|radio| radio.take_busy()).collect()
+    }
+
     /// Opens a connection from inside. No packet of it passes the uplink while one of `gates` is shut.
     pub async fn connect(&self, address: &str, gates: &Arc<[Arc<Gate>]>) -> io::Result<TcpStream> {
         let found = lookup_host(address).await?.find(SocketAddr::is_ipv4).ok_or(io::ErrorKind::AddrNotAvailable)?;
@@ -136,8 +141,8 @@ impl Sites {
         self.sites.get(&site)
     }
 
-    /// Each one's uplink, with the site's index.
-    pub fn uplinks(&self) -> impl Iterator<Item = (usize, &Uplink)> {
-        self.sites.iter().map(|(index, site)| (*index, &site.uplink))
+    /// Each of them, with its index.
+    pub fn iter(&self) -> impl Iterator<Item = (usize, &Arc<Site>)> {
+        self.sites.iter().map(|(index, site)| (*index, site))
     }
 }

@@ -571,7 +571,7 @@ fn a_crowd_counts_real_and_light_devices_and_those_that_widen_apart() {
 
 #[test]
 fn a_return_is_set_beside_its_link_and_its_machine() {
-    let visit = Visit { node: 2, dialled: Some(at(10)), bytes_by_second: vec![70], ..Visit::default() };
+    let visit = Visit { node: Some(2), dialled: Some(at(10)), bytes_by_second: vec![70], ..Visit::default() };
     let report = crowd_report([
         Entry::Trace {
             device: 4,

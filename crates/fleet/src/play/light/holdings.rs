@@ -21,7 +21,7 @@ use crate::plan::workload::TypeSet;
 use crate::plan::{DevicePlan, Plan};
 use crate::play::chronicle::Chronicle;
 use crate::play::downloads::{Downloads, Got, large_payload};
-use crate::record::Time;
+use crate::record::{Phase, Time};
 
 /// A real device asks about 1,024 trees at a time, with two changes of each.
 const LOCATES_AT_ONCE: usize = 2 * 1024 / LOCATED_CHANGES;
@@ -146,6 +146,26 @@ impl Holdings {
     /// Whether the feed has more of a selected type to send.
     pub fn is_content_flowing(&self) -> bool {
         self.selected.iter(self.types.len()).any(|kind| self.types[kind].is_flowing)
+    }
+
+    /// Whether it has a type's heads as of `time`.
+    fn has_heads(&self, kind: usize, time: Time) -> bool {
+        self.types[kind].heads_at >= Some(time) && !self.is_comparing(kind)
+    }
+
+    /// Whether it has a selected type's content as of `time`. Requests on their way may be for any type.
+    fn has_content(&self, kind: usize, time: Time) -> bool {
+        let followed = &self.types[kind];
+        followed.content_at >= time && followed.pending.is_empty() && self.stale.is_empty() && self.downloads.is_done()
+    }
+
+    /// Whether it has finished a phase of a wait that `began` then. Its group names the type `first`.
+    pub fn has_finished(&self, phase: Phase, first: usize, began: Time) -> bool {
+        match phase {
+            Phase::FirstType => self.selected.has(first) && self.has_content(first, began),
+            Phase::Content => self.selected.iter(self.types.len()).all(|kind| self.has_content(kind, began)),
+            _ => (0..self.types.len()).all(|kind| self.has_heads(kind, began)),
+        }
     }
 
     /// Whether nothing is left to compare or fetch.

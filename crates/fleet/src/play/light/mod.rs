@@ -35,7 +35,7 @@ use super::downloads::until;
 use super::station::{Cue, Duties, Station};
 use super::writes::Job;
 use crate::plan::workload::Start;
-use crate::record::Time;
+use crate::record::{Entry, Phase, Time};
 
 enum Command {
     Cue(Cue),
@@ -129,6 +129,8 @@ struct Actor {
     forgetful: bool,
     catching_up: bool,
     is_in_last_round: bool,
+    /// The phases of its wait that are left, each with the beginning of that.
+    phases: Vec<(Phase, Time)>,
 }
 
 impl Actor {
@@ -151,6 +153,7 @@ impl Actor {
             forgetful: false,
             catching_up: false,
             is_in_last_round: false,
+            phases: Vec::new(),
             station,
         })
     }
@@ -210,7 +213,8 @@ impl Actor {
         if duties.start || duties.wake {
             self.lines.wake();
         }
-        if duties.sync.is_some() {
+        if let Some(began) = duties.sync {
+            self.phases = [Phase::FirstType, Phase::Content, Phase::Heads].map(|phase| (phase, began)).into();
             self.awaited_saves = self.outbox.written();
             self.is_in_last_round = false;
             self.ask_for_round();
@@ -328,6 +332,14 @@ impl Actor {
         Ok(())
     }
 
+    fn note_phases(&mut self) {
+        let (stage, device) = (&self.station.stage, self.station.device.index);
+        let is_finished = |(phase, began): &mut _| self.holdings.has_finished(*phase, stage.plan.first_type(device), *began);
+        for (phase, _) in self.phases.extract_if(.., is_finished).filter(|_| stage.is_playing()) {
+            stage.recorder.note(&Entry::Reached { device, at: stage.recorder.now(), phase });
+        }
+    }
+
     /// Asks for whatever is missing, and notices when nothing is.
     fn advance(&mut self) -> Result<()> {
         if self.station.condition.is_alive() {
@@ -342,6 +354,7 @@ impl Actor {
         while let Some(request) = self.holdings.next_request(self.stream.channel)? {
             self.lines.send(&request);
         }
+        self.note_phases();
         let is_whole = self.stream.covered && self.holdings.is_whole();
         if !self.catching_up || !is_whole || !self.outbox.has_saved(self.awaited_saves) {
             return Ok(());
