@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use instep_device::{Content, Device, Role, Selection, Space, TreeId, Write};
-use instep_fleet::cluster::{NodeProcess, peak_rss_mb, remove_folder};
+use instep_fleet::cluster::{Process, peak_rss_mb, remove_folder};
 use instep_fleet::link::Shape;
 use instep_model::{Change, Heads, Kind, Payload, Root, SecretKey, TypeName};
 use instep_wire::Record;
@@ -208,7 +208,7 @@ fn is_present(tablet: &Space, object: TreeId, heads: usize) -> Result<()> {
 }
 
 /// Starts a node, and waits until it is ready and has the others' digest.
-fn bring_back(site: &Site, node: &NodeProcess) -> Result<()> {
+fn bring_back(site: &Site, node: &Process) -> Result<()> {
     node.start(&site.cluster.map_file(&site.cluster.map_in_force())?)?;
     site.runtime.block_on(async {
         loop {
@@ -238,7 +238,7 @@ fn bystander(site: &Site) -> Result<Space> {
 
 /// Times `work`, the saves that `bystander` makes meanwhile, and the busiest of the nodes' saving threads.
 fn watched(site: &Site, bystander: &Space, what: &str, work: &mut dyn FnMut() -> Result<()>) -> Result<()> {
-    let busy_s = |node: &NodeProcess| node.measure(Duration::from_secs(1)).and_then(|it| it.core_busy_s).unwrap_or(0.0);
+    let busy_s = |node: &Process| node.measure(Duration::from_secs(1)).and_then(|it| it.core_busy_s).unwrap_or(0.0);
     let before: Vec<_> = site.cluster.processes().map(|(_, node)| (node, busy_s(node))).collect();
     let is_over = AtomicBool::new(false);
     let save = || {

@@ -77,13 +77,39 @@ impl Cores {
     }
 }
 
-/// Gives the nodes and the runner separate cores, if either's are named. The other then gets the rest.
+/// The cores of the processes that the runner starts.
+#[derive(Clone, Debug)]
+pub struct Division {
+    /// Those that all nodes share.
+    pub nodes: Cores,
+    /// Those that all boxes share.
+    pub boxes: Cores,
+}
+
+impl Division {
+    /// All use the cores of this thread.
+    pub fn none() -> io::Result<Self> {
+        Cores::of_this_thread().map(|all| Self { nodes: all.clone(), boxes: all })
+    }
+}
+
+/// Gives the nodes and the runner separate cores, if either's are named. The other then gets the rest. Boxes have the
+/// runner's, unless theirs are named.
 ///
-/// It moves this thread to the runner's, so call it before any other is started. It returns the nodes'.
-pub fn divide(nodes: Option<Cores>, runner: Option<Cores>) -> Result<Cores> {
-    let (nodes, runner) = share_out(&Cores::of_this_thread()?, nodes, runner)?;
+/// It moves this thread to the runner's, so call it before any other is started.
+pub fn divide(nodes: Option<Cores>, runner: Option<Cores>, boxes: Option<Cores>) -> Result<Division> {
+    let all = Cores::of_this_thread()?;
+    let rest = boxes.as_ref().map_or(Ok(all.clone()), |boxes| leave_out(&all, boxes, [&nodes, &runner]))?;
+    let (nodes, runner) = share_out(&rest, nodes, runner)?;
     sched_setaffinity(None, &runner.to_set())?;
-    Ok(nodes)
+    Ok(Division { nodes, boxes: boxes.unwrap_or(runner) })
+}
+
+fn leave_out(all: &Cores, boxes: &Cores, others: [&Option<Cores>; 2]) -> Result<Cores> {
+    ensure!(boxes.0.is_subset(&all.0), "--box-cores names a core that this process may not use");
+    ensure!(others.into_iter().flatten().all(|it| it.0.is_disjoint(&boxes.0)), "--box-cores must not share a core");
+    ensure!(boxes != all, "--box-cores leaves no core for the nodes and the runner");
+    Ok(Cores(&all.0 - &boxes.0))
 }
 
 fn share_out(all: &Cores, nodes: Option<Cores>, runner: Option<Cores>) -> Result<(Cores, Cores)> {
@@ -173,6 +199,11 @@ mod tests {
         assert!(divide(Some("0-7"), None).unwrap_err().contains("no core for the runner"));
         assert!(divide(Some("0-3"), Some("3-4")).unwrap_err().contains("must not share"));
         assert!(divide(Some("6-8"), None).unwrap_err().contains("no core 8"));
+        let leave_out = |boxes, nodes| leave_out(&cores("0-7"), &cores(boxes), [&Some(cores(nodes)), &None]).ok();
+        assert_eq!(
+            [leave_out("6-7", "0"), leave_out("6-7", "6"), leave_out("8", "0")],
+            [Some(cores("0-5")), None, None]
+        );
         assert!(["", "3-1", "a", "1-99999999999"].iter().all(|text| text.parse::<Cores>().is_err()));
     }
 

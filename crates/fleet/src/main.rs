@@ -6,11 +6,11 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser, Subcommand};
 use instep_fleet::check::{Merged, check};
 use instep_fleet::cluster::{Placement, write_files};
-use instep_fleet::cores::{self, Cores};
+use instep_fleet::cores::{self, Cores, Division};
 use instep_fleet::plan::workload::Workload;
 use instep_fleet::plan::{Part, Plan};
 use instep_fleet::play::{Cache, Role, Scratch, Start, Stores, play};
@@ -106,7 +106,7 @@ struct WorkloadArgs {
     /// Use this seed for the keys and the preloaded objects, so that runs with other seeds can share a cache
     #[arg(long, value_name = "SEED")]
     preload_seed: Option<u64>,
-    /// Play the sites without their boxes, and pass over the faults of those
+    /// Play the sites without their boxes, as a control
     #[arg(long)]
     no_boxes: bool,
 }
@@ -119,7 +119,7 @@ struct ScratchArgs {
     /// Keep the data and the nodes' logs
     #[arg(long)]
     keep: bool,
-    /// The program to run nodes with [default: the `instep` beside this program]
+    /// The program to run nodes and boxes with [default: the `instep` beside this program]
     #[arg(long, value_name = "FILE")]
     instep: Option<PathBuf>,
     /// Run the nodes on these cores alone, such as 0-7,16 [default: those that --runner-cores leaves]
@@ -128,6 +128,9 @@ struct ScratchArgs {
     /// Run the devices and their links on these cores alone [default: those that --node-cores leaves]
     #[arg(long, value_name = "LIST")]
     runner_cores: Option<Cores>,
+    /// Run the sites' boxes on these cores, and nothing else [default: they share the runner's]
+    #[arg(long, value_name = "LIST")]
+    box_cores: Option<Cores>,
 }
 
 #[derive(Args)]
@@ -203,7 +206,7 @@ impl Command {
                 if let Some(folder) = path.as_deref().and_then(Path::parent).filter(|it| !it.as_os_str().is_empty()) {
                     std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
                 }
-                let report = run(workload.playable_plan()?, &scratch, cache.as_deref())?;
+                let report = run(workload.plan()?, &scratch, cache.as_deref())?;
                 return publish(&report, path.as_deref(), summary);
             }
             Self::Merge { records, report, skew_ms, summary } => {
@@ -290,19 +293,11 @@ impl WorkloadArgs {
             .map(Arc::new)
             .with_context(|| format!("{} is not a valid workload", self.workload.display()))
     }
-
-    fn playable_plan(&self) -> Result<Arc<Plan>> {
-        let plan = self.plan()?;
-        if let Some(site) = plan.workload.sites.iter().find(|site| site.has_box && !plan.workload.no_boxes) {
-            bail!("the site {:?} has a box, and instep has no site relay yet: play it with --no-boxes", site.name);
-        }
-        Ok(plan)
-    }
 }
 
 impl ScratchArgs {
-    fn divide_cores(&self) -> Result<Cores> {
-        cores::divide(self.node_cores.clone(), self.runner_cores.clone())
+    fn divide_cores(&self) -> Result<Division> {
+        cores::divide(self.node_cores.clone(), self.runner_cores.clone(), self.box_cores.clone())
     }
 
     fn program(&self) -> Result<PathBuf> {
@@ -321,10 +316,11 @@ impl ScratchArgs {
 
 impl PartArgs {
     fn play(self) -> Result<()> {
-        let (plan, count) = (self.workload.playable_plan()?, self.parts as usize);
+        let (plan, count) = (self.workload.plan()?, self.parts as usize);
         ensure!(self.index.is_none_or(|index| index < count), "--index must be less than --parts");
         let part = Part { index: self.index.unwrap_or_else(|| count.saturating_add(self.host[0])), count };
-        let program = if self.host.is_empty() { PathBuf::new() } else { self.scratch.program()? };
+        let has_boxes = (0..plan.sites.len()).any(|site| plan.has_box(site) && part.has(plan.sites[site].lot));
+        let program = if self.host.is_empty() && !has_boxes { PathBuf::new() } else { self.scratch.program()? };
         let cores = self.scratch.divide_cores()?;
         let placement =
             Placement { addresses: self.nodes, hosted: self.host, program, cores, reserved: Arc::default() };

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use super::Merged;
 use super::limit::{self, Crossing, Need};
 use super::machines::{activity, radio_share, share_in, uplink_share};
 use super::traffic::Save;
-use super::Merged;
 use crate::plan::sites::Place;
 use crate::plan::workload::TypeSet;
 use crate::record::{Activity, Actor, Phase, Time, Worker};
@@ -186,7 +186,8 @@ fn waits(run: &Merged, returns: &[Return], to_ninety: &Range<Time>) -> Vec<Waiti
     let (most, tail) = by_end.split_at((returns.len() * 90).div_ceil(100));
     let kinds = by_kind(run, returns).into_iter();
     let kinds = kinds.map(|(name, some)| sum_up(format!("{name}, until 90% were in step"), &some, to_ninety.end));
-    let ends = [("the first 90%", most), ("the last 10%", tail)].map(|(name, some)| sum_up(name.into(), some, run.ended));
+    let ends =
+        [("the first 90%", most), ("the last 10%", tail)].map(|(name, some)| sum_up(name.into(), some, run.ended));
     kinds.chain(ends).flatten().collect()
 }
 
@@ -231,7 +232,9 @@ fn spend(run: &Merged, it: &Return, time: Range<Time>, bytes: Received) -> [(Spe
     let cause = match place {
         _ if is_busy => Spent::Itself,
         Place::Site { site, radio } if radio_share(run, site, radio, &time) >= FULL => Spent::Radio,
-        Place::Site { site, .. } if plan.has_box(site) && bytes.from_nodes < bytes.from_box.max(IDLE_BYTES) => Spent::Box,
+        Place::Site { site, .. } if plan.has_box(site) && bytes.from_nodes < bytes.from_box.max(IDLE_BYTES) => {
+            Spent::Box
+        }
         Place::Site { site, .. } if uplink_share(run, site, &time, |counts| counts.down) >= FULL => Spent::UplinkDown,
         Place::Site { site, .. } if uplink_share(run, site, &time, |counts| counts.up) >= FULL => Spent::UplinkUp,
         _ => Spent::Node,

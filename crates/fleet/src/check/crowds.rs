@@ -113,16 +113,7 @@ impl Gathering {
             }
         }
         ends.sort_unstable();
-        Self {
-            planned,
-            step_ms,
-            widening_step_ms,
-            first_return,
-            ends,
-            sites,
-            returns,
-            requests: BTreeMap::new(),
-        }
+        Self { planned, step_ms, widening_step_ms, first_return, ends, sites, returns, requests: BTreeMap::new() }
     }
 
     /// The time from its first return until so many percent of its devices were in step.

@@ -132,7 +132,8 @@ pub(super) fn limit(run: &Merged, returns: &[Return], needs: &[Need], crossing: 
 pub(super) fn backlog_ms(run: &Merged, returns: &[Return]) -> f64 {
     let (plan, mut free_at_s, mut last_s) = (&run.plan, BTreeMap::<usize, f64>::new(), 0.0_f64);
     for it in returns.iter().filter(|it| it.backlog_bytes > 0) {
-        let (place, back_s) = (plan.place_at(it.device, it.time.start), (it.time.start - returns[0].time.start).as_secs_f64());
+        let (place, back_s) =
+            (plan.place_at(it.device, it.time.start), (it.time.start - returns[0].time.start).as_secs_f64());
         let time_at = |rate: Option<f64>| rate.map_or(0.0, |rate| it.backlog_bytes as f64 / rate);
         last_s = last_s.max(back_s + time_at(plan.own_shape(it.device, place).bytes_per_s));
         if let Some(site) = place.site() {

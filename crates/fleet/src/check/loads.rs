@@ -1,6 +1,6 @@
 //! What each crowd took from the nodes, and whether its light devices took what its real ones did.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rayon::prelude::*;
@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use super::Merged;
 use super::crowds::ROUNDING;
 use super::fills::{self, Stock};
+use super::machines::down_bytes;
 use super::traffic::{Save, floor};
 use super::waits::{Doing, Life, Stretch};
 use crate::plan::schedule::{self, Cause, Crowd};
@@ -65,7 +66,10 @@ pub(super) fn list(run: &Merged, saves: &[Vec<Save>], lives: &[Life], timeline: 
         let group = run.plan.group_of(crowd.members[0].0);
         // How much of a backlog goes out before its device is in step is a matter of chance.
         let is_faithful = is_faithful(real, light, group.writes == group.light_writes && group.backlog.is_none());
-        loads.push(Load::new(&group.name, &crowd, [real, light], is_faithful, node_cpu_s, calm_cpu_s));
+        let sites = crowd.members.iter().filter_map(|(device, due)| run.plan.place_at(*device, *due).site());
+        let uplinks = BTreeSet::from_iter(sites).into_iter().map(|site| down_bytes(run, site, &(start..end)) as u64);
+        let load = Load::new(&group.name, &crowd, [real, light], is_faithful, node_cpu_s, calm_cpu_s);
+        loads.push(Load { uplink_down_bytes: uplinks.sum(), ..load });
     }
     loads
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use super::outages::Outages;
 use super::{Merged, seconds};
 use crate::record::{Activity, Actor, CoreShares, Time, Worker};
 use crate::report::{Busy, Site, milliseconds};
@@ -40,6 +41,11 @@ fn uplink_sum(run: &Merged, site: usize, time: &Range<Time>, of: impl Fn(&BothWa
     sum_in(&run.uplinks[site], time, |_, counts| of(counts))
 }
 
+/// What came down a site's uplink in `time`.
+pub(super) fn down_bytes(run: &Merged, site: usize, time: &Range<Time>) -> f64 {
+    uplink_sum(run, site, time, |counts| counts.down.bytes as f64)
+}
+
 /// The share of `time` in which one `way` of a site's uplink was sending.
 pub(super) fn uplink_share(run: &Merged, site: usize, time: &Range<Time>, way: fn(&BothWays<Counts>) -> Counts) -> f64 {
     uplink_sum(run, site, time, |counts| way(counts).busy.as_secs_f64()) / length_s(time)
@@ -53,7 +59,8 @@ pub(super) fn radio_share(run: &Merged, site: usize, radio: usize, time: &Range<
 /// What the threads of an actor did in `time`, if they were ever looked at.
 pub(super) fn activity(run: &Merged, actor: Actor, time: &Range<Time>) -> Option<Activity> {
     let readings = run.activities.get(&actor)?;
-    let mean = |of: fn(&Activity) -> f64| sum_in(readings, time, |reading, it| of(it) * length_s(reading)) / length_s(time);
+    let mean =
+        |of: fn(&Activity) -> f64| sum_in(readings, time, |reading, it| of(it) * length_s(reading)) / length_s(time);
     Some(Activity { computing: mean(|it| it.computing), on_disk: mean(|it| it.on_disk) })
 }
 
@@ -87,7 +94,7 @@ pub(super) fn busy(run: &Merged, sites: &BTreeSet<usize>, time: &Range<Time>) ->
 }
 
 /// What each site's uplink did during play.
-pub(super) fn sites(run: &Merged) -> Vec<Site> {
+pub(super) fn sites(run: &Merged, outages: &Outages) -> Vec<Site> {
     let play = Time::ZERO..run.plan.duration();
     let sum_up = |site: usize| {
         let sum =
@@ -104,7 +111,14 @@ pub(super) fn sites(run: &Merged) -> Vec<Site> {
         let mbit_s = |bytes: f64| bytes / 125_000.0 / run.plan.workload.duration_s.max(f64::MIN_POSITIVE);
         let packets = sum(&play, |it| it.down.packets + it.up.packets);
         let usage = run.box_usage.get(&site).copied().unwrap_or_default();
+        let readings = |wanted| run.busy.iter().filter(move |(worker, ..)| *worker == wanted);
         Site {
+            box_peak_cores: readings(Worker::Box(site))
+                .map(|(_, time, cpu_s)| cpu_s / length_s(time))
+                .fold(0.0, f64::max),
+            box_sent_bytes: readings(Worker::BoxSending(site)).map(|(.., bytes)| *bytes as u64).sum(),
+            box_disk_bytes: usage.disk_bytes,
+            box_outages: outages.sum_up(run, site),
             name: run.plan.sites[site].name.clone(),
             down_bytes: down_bytes.round() as u64,
             up_bytes: up_bytes.round() as u64,

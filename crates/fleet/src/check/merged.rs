@@ -14,8 +14,8 @@ use crate::plan::json::BLOCK_BYTES;
 use crate::plan::workload::Workload;
 use crate::plan::{Part, Plan};
 use crate::record::{
-    self, Activity, Actor, CoreShares, Difference, Entry, Happening, Mark, Phase, Probe, Refill, Replica, Sighting, Time, Turn, Usage, View,
-    Violation, Worker, Wrote,
+    self, Activity, Actor, CoreShares, Difference, Entry, Happening, Mark, Phase, Probe, Refill, Replica, Sighting,
+    Time, Turn, Usage, View, Violation, Worker, Wrote,
 };
 use crate::site::{BothWays, Counts};
 
@@ -207,7 +207,9 @@ impl Merged {
             Entry::Uplink { site, during, counts } => self.uplinks[site].push((during, counts)),
             Entry::Cores { during, shares } => self.machine().cores.push((during, shares)),
             Entry::Behind { device } => drop(self.behind.insert(device)),
-            Entry::Activity { actor, during, activity } => self.activities.entry(actor).or_default().push((during, activity)),
+            Entry::Activity { actor, during, activity } => {
+                self.activities.entry(actor).or_default().push((during, activity))
+            }
             Entry::Radios { site, during, busy } => self.radios[site].push((during, busy)),
             Entry::Reached { device, at, phase } => self.reached[device].push((at, phase)),
             Entry::BoxUsage { site, usage } => drop(self.box_usage.insert(site, usage)),

@@ -13,6 +13,7 @@ mod live;
 mod loads;
 mod machines;
 mod merged;
+mod outages;
 mod sightings;
 mod traffic;
 mod waits;
@@ -21,7 +22,7 @@ use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use self::{crowds::Crowds, ledger::Ledger, waits::Life};
+use self::{crowds::Crowds, ledger::Ledger, outages::Outages, waits::Life};
 pub use self::{endings::SETTLE_LIMIT, merged::Machine, merged::Merged};
 use crate::record::{Broken, Time, Violation};
 use crate::report::{Report, Tally};
@@ -75,7 +76,8 @@ pub fn check(run: &Merged, skew: Duration) -> Report {
     waits::tally_saves(run, &ledger, &lives, &mut tally, &mut crowds, judged);
     let saves = traffic::saves(&ledger);
     traffic::tally(run, &saves, &lives, &mut tally);
-    sightings::follow(run, &ledger, &lives, &mut tally, &mut crowds, judged);
+    let mut outages = Outages::new(run);
+    sightings::follow(run, &ledger, &lives, &mut tally, &mut crowds, &mut outages, judged);
     let mut settle = Duration::ZERO;
     if gaps.is_empty() {
         sightings::check_probes(run, &ledger, skew, &findings);
@@ -86,7 +88,7 @@ pub fn check(run: &Merged, skew: Duration) -> Report {
     tally.keep_waits(crowds.sum_up(run, &saves), returns, widenings);
     let mut report = tally.into_report(run, settle, findings.into_list());
     report.loads = loads::list(run, &saves, &lives, &report.timeline);
-    report.sites = machines::sites(run);
+    report.sites = machines::sites(run, &outages);
     report.short_of_cores = machines::shortages(run);
     report.incomplete = gaps;
     report

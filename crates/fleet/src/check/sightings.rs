@@ -11,6 +11,7 @@ use super::arrivals::Arrivals;
 use super::crowds::Crowds;
 use super::ledger::{Change, Cover, Ledger, Tree};
 use super::live::{self, LIVE_WITHIN, Late};
+use super::outages::Outages;
 use super::waits::Life;
 use super::{Findings, Merged, seconds};
 use crate::plan::DevicePlan;
@@ -104,6 +105,7 @@ pub(super) fn follow(
     lives: &[Life],
     tally: &mut Tally,
     crowds: &mut Crowds,
+    outages: &mut Outages,
     findings: &Findings,
 ) {
     // The devices of a busy space stand together, and must not all fall to one thread.
@@ -136,6 +138,7 @@ pub(super) fn follow(
             tally.sample(device, measure, saved, lag);
             if measure == Measure::ContentLag {
                 crowds.note_request(&run.plan, device, measure, saved, lag);
+                outages.note_lag(&run.plan, device, saved, lag);
             }
         }
         arrivals.tally(run, device, &lives[device.index], tally, crowds);

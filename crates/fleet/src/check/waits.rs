@@ -274,7 +274,8 @@ pub(super) fn tally_saves(
         if change.wrote.online && !lost_in_crash {
             let (device, waited) = (&run.plan.devices[author], life.present_in(planned..acknowledged));
             tally.sample(device, Measure::Save, planned, waited);
-            let measure = if life.in_step_at(planned).is_some() { Measure::SaveInStep } else { Measure::SaveCatchingUp };
+            let measure =
+                if life.in_step_at(planned).is_some() { Measure::SaveInStep } else { Measure::SaveCatchingUp };
             if run.plan.shape_at(author, planned).is_shaped() {
                 tally.sample(device, measure, planned, waited);
             }

@@ -21,8 +21,8 @@ use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 pub(crate) use self::faults::{Aftermath, Faults};
-pub use self::process::{NodeProcess, cpu_s, peak_rss_mb, remove_folder};
-use crate::cores::Cores;
+pub use self::process::{Process, cpu_s, peak_rss_mb, remove_folder};
+use crate::cores::{Cores, Division};
 use crate::link::{Gate, Link, Shape, passable};
 use crate::plan::Plan;
 use crate::plan::event::{CutFrom, Verb};
@@ -39,8 +39,8 @@ pub struct Placement {
     pub hosted: Vec<usize>,
     /// The `instep` program.
     pub program: PathBuf,
-    /// The cores for the nodes that this part runs.
-    pub cores: Cores,
+    /// The cores for the nodes and the boxes that this part runs.
+    pub cores: Division,
     /// Keeps other runs off the addresses, if they were chosen here.
     pub reserved: Arc<LocalPorts>,
 }
@@ -49,7 +49,7 @@ impl Placement {
     /// All nodes on this machine, on free loopback ports.
     pub fn local(plan: &Plan, program: PathBuf) -> Result<Self> {
         let reserved = Arc::new(LocalPorts::reserve(plan.all_nodes(), &[])?);
-        let (hosted, cores) = ((0..plan.all_nodes()).collect(), Cores::of_this_thread()?);
+        let (hosted, cores) = ((0..plan.all_nodes()).collect(), Division::none()?);
         Ok(Self { addresses: reserved.addresses.clone(), hosted, program, cores, reserved })
     }
 }
@@ -59,7 +59,7 @@ struct Node {
     info: NodeInfo,
     from_devices: Arc<Gate>,
     from_nodes: Arc<Gate>,
-    process: Option<NodeProcess>,
+    process: Option<Process>,
 }
 
 /// The nodes of a run.
@@ -92,7 +92,7 @@ impl Cluster {
             let peers = nodes.iter().filter(|peer| cuts_nodes && usize::from(peer.info.index) != index);
             let routes: Vec<_> = peers.map(|peer| proxy(&nodes[index], peer)).collect::<Result<_>>()?;
             let (key, data) = (files.node_key(index as NodeIndex), folder.join(format!("node-{index}")));
-            let mut process = NodeProcess::new(placement, &key, data, http, &routes);
+            let mut process = Process::of_node(placement, &key, data, http, &routes);
             process.arguments.extend(plan.workload.history_kib.map(|kib| format!("--history-kib={kib}")));
             nodes[index].process = Some(process);
         }
@@ -100,11 +100,16 @@ impl Cluster {
         admin.patience = Duration::from_secs(120);
         Ok(Self {
             admin,
-            cores: placement.cores.clone(),
+            cores: placement.cores.nodes.clone(),
             folder: files,
             nodes,
             _ports: [placement.reserved.clone(), http_ports.into()],
         })
+    }
+
+    /// The folder with the cluster file and the keys.
+    pub fn folder(&self) -> &ClusterFolder {
+        &self.folder
     }
 
     /// The newest map that is known to be in force.
@@ -113,7 +118,7 @@ impl Cluster {
     }
 
     /// The nodes that this part runs, with their indexes.
-    pub fn processes(&self) -> impl Iterator<Item = (usize, &NodeProcess)> {
+    pub fn processes(&self) -> impl Iterator<Item = (usize, &Process)> {
         self.nodes.iter().enumerate().filter_map(|(index, node)| Some((index, node.process.as_ref()?)))
     }
 

@@ -1,11 +1,11 @@
-//! One node as a child process: starting, killing and freezing it, its disk, and what it has used.
+//! One node or box as a child process: starting, killing and freezing it, its disk, and what it has used.
 
 use std::fs;
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -14,6 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::Placement;
 use crate::cores::Cores;
 use crate::record::Usage;
+use crate::site::Site;
 
 /// Linux reports a process's CPU time in hundredths of a second.
 const TICKS_PER_S: f64 = 100.0;
@@ -22,14 +23,16 @@ const RECEIVED_BYTES_METRIC: &str = "instep_received_bytes_total";
 const CORE_BUSY_METRIC: &str = "instep_core_turn_seconds_sum";
 const LOG_TAIL_LINES: usize = 8;
 
-/// How to run one node.
-pub struct NodeProcess {
+/// How to run one node or box.
+pub struct Process {
     program: PathBuf,
     cores: Cores,
     data: PathBuf,
     http: String,
-    /// Its arguments, apart from the cluster file.
-    pub(super) arguments: Vec<String>,
+    /// The site whose network a box is in.
+    site: Option<Arc<Site>>,
+    /// Its arguments, apart from a node's cluster file.
+    pub(crate) arguments: Vec<String>,
     state: Mutex<State>,
 }
 
@@ -56,32 +59,62 @@ pub struct Reading {
     pub sent_bytes: Option<f64>,
 }
 
-impl NodeProcess {
+impl Process {
     /// `routes` are pairs of a peer's address and the address to dial in its place.
-    pub fn new(placement: &Placement, key: &Path, data: PathBuf, http: String, routes: &[(String, String)]) -> Self {
+    pub fn of_node(
+        placement: &Placement,
+        key: &Path,
+        data: PathBuf,
+        http: String,
+        routes: &[(String, String)],
+    ) -> Self {
         let mut arguments = vec![format!("--key={}", key.display()), format!("--data={}", data.display())];
         // With its input a pipe from here, a node ends even if the runner is killed outright.
         arguments.extend([format!("--http={http}"), "--stop-with-stdin".into()]);
         arguments.extend(routes.iter().map(|(peer, via)| format!("--route={peer}={via}")));
-        let (program, cores) = (placement.program.clone(), placement.cores.clone());
-        Self { program, cores, data, http, arguments, state: Mutex::default() }
+        let (program, cores) = (placement.program.clone(), placement.cores.nodes.clone());
+        Self { program, cores, data, http, site: None, arguments, state: Mutex::default() }
+    }
+
+    /// The box of `site`.
+    pub fn of_box(placement: &Placement, site: Arc<Site>, data: PathBuf, http: String) -> Self {
+        let arguments = vec![format!("--http={http}"), "--stop-with-stdin".into()];
+        let (program, cores) = (placement.program.clone(), placement.cores.boxes.clone());
+        Self { program, cores, data, http, site: Some(site), arguments, state: Mutex::default() }
+    }
+
+    /// Does `work` in its network.
+    fn inside<T>(&self, work: impl FnOnce() -> T) -> io::Result<T> {
+        match &self.site {
+            Some(site) => site.network.inside(work),
+            None => Ok(work()),
+        }
     }
 
     fn state(&self) -> std::sync::MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
     }
 
-    /// Starts it, unless it runs.
+    /// Starts a node, unless it runs.
     pub fn start(&self, cluster_file: &Path) -> Result<()> {
+        self.start_with(&["node", "run", "--cluster"], cluster_file)
+    }
+
+    /// Starts a box, unless it runs.
+    pub fn start_box(&self) -> Result<()> {
+        self.start_with(&["site", "run"], &self.data)
+    }
+
+    fn start_with(&self, words: &[&str], path: &Path) -> Result<()> {
         let mut state = self.state();
         if state.child.is_none() && !state.retired {
             let log = fs::File::options().create(true).append(true).open(self.data.with_extension("log"))?;
             let mut command = Command::new(&self.program);
-            command.args(["node", "run", "--cluster"]).arg(cluster_file).args(&self.arguments);
+            command.args(words).arg(path).args(&self.arguments);
             // A paused node cannot notice that a killed runner has closed its input. But its group of processes is then
             // an orphan, and the kernel wakes those.
             command.process_group(0).stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
-            let child = self.cores.lend(|| command.spawn())?;
+            let child = self.inside(|| self.cores.lend(|| command.spawn()))??;
             state.child = Some(child.with_context(|| format!("cannot start {}", self.program.display()))?);
             state.paused = false;
             state.last = Usage::default();
@@ -109,6 +142,11 @@ impl NodeProcess {
     /// Whether it has been started, and not ended since.
     pub fn is_running(&self) -> bool {
         self.state().child.is_some()
+    }
+
+    /// The `instep` program.
+    pub fn program(&self) -> &Path {
+        &self.program
     }
 
     /// Its process, while it runs.
@@ -162,8 +200,10 @@ impl NodeProcess {
     /// Keeps a copy of its disk, frozen meanwhile so that the copy is of one instant.
     pub fn snapshot(&self) -> io::Result<()> {
         self.set_paused(true)?;
-        // A stopped process finishes the system calls that it is in.
-        std::thread::sleep(Duration::from_millis(200));
+        if self.is_running() {
+            // A stopped process finishes the system calls that it is in.
+            std::thread::sleep(Duration::from_millis(200));
+        }
         remove_folder(&self.snapshot_folder())?;
         copy_folder(&self.data, &self.snapshot_folder())?;
         self.set_paused(false)
@@ -226,10 +266,19 @@ impl NodeProcess {
         metric(&self.metrics(Duration::from_secs(2))?, RECEIVED_BYTES_METRIC).map(|bytes| bytes as u64)
     }
 
+    /// Whether it says that it is ready.
+    pub fn is_ready(&self) -> bool {
+        self.get("readyz", Duration::from_secs(1)).is_some()
+    }
+
     fn metrics(&self, patience: Duration) -> Option<String> {
+        self.get("metrics", patience)
+    }
+
+    fn get(&self, path: &str, patience: Duration) -> Option<String> {
         let request =
-            ureq::get(format!("http://{}/metrics", self.http)).config().proxy(None).timeout_global(Some(patience));
-        request.build().call().ok()?.body_mut().read_to_string().ok()
+            ureq::get(format!("http://{}/{path}", self.http)).config().proxy(None).timeout_global(Some(patience));
+        self.inside(|| request.build().call()).ok()?.ok()?.body_mut().read_to_string().ok()
     }
 }
 

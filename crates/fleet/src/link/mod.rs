@@ -28,7 +28,7 @@ pub use self::gate::{Gate, passable};
 pub use self::lane::Radio;
 use self::lane::{Lanes, Way};
 pub use self::trace::{Tap, Trace, Tracer, Visit};
-use crate::site::Site;
+use crate::site::{BOX_ADDRESS, Site};
 
 /// How much link time is moved in one piece.
 const PIECE: Duration = Duration::from_millis(10);
@@ -47,6 +47,8 @@ const SITE_WRITE_BYTES: usize = 4 << 10;
 /// How long a piece may wait for the runner on its way to a site's socket without lowering the rate.
 const SITE_SLACK: Duration = Duration::from_millis(4);
 const LEAST_QUEUE_BYTES: usize = 16 << 10;
+/// Below two loopback segments TCP stalls.
+const LEAST_SOCKET_BYTES: usize = 96 << 10;
 const MOST_QUEUE_BYTES: usize = 1 << 20;
 /// The receive window of a link with no rate of its own: Linux's largest by default.
 const MOST_WINDOW_BYTES: usize = 6 << 20;
@@ -188,10 +190,12 @@ impl Link {
             None => TcpStream::connect(address).await?,
         };
         instep_net::tune(&socket)?;
-        // Behind an uplink, the buffer is also TCP's window for that, and the kernel sizes it.
-        if self.shape.bytes_per_s.is_some() && self.access.is_none() {
-            // The socket's buffer is the queue in front of the link. Below two loopback segments TCP stalls.
-            SockRef::from(&socket).set_recv_buffer_size(self.shape.queue_bytes().max(96 << 10))?;
+        // The socket's buffer is the queue in front of the link. Behind an uplink, it is also TCP's window for that,
+        // and the kernel sizes it. A box's connections share a radio's queue, so each has little.
+        if self.access.is_none() && self.shape.bytes_per_s.is_some() {
+            SockRef::from(&socket).set_recv_buffer_size(self.shape.queue_bytes().max(LEAST_SOCKET_BYTES))?;
+        } else if socket.peer_addr()?.ip() == BOX_ADDRESS && self.with_radio().bytes_per_s.is_some() {
+            SockRef::from(&socket).set_recv_buffer_size(LEAST_SOCKET_BYTES)?;
         }
         Ok(self.attach(socket.into_split(), gates, watchers.unwrap_or_default()))
     }
@@ -316,6 +320,9 @@ impl Link {
                 self.delivered[way as usize].fetch_add(bytes, Relaxed);
                 if let Some(tap) = &tap {
                     tap.arrived(bytes);
+                    if let Some(access) = self.access.as_ref().filter(|_| tap.is_to_box()) {
+                        access.site.bytes_from_box.fetch_add(bytes, Relaxed);
+                    }
                 }
             }
             tap.iter().for_each(Tap::hung_up);

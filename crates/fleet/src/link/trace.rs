@@ -108,6 +108,10 @@ pub struct Tap {
 }
 
 impl Tap {
+    pub(super) fn is_to_box(&self) -> bool {
+        self.node.is_none()
+    }
+
     pub(super) fn arrived(&self, bytes: u64) {
         self.note(|running, visit, at| {
             running.end_pause(at);
@@ -158,7 +162,10 @@ mod tests {
         let trace = tracer.end().unwrap();
         assert_eq!(trace.pauses, [ms(50)..ms(1_050)]);
         let [old, new] = &trace.visits[..] else { panic!("{trace:?}") };
-        assert_eq!((old.node, old.dialled, old.hung_up, &old.bytes_by_second[..]), (Some(1), None, Some(ms(50)), &[5][..]));
+        assert_eq!(
+            (old.node, old.dialled, old.hung_up, &old.bytes_by_second[..]),
+            (Some(1), None, Some(ms(50)), &[5][..])
+        );
         assert_eq!((new.dialled, new.heard, new.redirected), (Some(ms(50)), Some([ms(1_050); 2]), Some(ms(1_050))));
         assert_eq!(new.bytes_by_second, [0, 7]);
         assert_eq!(tracer.end(), None);

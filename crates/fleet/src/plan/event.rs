@@ -5,6 +5,7 @@ use std::fmt;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+use super::schedule::BoxFault;
 use super::workload::{Types, Workload, rate, seconds, within};
 
 /// An `[[event]]` table.
@@ -126,9 +127,14 @@ impl Verb {
         }
     }
 
-    /// Whether it strikes a site's box.
-    pub fn strikes_box(self) -> bool {
-        matches!(self, Self::KillBox | Self::PauseBox | Self::WipeBox)
+    /// What it does to a site's box, if it strikes one.
+    pub fn box_fault(self) -> Option<BoxFault> {
+        match self {
+            Self::KillBox => Some(BoxFault::Kill),
+            Self::PauseBox => Some(BoxFault::Pause),
+            Self::WipeBox => Some(BoxFault::Wipe),
+            _ => None,
+        }
     }
 }
 
@@ -180,7 +186,7 @@ impl Event {
         let leaves_sites = |name: &&str| name.is_empty() && self.verb == Verb::Move;
         if let Some(name) = self.site.as_deref().filter(|name| !leaves_sites(name)) {
             let table = &workload.sites[workload.site_table(name)?];
-            ensure!(table.has_box || !self.verb.strikes_box(), "the site {name:?} has no box");
+            ensure!(table.has_box || self.verb.box_fault().is_none(), "the site {name:?} has no box");
         }
         if let Some(NodePick::Index(index)) = self.node {
             let nodes = workload.nodes + workload.nodes_added_by(self.at_s);

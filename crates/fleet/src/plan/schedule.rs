@@ -35,8 +35,41 @@ pub enum Action {
     Node(NodeAction),
     /// Acts on the uplink of the site with this index.
     Uplink(usize, UplinkAction),
+    /// Acts on the box of the site with this index, if the run has boxes.
+    Box(usize, BoxAction),
     /// The device with this index creates one object of its backlog.
     Backlog(usize),
+}
+
+/// What happens to a site's box. Faults may overlap.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum BoxAction {
+    /// A fault begins.
+    Strike(BoxFault),
+    /// One of that kind ends.
+    Lift(BoxFault),
+}
+
+/// A fault of a box.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum BoxFault {
+    /// Killed, keeping its disk.
+    Kill,
+    /// Frozen.
+    Pause,
+    /// Killed, losing all but its key and its settings.
+    Wipe,
+}
+
+impl std::fmt::Display for BoxAction {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::Strike(BoxFault::Kill) => "killed",
+            Self::Strike(BoxFault::Pause) => "paused",
+            Self::Strike(BoxFault::Wipe) => "wiped",
+            Self::Lift(_) => "back",
+        })
+    }
 }
 
 /// What happens to a site's uplink. Cuts may overlap.
@@ -216,9 +249,7 @@ impl<'a> List<'a> {
     fn of(plan: &'a Plan) -> Result<Self> {
         let mut list = Self { plan, moments: Vec::new(), crowds: Vec::new(), cut_off: 0 };
         list.add_moves();
-        // No run has boxes, so their faults strike nothing.
-        let is_left = |event: &Event| event.verb != Verb::Move && !event.verb.strikes_box();
-        for (index, event) in plan.workload.events.iter().enumerate().filter(|(_, event)| is_left(event)) {
+        for (index, event) in plan.workload.events.iter().enumerate().filter(|(_, event)| event.verb != Verb::Move) {
             let mut rng = plan.rng(Stream::Event, index as u64);
             for at_s in event.occurrences(plan.workload.duration_s) {
                 list.add(event, at_s, &mut rng)?;
@@ -298,7 +329,12 @@ impl<'a> List<'a> {
         let workload = &self.plan.workload;
         let lasts_s = event.for_s.unwrap_or(f64::INFINITY);
         let id = self.moments.len();
-        if let Some(table) = &event.site {
+        if let Some((table, fault)) = event.site.as_ref().zip(event.verb.box_fault()) {
+            for site in draw_share(&Vec::from_iter(self.plan.sites_of(table)?), event.share, rng) {
+                self.push(at_s, Action::Box(site, BoxAction::Strike(fault)));
+                self.push(at_s + lasts_s, Action::Box(site, BoxAction::Lift(fault)));
+            }
+        } else if let Some(table) = &event.site {
             self.add_cuts(event, table, at_s, rng)?;
         } else if event.devices.is_some() {
             self.add_for_devices(event, at_s, rng)?;

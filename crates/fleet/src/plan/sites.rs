@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::event::Verb;
 use super::schedule::{self, MAX_MOMENTS};
-use super::workload::{Types, Workload, default_count, within};
-use super::{Plan, Stream};
+use super::workload::{TypeSet, Types, Workload, default_count, within};
+use super::{DevicePlan, Plan, Stream};
 use crate::link::Shape;
 
 const MAX_SITES: usize = 1_000;
@@ -249,6 +249,24 @@ impl Plan {
     /// Whether a site has a box in this run.
     pub fn has_box(&self, site: usize) -> bool {
         self.site_table(site).has_box && !self.workload.no_boxes
+    }
+
+    /// The spaces that a site's box is admitted to: those of all devices that are ever there.
+    pub fn box_spaces(&self, site: usize) -> BTreeSet<usize> {
+        let visits = |device: &&DevicePlan| self.stays(device.index).iter().any(|stay| stay.place.site() == Some(site));
+        self.devices.iter().filter(visits).map(|device| device.space).collect()
+    }
+
+    /// The devices that are at a site when play begins.
+    pub fn devices_at(&self, site: usize) -> impl Iterator<Item = &DevicePlan> {
+        self.devices.iter().filter(move |device| self.stays(device.index)[0].place.site() == Some(site))
+    }
+
+    /// The types whose content a site's box has when play begins.
+    pub fn box_types(&self, site: usize) -> TypeSet {
+        let named = self.site_table(site).box_types.as_ref().and_then(|types| self.workload.selection(types).ok());
+        let selected = self.devices_at(site).flat_map(|device| device.types.iter(self.types.len()));
+        named.unwrap_or_else(|| selected.fold(TypeSet::NONE, TypeSet::with))
     }
 
     /// Where a device is when play begins, and then each of its moves.

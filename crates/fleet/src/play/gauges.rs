@@ -3,6 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -85,6 +86,15 @@ impl Gauges {
                 self.note(stage, Worker::Sending(node), reading.pid, reading.sent_bytes);
                 self.note(stage, Worker::Disk(node), reading.pid, self.disk_stat.as_deref().and_then(disk_busy_s));
             }
+        }
+        for (site, process) in stage.boxes.processes() {
+            if let Some(how) = process.unexpected_end() {
+                stage.fail(format!("the box of {} ended by itself with {how}", stage.plan.sites[site].name));
+            } else if let Some(reading) = process.measure(METRICS_PATIENCE) {
+                self.note(stage, Worker::Box(site), reading.pid, Some(reading.cpu_s));
+            }
+            let sent_bytes = stage.sites.get(site).map(|site| site.bytes_from_box.load(Relaxed) as f64);
+            self.note(stage, Worker::BoxSending(site), 0, sent_bytes);
         }
         self.note(stage, Worker::Runner, std::process::id(), cpu_s(std::process::id()));
         nodes_cpu_s

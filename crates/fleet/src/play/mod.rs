@@ -2,6 +2,7 @@
 
 mod activity;
 mod audit;
+mod boxes;
 mod cache;
 mod chronicle;
 mod downloads;
@@ -35,12 +36,13 @@ use instep_model::{ChangeId, Heads, NodeIndex, TreeId};
 use rayon::prelude::*;
 use tokio::sync::watch;
 
+use self::boxes::Boxes;
 use self::chronicle::Chronicle;
 use self::settle::Outcome;
 use self::station::Cue;
 use self::{audit::Audit, fleet::Fleet, reads::Trail, real::Real, writes::Job, writes::Writes};
 pub use self::{cache::Cache, joins::Stores, scratch::Scratch, start::Start};
-use crate::cluster::{Cluster, Faults, NodeProcess, Placement};
+use crate::cluster::{Cluster, Faults, Placement, Process};
 use crate::plan::event::{NodePick, Verb};
 use crate::plan::schedule::{self, Action, Condition, DeviceAction, Moment, UplinkAction};
 use crate::plan::{Part, Plan, Rng, Stream};
@@ -83,6 +85,7 @@ pub struct Stage {
     pub(crate) recorder: Arc<Recorder>,
     pub(crate) runtime: tokio::runtime::Handle,
     sites: Sites,
+    boxes: Arc<Boxes>,
     folder: PathBuf,
     trails: Vec<Trail>,
     /// For each space in which this part has light devices, or apps that fetch.
@@ -109,8 +112,9 @@ impl Stage {
     }
 
     /// The processes that this part runs.
-    fn processes(&self) -> impl Iterator<Item = (Actor, &NodeProcess)> {
-        self.cluster.processes().map(|(node, process)| (Actor::Node(node), process))
+    fn processes(&self) -> impl Iterator<Item = (Actor, &Process)> {
+        let nodes = self.cluster.processes().map(|(node, process)| (Actor::Node(node), process));
+        nodes.chain(self.boxes.processes().map(|(site, process)| (Actor::Box(site), process)))
     }
 
     fn plays(&self, device: usize) -> bool {
@@ -240,7 +244,8 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     let sites = Sites::start(&role.plan, role.part, &role.placement.addresses)?;
     let (recorder, past) = open_record(&role)?;
     let cluster = Arc::new(Cluster::new(&role.plan, &role.placement, scratch.path())?);
-    scratch.guard(&cluster);
+    let boxes = Arc::new(Boxes::new(&role.plan, &sites, &role.placement, scratch.path()));
+    scratch.guard(&cluster, &boxes);
     let stage = Arc::new(Stage {
         trails: (0..role.plan.spaces.len()).map(|_| Trail::new(&role.plan)).collect(),
         chronicles: (0..role.plan.spaces.len()).map(|space| chronicle_for(&role.plan, role.part, space)).collect(),
@@ -250,6 +255,7 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
         alone: role.start == Start::WhenLoaded,
         cluster,
         sites,
+        boxes,
         recorder,
         runtime: runtime.clone(),
         folder: scratch.path().into(),
@@ -285,6 +291,9 @@ pub fn play(role: Role<'_>, scratch: &Scratch, runtime: &tokio::runtime::Handle)
     eprintln!("settling: {:.1} s", ended.saturating_sub(stage.plan.duration()).as_secs_f64());
     for (node, process) in stage.cluster.processes() {
         stage.recorder.note(&Entry::Usage { node, usage: process.usage() });
+    }
+    for (site, process) in stage.boxes.processes() {
+        stage.recorder.note(&Entry::BoxUsage { site, usage: process.usage() });
     }
     stage.blocks.finish(&stage);
     let real = fleet.into_real();
@@ -350,6 +359,9 @@ fn load(
             process.snapshot().with_context(|| format!("cannot copy the disk of node {node}"))?;
         }
     }
+    if stage.boxes.processes().next().is_some() {
+        stage.step("setting up the boxes", deadline, stage.boxes.set_up(stage))?;
+    }
     let fleet = Fleet::spawn(stage, &Condition::at_start(plan))?;
     stage.step("bringing devices into step", deadline, async {
         for (device, in_step) in fleet.in_step() {
@@ -362,7 +374,7 @@ fn load(
     })?;
     let start = start.learn(deadline)?;
     std::thread::sleep(start.saturating_duration_since(Instant::now() + WATCH_AHEAD));
-    for (_, process) in stage.cluster.processes() {
+    for (_, process) in stage.processes() {
         process.reset_usage();
     }
     stage.recorder.begin_play(if stage.alone { Instant::now() } else { start });
@@ -402,11 +414,13 @@ fn resume(
             Action::Rate(space, per_s) => writes.set_rate(moment.at, space, per_s),
             Action::Node(action) => faults.apply(action)?,
             Action::Uplink(site, action) => stage.strike_uplink(site, action),
+            Action::Box(site, action) => stage.boxes.account_for(site, action),
             Action::Backlog(_) => {}
         }
     }
     faults.replaying = false;
     faults.bring_all_in_line()?;
+    stage.boxes.bring_all_in_line()?;
     writes.skip_before(now);
     for condition in &mut conditions {
         condition.apply(DeviceAction::Crash);
@@ -417,9 +431,9 @@ fn resume(
     Ok(fleet)
 }
 
-/// Hands out the moments and the writes, each at its time. Nodes are struck from another thread, since that can be slow.
+/// Hands out the moments and the writes, each at its time. Nodes and boxes are struck from another thread, since that can be slow.
 fn conduct(
-    stage: &Stage,
+    stage: &Arc<Stage>,
     fleet: &Fleet,
     moments: &[Moment],
     mut faults: Faults,
@@ -427,8 +441,19 @@ fn conduct(
 ) -> Result<Faults> {
     let (recorder, end) = (&stage.recorder, stage.plan.duration());
     let (strike, strikes) = mpsc::channel();
-    let striker =
-        std::thread::spawn(move || strikes.iter().try_for_each(|action| faults.apply(action)).map(|()| faults));
+    let striker = std::thread::spawn({
+        let stage = stage.clone();
+        move || {
+            for action in strikes {
+                match action {
+                    Action::Node(action) => faults.apply(action)?,
+                    Action::Box(site, action) => stage.boxes.strike(&stage, site, action)?,
+                    _ => {}
+                }
+            }
+            anyhow::Ok(faults)
+        }
+    });
     let mut moments = moments.iter().peekable();
     let mut noted = BTreeSet::new();
     loop {
@@ -447,8 +472,8 @@ fn conduct(
                     }
                 }
                 Action::Rate(space, per_s) => writes.set_rate(at, space, per_s),
-                Action::Node(action) if strike.send(action).is_err() => break,
-                Action::Node(_) => {}
+                Action::Node(_) | Action::Box(..) if strike.send(moment.action.clone()).is_err() => break,
+                Action::Node(_) | Action::Box(..) => {}
                 Action::Uplink(site, action) => {
                     stage.strike_uplink(site, action);
                     if stage.sites.get(site).is_some() {
@@ -482,7 +507,7 @@ fn conduct(
     }
     eprintln!("making those writes: {:.1} s", recorder.now().saturating_sub(end).as_secs_f64());
     let Ok(faults) = striker.join() else { bail!("striking a node panicked") };
-    faults.context("cannot strike a node")
+    faults.context("cannot strike a node or a box")
 }
 
 /// Reads this part's real devices, and the owners of the spaces that fall to it.

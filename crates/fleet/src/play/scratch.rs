@@ -1,4 +1,4 @@
-//! A run's scratch folder and its node processes, both of which go when the run ends, however it ends.
+//! A run's scratch folder and its nodes and boxes, all of which go when the run ends, however it ends.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::boxes::Boxes;
 use crate::cluster::{Cluster, remove_folder};
 
 /// Clears up when it is dropped, and on SIGINT, SIGTERM or SIGHUP.
@@ -17,7 +18,7 @@ struct Remains {
     /// The folder above, if the run made that too.
     parent: Option<PathBuf>,
     keep: bool,
-    cluster: OnceLock<Arc<Cluster>>,
+    processes: OnceLock<(Arc<Cluster>, Arc<Boxes>)>,
     clearing: Mutex<()>,
 }
 
@@ -29,7 +30,7 @@ impl Scratch {
             folder: parent.join(name),
             parent: made_parent,
             keep,
-            cluster: OnceLock::new(),
+            processes: OnceLock::new(),
             clearing: Mutex::default(),
         };
         let scratch = Self(Arc::new(remains));
@@ -52,26 +53,25 @@ impl Scratch {
         &self.0.folder
     }
 
-    /// Takes on the ending of a cluster's processes.
-    pub(super) fn guard(&self, cluster: &Arc<Cluster>) {
-        self.0.cluster.get_or_init(|| cluster.clone());
+    /// Takes on the ending of the processes.
+    pub(super) fn guard(&self, cluster: &Arc<Cluster>, boxes: &Arc<Boxes>) {
+        self.0.processes.get_or_init(|| (cluster.clone(), boxes.clone()));
     }
 }
 
 impl Remains {
-    fn stop_nodes(&self) {
-        self.cluster
-            .get()
-            .into_iter()
-            .flat_map(|cluster| cluster.processes())
-            .for_each(|(_, process)| process.retire());
+    fn stop_processes(&self) {
+        let Some((cluster, boxes)) = self.processes.get() else { return };
+        for (_, process) in cluster.processes().chain(boxes.processes()) {
+            process.retire();
+        }
     }
 
     /// While the result is held, a second clearing waits.
     fn clear(&self) -> impl Sized + use<'_> {
         const ATTEMPTS: usize = 20;
         let clearing = self.clearing.lock();
-        self.stop_nodes();
+        self.stop_processes();
         if !self.keep {
             // Freeing tens of gigabytes takes one thread many seconds. Whatever fails here is tried again below.
             let parts = std::fs::read_dir(&self.folder).into_iter().flatten().flatten().par_bridge();

@@ -179,7 +179,10 @@ impl Tables<'_> {
             }
         }
         let (mb, mbit_s) = (account.least_bytes as f64 / 1e6, account.least_bytes_per_s as f64 / 125_000.0);
-        write!(f, "\nThe limit gives each device {mb:.1} MB for its absence, in order of arrival, and {mbit_s:.2} Mbit/s")?;
+        write!(
+            f,
+            "\nThe limit gives each device {mb:.1} MB for its absence, in order of arrival, and {mbit_s:.2} Mbit/s"
+        )?;
         writeln!(f, " once it is in step. The backlogs have {:.1} MB.", account.backlog_bytes as f64 / 1e6)
     }
 
@@ -220,7 +223,8 @@ impl Tables<'_> {
             row(f, machines, shares.into_iter().chain(amounts.map(Option::unwrap_or_default)))?;
         }
         let uplinks = [("the uplink, down", busy.uplink_down), ("the uplink, up", busy.uplink_up)];
-        let radios = account.radios.into_iter().flat_map(|[mean, most]| [("radios", mean), ("the busiest radio", most)]);
+        let radios =
+            account.radios.into_iter().flat_map(|[mean, most]| [("radios", mean), ("the busiest radio", most)]);
         for (name, share) in uplinks.into_iter().filter(|_| busy.uplink_down + busy.uplink_up > 0.0).chain(radios) {
             let share = share.min(1.0);
             row(f, name, [String::new(), String::new(), percent(1.0 - share), String::new(), percent(share)])?;

@@ -29,6 +29,9 @@ pub struct Load {
     pub node_cpu_ms_per_mb: f64,
     /// The same, less what the nodes would have used at their rate of just before.
     pub added_cpu_ms_per_mb: f64,
+    /// All that came down the uplinks of their sites, from the first device's start until the last was in step.
+    #[serde(default)]
+    pub uplink_down_bytes: u64,
 }
 
 /// The sums over some devices, from leaving or starting until they were in step.
@@ -66,6 +69,7 @@ impl Load {
             node_cpu_s,
             node_cpu_ms_per_mb: ms_per_mb(node_cpu_s),
             added_cpu_ms_per_mb: ms_per_mb((node_cpu_s - calm_cpu_s).max(0.0)),
+            uplink_down_bytes: 0,
         }
     }
 }
@@ -99,6 +103,13 @@ impl fmt::Display for Load {
         }
         let Self { node_cpu_s, node_cpu_ms_per_mb, added_cpu_ms_per_mb, .. } = self;
         write!(f, " nodes {node_cpu_s:.0} core-s, {node_cpu_ms_per_mb:.1} ms/MB, {added_cpu_ms_per_mb:.1} added")?;
+        if self.uplink_down_bytes > 0 {
+            write!(
+                f,
+                "; uplink {:.0} kB each",
+                self.uplink_down_bytes as f64 / 1e3 / (self.real.n + self.light.n) as f64
+            )?;
+        }
         if self.is_faithful { Ok(()) } else { write!(f, "; THE LIGHT DEVICES ARE UNLIKE REAL ONES") }
     }
 }

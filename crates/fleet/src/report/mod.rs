@@ -22,7 +22,7 @@ pub use self::account::{Account, Limit, MachineUse, PhaseTimes, Spent, Tables, W
 pub use self::load::{Load, Share};
 pub(crate) use self::tally::{Measure, Tally, milliseconds};
 pub use self::wait::{Busy, Crowd, Phases, Visit, Wait};
-pub use self::{fill::Fill, site::Site, summary::Summary};
+pub use self::{fill::Fill, site::Outage, site::Site, summary::Summary};
 use crate::record::Violation;
 
 /// What a run measured, and which promises it broke. docs/internals/workloads.md explains each key.

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -42,6 +43,8 @@ pub struct Site {
     pub network: Namespace,
     /// Its link to the cluster.
     pub uplink: Uplink,
+    /// What its devices have received from [`BOX_ADDRESS`].
+    pub bytes_from_box: AtomicU64,
     /// What it is known by outside.
     address: Ipv4Addr,
     /// The uplink's delay, and its rate towards the cluster.
@@ -77,7 +80,14 @@ impl Site {
         let rng = |way: usize| plan.rng(Stream::Loss, (2 * site + way) as u64);
         let uplink = Uplink::start(outside, inside, settings, BothWays { down: rng(0), up: rng(1) })?;
         let radios = (0..table.radios).filter_map(|_| table.radio().bytes_per_s).map(Radio::new).map(Arc::new);
-        Ok(Self { network, uplink, address, up: table.up(), radios: radios.collect() })
+        Ok(Self {
+            network,
+            uplink,
+            bytes_from_box: AtomicU64::new(0),
+            address,
+            up: table.up(),
+            radios: radios.collect(),
+        })
     }
 
     /// The uplink's delay, and its rate towards the cluster.

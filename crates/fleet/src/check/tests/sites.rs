@@ -1,7 +1,8 @@
 //! The same for sites, backlogs, devices that are still behind, and runs that are short of cores.
 
 use super::*;
-use crate::record::CoreShares;
+use crate::record::{Activity, Actor, CoreShares, Phase};
+use crate::report::{Outage, Spent};
 use crate::site::{BothWays, Counts};
 
 /// The honest story at a site, with the crew's absence as an event.
@@ -111,6 +112,59 @@ fn a_crowd_has_its_bystanders_and_what_was_busy_meanwhile() {
     assert_eq!([busy.uplink_down, busy.uplink_up, busy.disk].map(|share| (100.0 * share).round()), [50.0, 25.0, 75.0]);
     let site = &report.sites[0];
     assert_eq!((&*site.name, site.down_bytes, site.up_bytes, site.dropped), ("depot", 1_500, 300, 0.1));
+}
+
+#[test]
+fn a_crowds_account_has_its_phases_its_limit_and_what_it_waited_for() {
+    let mut story = at_a_site();
+    let heard = Some([at(40), at(250)]);
+    let visit = Visit { node: Some(0), heard, bytes_by_second: vec![12_500], ..Visit::default() };
+    let counts = BothWays { down: Counts { busy: at(1_000), ..Counts::default() }, up: Counts::default() };
+    let activity = Activity { computing: 0.25, on_disk: 0.5 };
+    story.entries.extend([
+        Entry::Trace { device: CREW, began: at(5_000), trace: Trace { visits: vec![visit], pauses: Vec::new() } },
+        Entry::Uplink { site: 0, during: at(5_000)..at(6_000), counts },
+        Entry::Activity { actor: Actor::Device(CREW), during: at(5_000)..at(6_000), activity },
+    ]);
+    let mut late = story.entries.iter().find(|entry| matches!(entry, Entry::Sighting { .. })).unwrap().clone();
+    let Entry::Sighting { at: shown, sighting, .. } = &mut late else { unreachable!() };
+    *shown = at(5_250);
+    *sighting = Sighting { tree: NEW_TREE.prefix(), known: heads(&[3]), ..sighting.clone() };
+    story.entries.push(late);
+    let account = story.report().crowds.remove(0).account;
+    let last_ms = |phase| account.phases.iter().find(|times| times.phase == phase).and_then(|times| times.crowd_ms[2]);
+    assert_eq!([Phase::Dial, Phase::Heads, Phase::InStep].map(last_ms), [Some(40.0), Some(250.0), Some(300.0)]);
+    assert_eq!(last_ms(Phase::BacklogSaved), None);
+    // Two trees have changed, and the crew needs only their heads.
+    assert_eq!((account.least_bytes, account.limit_without_box.unwrap().last_ms), (64, Some(1.0)));
+    let spent = Vec::from_iter(account.waits[0].ms.iter().map(|(spent, ms)| (*spent, ms.round())));
+    assert_eq!(spent, [(Spent::Dialling, 40.0), (Spent::Receiving, 100.0), (Spent::UplinkDown, 160.0)]);
+    assert!((account.machines[0].activity.on_disk - 0.5).abs() < 1e-9, "{:?}", account.machines);
+}
+
+#[test]
+fn a_phase_that_a_device_never_finished_has_no_time() {
+    let mut story = at_a_site();
+    story.entries.retain(|entry| !matches!(entry, Entry::Turn(turn) if turn.what == Happening::InStep));
+    story.entries.retain(|entry| !matches!(entry, Entry::Turn(turn) if turn.what == Happening::ContentCurrent));
+    let account = story.report().crowds.remove(0).account;
+    let heads = account.phases.iter().find(|times| times.phase == Phase::Heads).unwrap();
+    assert_eq!((heads.n, heads.finished, heads.crowd_ms), (1, 0, [None; 3]));
+}
+
+#[test]
+fn an_outage_of_a_box_is_charged_with_what_the_uplink_carried_beyond_its_usual_rate() {
+    let more = r#"
+        site = [{ name = "depot", down_mbit_s = 1, up_mbit_s = 1, rtt_ms = 0, box = true }]
+        event = [{ at_s = 2, do = "kill_box", site = "depot", for_s = 2 }, { at_s = 3, do = "pause_box", site = "depot", for_s = 2 }]
+    "#;
+    let mut story = Story::of(&(WORKLOAD.to_owned() + more));
+    for (second, bytes) in (0..).zip([100, 100, 0, 0, 0, 450, 100, 100, 100, 100]) {
+        let counts = BothWays { down: Counts { bytes, ..Counts::default() }, up: Counts::default() };
+        story.entries.push(Entry::Uplink { site: 0, during: at(1_000 * second)..at(1_000 * second + 1_000), counts });
+    }
+    let outage = Outage { at_s: 2.0, down_ms: 3_000.0, current_ms: 3_000.0, fetched_bytes: 350 };
+    assert_eq!(story.report().sites[0].box_outages, [outage]);
 }
 
 #[test]

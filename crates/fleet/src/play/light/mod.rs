@@ -334,7 +334,8 @@ impl Actor {
 
     fn note_phases(&mut self) {
         let (stage, device) = (&self.station.stage, self.station.device.index);
-        let is_finished = |(phase, began): &mut _| self.holdings.has_finished(*phase, stage.plan.first_type(device), *began);
+        let is_finished =
+            |(phase, began): &mut _| self.holdings.has_finished(*phase, stage.plan.first_type(device), *began);
         for (phase, _) in self.phases.extract_if(.., is_finished).filter(|_| stage.is_playing()) {
             stage.recorder.note(&Entry::Reached { device, at: stage.recorder.now(), phase });
         }

@@ -1,0 +1,74 @@
+//! What each fault of a box cost its site: bytes on the uplink, and the time until its devices were current again.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use super::Merged;
+use super::live::LIVE_WITHIN;
+use super::machines::down_bytes;
+use crate::plan::schedule::{self, Action, BoxAction};
+use crate::plan::{DevicePlan, Plan};
+use crate::record::Time;
+use crate::report::{Outage, milliseconds};
+
+/// The uplink's usual rate is that of this time before the fault. Its bytes are counted for as long after the recovery.
+const CALM: Duration = Duration::from_secs(5);
+
+struct Fault {
+    site: usize,
+    time: Range<Time>,
+    /// When the last change that was late since then was shown.
+    recovered: Time,
+}
+
+/// The faults of boxes, in order of time.
+pub(super) struct Outages(Vec<Fault>);
+
+impl Outages {
+    pub fn new(run: &Merged) -> Self {
+        let (mut faults, mut in_force) = (Vec::<Fault>::new(), vec![0; run.plan.sites.len()]);
+        let has_boxes = (0..run.plan.sites.len()).any(|site| run.plan.has_box(site));
+        // A run whose events cannot be unrolled has not begun.
+        for moment in has_boxes.then(|| schedule::unroll(&run.plan).unwrap_or_default()).into_iter().flatten() {
+            let Action::Box(site, action) = moment.action else { continue };
+            if let BoxAction::Strike(_) = action {
+                in_force[site] += 1;
+                faults.extend((in_force[site] == 1).then_some(Fault {
+                    site,
+                    time: moment.at..moment.at,
+                    recovered: moment.at,
+                }));
+            } else if let Some(fault) = faults.iter_mut().rfind(|fault| fault.site == site) {
+                in_force[site] -= 1;
+                fault.time.end = moment.at;
+                fault.recovered = moment.at;
+            }
+        }
+        Self(faults)
+    }
+
+    /// Takes the content lag of a real device that was in step when the change was `saved`.
+    pub fn note_lag(&mut self, plan: &Plan, device: &DevicePlan, saved: Time, lag: Duration) {
+        if lag > LIVE_WITHIN
+            && let Some(site) = plan.place_at(device.index, saved).site()
+            && let Some(fault) = self.0.iter_mut().rfind(|fault| fault.site == site && fault.time.start < saved + lag)
+        {
+            fault.recovered = fault.recovered.max(saved + lag);
+        }
+    }
+
+    pub fn sum_up(&self, run: &Merged, site: usize) -> Vec<Outage> {
+        let sum_up = |Fault { time, recovered, .. }: &Fault| {
+            let (before, after) = (time.start.saturating_sub(CALM)..time.start, time.start..*recovered + CALM);
+            let bytes_per_s = down_bytes(run, site, &before) / (before.end - before.start).as_secs_f64().max(1e-3);
+            let usual_bytes = bytes_per_s * after.end.min(run.plan.duration()).saturating_sub(time.end).as_secs_f64();
+            Outage {
+                at_s: time.start.as_secs_f64(),
+                down_ms: milliseconds(time.end - time.start),
+                current_ms: milliseconds(*recovered - time.start),
+                fetched_bytes: (down_bytes(run, site, &after) - usual_bytes).max(0.0) as u64,
+            }
+        };
+        self.0.iter().filter(|fault| fault.site == site).map(sum_up).collect()
+    }
+}
