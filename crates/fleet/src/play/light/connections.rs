@@ -1,21 +1,22 @@
-//! A light device's connections. As on a real device there is one to each node, which its spaces and its writes share.
+//! A light device's connections. As on a real device there is one to each node or box, which its spaces and its writes share.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
-use instep_model::{ClusterMap, NodeIndex, NodeInfo, SpaceId};
-use instep_net::{Client, Session};
-use instep_wire::limits::HEARTBEAT;
+use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
+use instep_net::{Client, Endpoint, LinkError, LinkEvent};
+use instep_wire::limits::{HEARTBEAT, LONGEST_DIAL};
 use instep_wire::{Channel, PayloadMessage, RequestId, ToDevice, ToNode};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
-use super::cord::Cord;
 use super::gauge::Gauge;
+use super::wire::Wire;
 use crate::plan::workload::MAX_DEVICE_SPACES;
 use crate::play::downloads::request_of;
 
@@ -46,28 +47,27 @@ pub enum Interest {
 }
 
 pub struct Connections {
+    /// It has the dialer, and keeps the map.
     client: Client,
+    endpoint: Endpoint,
     gauge: Arc<Mutex<Gauge>>,
-    open: Mutex<BTreeMap<NodeIndex, Weak<Connection>>>,
+    /// By the key at the other end.
+    open: Mutex<BTreeMap<DeviceId, Weak<Connection>>>,
 }
 
-/// It closes once its last user is gone.
+/// It closes at once when its last user is gone, as a real device's does.
 struct Connection {
     shared: Arc<Mutex<Shared>>,
-    dialled: Instant,
-    reader: AbortHandle,
-    _cord: Cord,
+    task: AbortHandle,
 }
 
 struct Shared {
-    session: Session,
+    wire: Wire,
     is_closed: bool,
     users: BTreeMap<u64, User>,
     last_user: u64,
     /// The subscriptions that a `Beats` is for.
     beating: BTreeSet<Channel>,
-    /// The users that have sent the marks which are not yet echoed.
-    markers: VecDeque<u64>,
 }
 
 struct User {
@@ -90,8 +90,8 @@ pub struct Handle {
 pub struct Closed;
 
 impl Connections {
-    pub fn new(client: Client, gauge: Gauge) -> Self {
-        Self { client, gauge: Arc::new(Mutex::new(gauge)), open: Mutex::default() }
+    pub fn new(client: Client, endpoint: Endpoint, gauge: Gauge) -> Self {
+        Self { client, endpoint, gauge: Arc::new(Mutex::new(gauge)), open: Mutex::default() }
     }
 
     /// What the device knows of its link.
@@ -105,12 +105,20 @@ impl Connections {
 
     /// Uses the connection to `node`, or dials one if there is none that works. `None` if the node has left the map.
     pub fn to(&self, node: NodeIndex, interest: Interest) -> Option<Handle> {
+        let map = self.client.map();
+        map.node(node).map(|node| self.connect(node.id, &node.address, interest, false))
+    }
+
+    /// The same for a box.
+    pub fn to_box(&self, id: DeviceId, address: &str) -> Handle {
+        self.connect(id, address, Interest::Stream, true)
+    }
+
+    fn connect(&self, id: DeviceId, address: &str, interest: Interest, is_to_box: bool) -> Handle {
         let mut open = lock(&self.open);
-        let connection = match open.get(&node).and_then(Weak::upgrade).filter(|connection| connection.is_usable()) {
-            Some(connection) => connection,
-            None => Arc::new(Connection::dial(self.client.clone(), self.client.map().node(node)?, self.gauge.clone())),
-        };
-        open.insert(node, Arc::downgrade(&connection));
+        let usable = open.get(&id).and_then(Weak::upgrade).filter(|connection| connection.is_usable());
+        let connection = usable.unwrap_or_else(|| Arc::new(self.dial(id, address, is_to_box)));
+        open.insert(id, Arc::downgrade(&connection));
         let (sender, inbox) = mpsc::unbounded_channel();
         let mut shared = lock(&connection.shared);
         shared.last_user += 1;
@@ -120,41 +128,37 @@ impl Connections {
             User { interest, channel: None, requests: BTreeSet::new(), awaits_sounding: false, inbox: sender },
         );
         drop(shared);
-        Some(Handle { connection, user, inbox })
+        Handle { connection, user, inbox }
+    }
+
+    fn dial(&self, id: DeviceId, address: &str, is_to_box: bool) -> Connection {
+        let mut task = None;
+        let shared = Arc::new_cyclic(|shared: &Weak<Mutex<Shared>>| {
+            let (told, client) = (shared.clone(), self.client.clone());
+            let report = move |event| {
+                told.upgrade().inspect(|shared| lock(shared).hear(event, &client));
+                std::future::ready(())
+            };
+            let (link, carrying) = self.endpoint.open(self.client.dialer.clone(), address.to_owned(), id, report);
+            task = Some(carrying);
+            let wire = Wire::new(link, self.gauge.clone(), is_to_box);
+            Mutex::new(Shared { wire, is_closed: false, users: BTreeMap::new(), last_user: 0, beating: BTreeSet::new() })
+        });
+        let task = tokio::spawn(keep_up(shared.clone(), task.expect("it has just been made")));
+        Connection { shared, task: task.abort_handle() }
     }
 }
 
 impl Connection {
-    fn dial(mut client: Client, node: &NodeInfo, gauge: Arc<Mutex<Gauge>>) -> Self {
-        let cord = Cord::default();
-        client.dialer = cord.dialer(client.dialer);
-        let session = client.session(node);
-        let shared = Shared {
-            session,
-            is_closed: false,
-            users: BTreeMap::new(),
-            last_user: 0,
-            beating: BTreeSet::new(),
-            markers: VecDeque::new(),
-        };
-        let shared = Arc::new(Mutex::new(shared));
-        Self {
-            reader: tokio::spawn(read(shared.clone(), gauge)).abort_handle(),
-            shared,
-            dialled: Instant::now(),
-            _cord: cord,
-        }
-    }
-
     fn is_usable(&self) -> bool {
         let shared = lock(&self.shared);
-        !shared.is_closed && is_recent(shared.session.heard_at().unwrap_or(self.dialled))
+        !shared.is_closed && is_recent(shared.wire.alive_at())
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.reader.abort();
+        self.task.abort();
     }
 }
 
@@ -163,24 +167,50 @@ pub fn is_recent(at: Instant) -> bool {
     at.elapsed() < HEARTBEAT + HEARTBEAT_SLACK
 }
 
-/// Hands out what the node sends, until the connection is lost.
-async fn read(shared: Arc<Mutex<Shared>>, gauge: Arc<Mutex<Gauge>>) {
-    let dialled = Instant::now();
-    // Hearing is safe to cancel, so each poll begins anew, and the lock is free in between.
-    while let Ok(heard) = poll_fn(|context| pin!(lock(&shared).session.hear()).poll(context)).await {
-        match &heard {
-            None => lock(&gauge).note_dial(dialled.elapsed()),
-            Some(ToDevice::Sounding(_)) => lock(&gauge).note_sounding(),
-            Some(_) => lock(&gauge).note_arrival(),
+/// Runs a link, and its wire's timers, until the connection is lost.
+async fn keep_up(shared: Arc<Mutex<Shared>>, carrying: impl Future<Output = ()>) {
+    let (mut carrying, mut timer) = (pin!(carrying), pin!(sleep_until(Instant::now() + HEARTBEAT)));
+    poll_fn(|context| {
+        let has_ended = carrying.as_mut().poll(context).is_ready();
+        let shared = &mut *lock(&shared);
+        shared.is_closed |= has_ended;
+        // Setting the timer for each message would cost more than reading that, so it is only ever brought forward.
+        while !shared.is_closed {
+            if shared.wire.due_at() < timer.deadline() {
+                timer.as_mut().reset(shared.wire.due_at());
+            }
+            std::task::ready!(timer.as_mut().poll(context));
+            shared.is_closed = shared.wire.tend().is_err() || shared.wire.alive_at().elapsed() > LONGEST_DIAL;
+            shared.hand_out_to_uploads();
+            timer.as_mut().reset(shared.wire.due_at());
         }
-        lock(&shared).hand_out(heard);
-    }
-    let mut shared = lock(&shared);
-    shared.is_closed = true;
-    shared.users.clear();
+        shared.users.clear();
+        Poll::Ready(())
+    })
+    .await;
 }
 
 impl Shared {
+    fn hear(&mut self, event: LinkEvent, client: &Client) {
+        if let LinkEvent::Closed(LinkError::OtherNode(map)) = &event {
+            client.learn(map);
+        }
+        let has_come_up = matches!(event, LinkEvent::Connected(_));
+        match self.wire.hear(event) {
+            Ok(Some(ToDevice::Map(map))) => client.learn(&map),
+            Ok(heard) if heard.is_some() || has_come_up => self.hand_out(heard),
+            Ok(_) => {}
+            Err(Closed) => self.is_closed = true,
+        }
+    }
+
+    /// An upload may be owed a turn.
+    fn hand_out_to_uploads(&self) {
+        for user in self.users.values().filter(|user| matches!(user.interest, Interest::Uploads(_))) {
+            let _ = user.inbox.send(None);
+        }
+    }
+
     fn hand_out(&mut self, heard: Option<ToDevice>) {
         // A send fails only while its user is being dropped.
         match heard {
@@ -199,13 +229,11 @@ impl Shared {
                 }
             }
             None | Some(ToDevice::Echo { .. }) => {
-                let marker = heard.as_ref().and_then(|_| self.markers.pop_front());
-                for (number, user) in &self.users {
-                    let paces_uploads = Some(*number) == marker && matches!(user.interest, Interest::Uploads(_));
-                    let _ = user.inbox.send(heard.clone().filter(|_| paces_uploads));
+                for user in self.users.values() {
+                    let _ = user.inbox.send(None);
                 }
             }
-            Some(ToDevice::Verdicts { space, .. }) => {
+            Some(ToDevice::Verdicts { space, .. } | ToDevice::Wait { space, .. }) => {
                 let interests = [Interest::Verdicts(space), Interest::Uploads(space)];
                 for user in self.users.values().filter(|user| interests.contains(&user.interest)) {
                     let _ = user.inbox.send(heard.clone());
@@ -238,14 +266,13 @@ impl Handle {
         let Some(user) = shared.users.get_mut(&self.user) else { return };
         match message {
             ToNode::Subscribe { channel, .. } => user.channel = Some(*channel),
-            ToNode::Mark => shared.markers.push_back(self.user),
             ToNode::Sound { .. } => user.awaits_sounding = true,
             ToNode::Fetch { request, .. } | ToNode::Payload(PayloadMessage::Want { request, .. }) => {
                 user.requests.insert(*request);
             }
             _ => {}
         }
-        shared.session.send(message);
+        shared.wire.send(message);
     }
 
     /// The next message, or `None` if the node has only been heard. It is safe to cancel.
@@ -255,7 +282,23 @@ impl Handle {
 
     /// When bytes last came from the node. `None` until the connection is up.
     pub fn heard_at(&self) -> Option<Instant> {
-        lock(&self.connection.shared).session.heard_at()
+        lock(&self.connection.shared).wire.heard_at()
+    }
+
+    /// [`Handle::hear`], if there is a `handle`.
+    pub async fn hear_if(handle: Option<&mut Self>) -> Result<Option<ToDevice>, Closed> {
+        match handle {
+            Some(handle) => handle.hear().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        lock(&self.connection.shared).is_closed
+    }
+
+    pub fn on_wire<T>(&self, work: impl FnOnce(&mut Wire) -> T) -> T {
+        work(&mut lock(&self.connection.shared).wire)
     }
 }
 
@@ -263,11 +306,11 @@ impl Drop for Handle {
     fn drop(&mut self) {
         let mut shared = lock(&self.connection.shared);
         if let Some(User { channel: Some(channel), .. }) = shared.users.remove(&self.user) {
-            shared.session.send(&ToNode::Unsubscribe { channel, has_left: false });
+            shared.wire.send(&ToNode::Unsubscribe { channel, has_left: false });
         }
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

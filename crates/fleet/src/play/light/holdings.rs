@@ -40,6 +40,8 @@ pub struct Frame<'a> {
     pub state: Option<TypeState>,
     /// When the cut that it leads to was taken.
     pub goal_at: Time,
+    /// Whether it comes from a box, with which nothing is compared.
+    pub is_from_box: bool,
 }
 
 /// How far the device has followed one type.
@@ -195,7 +197,7 @@ impl Holdings {
 
     /// Takes in a frame, and notes what it has passed over.
     pub fn feed(&mut self, frame: Frame<'_>) -> Result<()> {
-        let Frame { kind, batch, cursor, behind, state, goal_at } = frame;
+        let Frame { kind, batch, cursor, behind, state, goal_at, is_from_box } = frame;
         self.take_codebook(kind, batch);
         let is_selected = self.selected.has(kind);
         let has_content = is_selected && self.look_into(kind, batch)?;
@@ -204,7 +206,7 @@ impl Holdings {
         if followed.state.is_none() {
             followed.first_bytes += batch.len() as u64;
         }
-        let passed_over = state.filter(|state| !self.is_given_all && followed.cannot_have(state, batch));
+        let passed_over = state.filter(|state| !self.is_given_all && !is_from_box && followed.cannot_have(state, batch));
         if let Some(state) = passed_over {
             let stale = Stale {
                 chronicle: self.chronicle.clone(),
@@ -229,6 +231,9 @@ impl Holdings {
         }
         if state.is_some() {
             followed.state = state;
+            if is_from_box {
+                followed.content_at = followed.content_at.max(goal_at);
+            }
             followed.heads_at = followed.heads_at.max(Some(goal_at));
         }
         followed.partial = cursor.partial.as_ref().map_or(Prefix::MIN, |(prefix, _)| *prefix);

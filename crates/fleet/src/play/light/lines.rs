@@ -14,7 +14,7 @@ use super::route::Route;
 /// A dial is raced by one to the next node once it has taken this long, and three round trips.
 const SLOW_DIAL: Duration = Duration::from_millis(300);
 /// A dial is passed over after this long, and four round trips.
-const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
+pub const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
 /// A node that has not begun the stream after this long, and two round trips, is left.
 const START_PATIENCE: Duration = Duration::from_secs(8);
 /// A stream that lasts this long has worked, whatever ends it.
@@ -31,6 +31,14 @@ pub enum News {
     Connected,
     /// Its node has sent this.
     Message(ToDevice),
+}
+
+/// What a site's box leaves a device free to do about the nodes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Leeway {
+    Nothing,
+    Dial,
+    Subscribe,
 }
 
 /// What a device waits for, beyond a heartbeat.
@@ -53,6 +61,7 @@ pub struct Lines {
     connections: Arc<Connections>,
     space: SpaceId,
     route: Route,
+    leeway: Leeway,
     serving: Option<Line>,
     /// Whether the device has been told to subscribe on `serving`.
     is_told: bool,
@@ -84,6 +93,7 @@ impl Lines {
             route: Route::new(map.owners(&space), map.home(&space).is_some()),
             connections,
             space,
+            leeway: Leeway::Subscribe,
             serving: None,
             is_told: false,
             start_by: None,
@@ -132,12 +142,38 @@ impl Lines {
 
     /// The device has started, or its network is back: it starts over, unless its node has just been heard.
     pub fn wake(&mut self) {
+        if self.leeway == Leeway::Nothing {
+            return;
+        }
         let is_heard = |line: &Line| line.connection.heard_at().is_some_and(is_recent);
         self.spare.take_if(|line| !is_heard(line));
         if !self.serving.as_ref().is_some_and(is_heard) {
             self.route.restart();
             self.move_on(Duration::ZERO);
         }
+    }
+
+    /// Closes all, or starts over, if the `leeway` is new.
+    pub fn allow(&mut self, leeway: Leeway) {
+        match (std::mem::replace(&mut self.leeway, leeway), leeway) {
+            (_, Leeway::Nothing) => self.close(),
+            (Leeway::Nothing, _) => self.wake(),
+            _ => {}
+        }
+    }
+
+    /// The owner that it asks while it has no stream from a node.
+    pub fn home(&self) -> NodeIndex {
+        self.route.home()
+    }
+
+    pub fn has_every_owner_failed(&self) -> bool {
+        self.route.has_every_owner_failed()
+    }
+
+    /// The node has said that the stream waits for its turn.
+    pub fn gated(&mut self) {
+        self.start_by = self.start_by.map(|_| Instant::now() + START_PATIENCE);
     }
 
     /// The stream has begun. For a catch-up from an owner, the next one is dialled in case this one dies.
@@ -208,7 +244,8 @@ impl Lines {
     pub async fn news(&mut self, owed: Option<Owed>) -> News {
         loop {
             let due = self.tend(owed);
-            if let Some(line) = self.serving.as_mut().filter(|line| !self.is_told && is_up(line)) {
+            let may_subscribe = !self.is_told && self.leeway == Leeway::Subscribe;
+            if let Some(line) = self.serving.as_mut().filter(|line| may_subscribe && is_up(line)) {
                 line.since = Instant::now();
                 self.is_told = true;
                 self.start_by = Some(line.since + START_PATIENCE + 2 * self.connections.gauge().round_trip());
@@ -288,7 +325,7 @@ impl Lines {
         let peak_bytes_per_s = self.connections.gauge().peak_bytes_per_s();
         let signs = Signs {
             queue: Duration::ZERO,
-            heard_at: line.connection.heard_at()? - epoch,
+            heard_at: line.connection.heard_at()?.max(line.connection.on_wire(|wire| wire.silent_until())) - epoch,
             other_heard_at: self.spare.as_ref().and_then(|line| line.connection.heard_at()).map(|at| at - epoch),
             round_trip: self.round_trip(),
             received_bytes,
@@ -397,8 +434,5 @@ fn end_of_visit() -> Instant {
 }
 
 async fn hear(line: &mut Option<Line>) -> Result<Option<ToDevice>, Closed> {
-    match line {
-        Some(line) => line.connection.hear().await,
-        None => std::future::pending().await,
-    }
+    Handle::hear_if(line.as_mut().map(|line| &mut line.connection)).await
 }

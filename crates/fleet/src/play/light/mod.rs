@@ -4,7 +4,6 @@
 //! else a real device would go on to fetch.
 
 mod connections;
-mod cord;
 mod gauge;
 mod holdings;
 mod lines;
@@ -12,30 +11,38 @@ mod outbox;
 mod pending;
 mod route;
 mod uploads;
+mod visits;
+mod wire;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
-use instep_model::TypeName;
-use instep_net::Client;
+use bytes::Bytes;
+use instep_model::{Extension, TypeName};
+use instep_net::{Client, Endpoint};
 use instep_wire::limits::DEFAULT_BEAT;
-use instep_wire::{Channel, Cursor, End, Goal, Opening, ToDevice, ToNode};
+use instep_wire::{BatchReader, Channel, Cursor, End, Goal, Opening, Seal, Signing, ToDevice, ToNode};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
 use self::connections::{Connections, next_channel, request_base};
 use self::gauge::Gauge;
 use self::holdings::{Frame, Holdings};
-use self::lines::{Lines, News, Owed};
+use self::lines::{Leeway, Lines, News, Owed};
 use self::outbox::{Outbox, Queue};
+use self::visits::{AtOwner, Visits};
 use super::downloads::until;
 use super::station::{Cue, Duties, Station};
 use super::writes::Job;
 use crate::plan::workload::Start;
 use crate::record::{Entry, Phase, Time};
+
+/// An owner says each second that a stream waits for its turn.
+const GATED_FOR: Duration = Duration::from_secs(3);
 
 enum Command {
     Cue(Cue),
@@ -54,12 +61,14 @@ impl Light {
     /// Starts a device, which has a station for each of its spaces.
     pub fn spawn(stations: Vec<Station>, runtime: &Handle) -> Result<Vec<Self>> {
         let stage = stations[0].stage.clone();
-        let mut client = Client::new(stage.plan.device_key(stations[0].device.index), stage.cluster.map_in_force());
+        let key = stage.plan.device_key(stations[0].device.index);
+        let endpoint = Endpoint::new(&key);
+        let mut client = Client::new(key, stage.cluster.map_in_force());
         client.dialer = stations[0].dialer();
         // Its timers belong to the runtime that will run it.
         let _in_runtime = runtime.enter();
         let gauge = Gauge::new(stations[0].link(), stage.plan.keeps_own_link(stations[0].device.index));
-        let connections = Arc::new(Connections::new(client, gauge));
+        let connections = Arc::new(Connections::new(client, endpoint, gauge));
         let spawn = |station: Station| {
             let (commands, inbox) = mpsc::unbounded_channel();
             let light =
@@ -105,15 +114,18 @@ struct Stream {
     has_round: bool,
     /// The same, with no selected content left behind.
     covered: bool,
+    /// When an owner last said that it waits for its turn.
+    gated_at: Option<Instant>,
 }
 
 struct Actor {
     station: Station,
     lines: Lines,
+    visits: Visits,
     holdings: Holdings,
     outbox: Outbox,
     backlog: Outbox,
-    /// The latest, which counts for as long as `lines` has a node.
+    /// The latest, which counts for as long as it is subscribed.
     stream: Stream,
     cursors: BTreeMap<TypeName, Cursor>,
     /// The goal of a round that is unfinished.
@@ -138,13 +150,16 @@ impl Actor {
         let (stage, device) = (&station.stage, station.device);
         let is_joining = stage.plan.group_of(device.index).start == Start::Empty;
         let chronicle = stage.chronicle(device.space)?.clone();
+        // A real device that starts in step has the members, which list the boxes. This asks for them from their start.
+        let needs_members = !is_joining && (0..stage.plan.sites.len()).any(|site| stage.plan.has_box(site));
         Ok(Self {
             lines: Lines::new(connections.clone(), stage.plan.spaces[device.space].id),
+            visits: Visits::new(connections.clone(), stage.plan.spaces[device.space].id),
             holdings: Holdings::new(&stage.plan, chronicle, &device, is_joining, request_base(device.slot)),
             outbox: Outbox::new(Queue::Writes, &station, connections.clone(), undecided.clone()),
             backlog: Outbox::new(Queue::Backlog, &station, connections.clone(), undecided.clone()),
             stream: Stream { channel: device.slot as Channel, ..Stream::default() },
-            cursors: BTreeMap::new(),
+            cursors: needs_members.then(|| (TypeName::members(), Cursor::default())).into_iter().collect(),
             goal: None,
             goal_at: None,
             token: 0,
@@ -166,6 +181,7 @@ impl Actor {
             let paused_until = self.holdings.downloads.paused_until.filter(|_| self.is_started());
             let awaits_answers = self.catching_up && paused_until.is_none();
             let owed = if self.stream.has_round { awaits_answers.then_some(Owed::Answers) } else { Some(Owed::Round) };
+            let owed = owed.filter(|_| !self.is_gated());
             tokio::select! {
                 biased;
                 command = commands.recv() => match command {
@@ -183,6 +199,11 @@ impl Actor {
                     News::Connected => self.subscribe(),
                     News::Message(message) => self.receive(message)?,
                 },
+                news = self.visits.news() => match news {
+                    Some(News::Connected) => self.subscribe_at_box(),
+                    Some(News::Message(message)) => self.receive_from_box(message)?,
+                    None => {}
+                },
                 () = until(paused_until) => {}
             }
             self.advance()?;
@@ -192,6 +213,7 @@ impl Actor {
     fn perform(&mut self, duties: Duties) {
         if duties.die {
             self.lines.close();
+            self.visits.close();
         }
         if duties.die || duties.wake {
             self.outbox.reset();
@@ -204,6 +226,7 @@ impl Actor {
             self.goal = None;
             // A stream that outlasted the absence would give it new cursors.
             self.lines.close();
+            self.visits.end_stay();
             if self.station.condition.is_alive() {
                 self.lines.wake();
             }
@@ -211,6 +234,7 @@ impl Actor {
         self.station.relink();
         self.catching_up = duties.sync.is_some() || (self.catching_up && self.station.condition.is_online());
         if duties.start || duties.wake {
+            self.visits.wake();
             self.lines.wake();
         }
         if let Some(began) = duties.sync {
@@ -225,24 +249,38 @@ impl Actor {
         let (stage, types) = (&self.station.stage, self.station.types());
         if self.holdings.selected() != types {
             self.holdings.select(types, stage.recorder.now());
-            self.lines.send(&ToNode::Select { channel: self.stream.channel, selection: stage.plan.selection(types) });
+            let selection = stage.plan.selection(types);
+            self.send(&ToNode::Select { channel: self.stream.channel, selection });
         }
     }
 
     /// Awaits a new barrier: on this stream, or else the one that the next begins with.
     fn ask_for_round(&mut self) {
         self.awaited = None;
-        if self.lines.node().is_some() {
+        if self.is_subscribed() {
             self.token += 1;
             self.awaited = Some(self.token);
             self.stream.has_round = false;
             self.stream.covered = false;
-            self.lines.send(&ToNode::Sync { channel: self.stream.channel, token: self.token });
+            self.send(&ToNode::Sync { channel: self.stream.channel, token: self.token });
         }
     }
 
     fn is_started(&self) -> bool {
-        self.stream.started && self.lines.node().is_some()
+        self.stream.started && self.is_subscribed()
+    }
+
+    fn is_subscribed(&self) -> bool {
+        self.lines.node().is_some() || self.visits.is_at_box()
+    }
+
+    fn is_gated(&self) -> bool {
+        self.stream.gated_at.is_some_and(|at| at.elapsed() < GATED_FOR)
+    }
+
+    /// Sends to the node or the box at which it has subscribed.
+    fn send(&mut self, message: &ToNode) {
+        if self.visits.is_at_box() { self.visits.send(message) } else { self.lines.send(message) }
     }
 
     /// When the node sent what arrives now.
@@ -252,16 +290,15 @@ impl Actor {
         stage.recorder.now().saturating_sub(shape.one_way)
     }
 
-    fn subscribe(&mut self) {
+    /// Begins a new stream, and gives the message that asks for it on these terms.
+    fn open_stream(&mut self, terms: Opening) -> ToNode {
         self.holdings.lost();
         self.stream = Stream { channel: next_channel(self.stream.channel), ..Stream::default() };
         self.token += 1;
         self.awaited.get_or_insert(self.token);
         self.goal_at.take_if(|_| self.goal.is_none());
-        let is_unplaced = |(ty, cursor): &(&TypeName, &Cursor)| !ty.is_members() && **cursor == Cursor::default();
-        let unplaced: Vec<_> = self.cursors.iter().filter(is_unplaced).map(|(ty, _)| ty.clone()).collect();
         let plan = &self.station.stage.plan;
-        self.lines.send(&ToNode::Subscribe {
+        ToNode::Subscribe {
             channel: self.stream.channel,
             space: plan.spaces[self.station.device.space].id,
             selection: plan.selection(self.holdings.selected()),
@@ -270,16 +307,99 @@ impl Actor {
             opening: Box::new(Opening {
                 token: self.token,
                 is_awaited: self.catching_up,
-                goal: self.goal.clone(),
-                has_samples: !unplaced.is_empty(),
-                failed_relays: self.lines.slow_relays(),
                 is_replica: !self.holdings.is_given_all,
-                ..self.lines.opening()
+                ..terms
             }),
+        }
+    }
+
+    /// The types whose cursors are lost.
+    fn unplaced(&self) -> impl Iterator<Item = &TypeName> {
+        let is_unplaced = |(ty, cursor): &(&TypeName, &Cursor)| !ty.is_members() && **cursor == Cursor::default();
+        self.cursors.iter().filter(is_unplaced).map(|(ty, _)| ty)
+    }
+
+    fn subscribe(&mut self) {
+        let unplaced = Vec::from_iter(self.unplaced().cloned());
+        let message = self.open_stream(Opening {
+            goal: self.goal.clone(),
+            has_samples: !unplaced.is_empty(),
+            failed_relays: self.lines.slow_relays(),
+            site: self.visits.named_site(),
+            ..self.lines.opening()
         });
+        self.lines.send(&message);
         if !unplaced.is_empty() {
             self.send_samples(&unplaced);
         }
+    }
+
+    fn subscribe_at_box(&mut self) {
+        self.goal = None;
+        let (map_version, signing) = (self.lines.opening().map_version, Some(Signing::default()));
+        let message = self.open_stream(Opening { map_version, signing, ..Opening::default() });
+        self.visits.send(&message);
+    }
+
+    /// When a cut was signed.
+    fn time_of(&self, seal: &Seal) -> Time {
+        let age = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(Duration::from_millis(seal.time_ms));
+        self.station.stage.recorder.now().saturating_sub(age)
+    }
+
+    /// A real device applies a type's frames only once a signed state proves them, and that cut becomes the cursor.
+    fn receive_from_box(&mut self, message: ToDevice) -> Result<()> {
+        let signed_at = self.visits.signed().map_or(Time::ZERO, |seal| self.time_of(seal));
+        match message {
+            ToDevice::Started { .. } => self.stream.started = true,
+            ToDevice::Feed { ty, batch, state, .. } => {
+                let (cursor, behind) = (&Cursor::default(), if state.is_some() { 0 } else { u32::MAX.into() });
+                match self.station.stage.plan.kind_of(&ty) {
+                    Some(kind) => {
+                        let frame = Frame { kind, batch: &batch, cursor, behind, state, goal_at: signed_at, is_from_box: true };
+                        self.holdings.feed(frame)?;
+                    }
+                    None => self.read_members(&ty, &batch)?,
+                }
+                if let Some(seal) = self.visits.signed().filter(|_| state.is_some()) {
+                    self.cursors.insert(ty, seal.cut.clone().into());
+                }
+            }
+            ToDevice::Beat { .. } => self.holdings.beat(signed_at),
+            answer => self.holdings.answered(answer, self.station.stage.recorder.now())?,
+        }
+        self.stream.has_round |= self.visits.fresh_token().is_some_and(|token| Some(token) >= self.awaited);
+        self.stream.covered |= self.stream.has_round;
+        Ok(())
+    }
+
+    fn read_members(&mut self, ty: &TypeName, batch: &Bytes) -> Result<()> {
+        let space = self.station.stage.plan.spaces[self.station.device.space].id;
+        for item in BatchReader::new(batch, space, ty)? {
+            if let Some(Ok(Extension::Site(site))) = item?.body().and_then(Extension::of) {
+                self.visits.learn(site);
+            }
+        }
+        Ok(())
+    }
+
+    /// Goes to a box or to the nodes, as a real device would now.
+    fn choose_source(&mut self) {
+        // Without cursors it needs an owner.
+        if self.holdings.is_given_all || self.unplaced().next().is_some() {
+            return self.lines.allow(Leeway::Subscribe);
+        }
+        let at_owner = match self.stream.started && self.lines.node().is_some() {
+            true if self.stream.covered && self.holdings.is_whole() => AtOwner::Served,
+            true if !self.is_gated() => AtOwner::Busy,
+            false if self.lines.has_every_owner_failed() => AtOwner::CutOff,
+            _ => AtOwner::Waiting,
+        };
+        if self.holdings.is_whole() {
+            self.visits.note_whole();
+        }
+        let leeway = self.visits.tend(at_owner);
+        self.lines.allow(leeway);
     }
 
     fn send_samples(&mut self, types: &[TypeName]) {
@@ -296,6 +416,10 @@ impl Actor {
                 self.goal_at.get_or_insert(sent_at);
                 self.lines.started(self.catching_up && self.station.stage.is_playing());
             }
+            ToDevice::Gated { .. } => {
+                self.stream.gated_at = Some(Instant::now());
+                self.lines.gated();
+            }
             ToDevice::WantSamples { types, .. } => self.send_samples(&types),
             ToDevice::Goal { goal, .. } => {
                 if self.goal.as_ref().is_none_or(|last| last.token != goal.token) {
@@ -307,7 +431,9 @@ impl Actor {
                 self.goal.take_if(|_| !is_for_goal && !ty.is_members());
                 if let Some(kind) = self.station.stage.plan.kind_of(&ty) {
                     let goal_at = self.goal_at.filter(|_| is_for_goal).unwrap_or(sent_at);
-                    self.holdings.feed(Frame { kind, batch: &batch, cursor: &cursor, behind, state, goal_at })?;
+                    self.holdings.feed(Frame { kind, batch: &batch, cursor: &cursor, behind, state, goal_at, is_from_box: false })?;
+                } else {
+                    self.read_members(&ty, &batch)?;
                 }
                 self.cursors.insert(ty, cursor);
             }
@@ -344,8 +470,10 @@ impl Actor {
     /// Asks for whatever is missing, and notices when nothing is.
     fn advance(&mut self) -> Result<()> {
         if self.station.condition.is_alive() {
-            self.outbox.offer(self.lines.node());
-            self.backlog.offer(self.lines.node());
+            self.choose_source();
+            let owner = self.lines.node().or(self.visits.is_at_box().then(|| self.lines.home()));
+            self.outbox.offer(owner);
+            self.backlog.offer(owner);
         }
         if !self.is_started() {
             return Ok(());
@@ -353,7 +481,7 @@ impl Actor {
         self.tell_selection();
         self.holdings.compare(self.station.types());
         while let Some(request) = self.holdings.next_request(self.stream.channel)? {
-            self.lines.send(&request);
+            self.send(&request);
         }
         self.note_phases();
         let is_whole = self.stream.covered && self.holdings.is_whole();

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use instep_model::limits::PARENTS;
 use instep_model::{Change, ChangeId, Heads, NodeIndex, OWNERS, Payload, Root, SecretKey, SpaceId};
+use instep_wire::limits::WAIT;
 use instep_wire::{PayloadMessage, Record, ToDevice, ToNode, Verdict};
 use rand::{Rng as _, SeedableRng};
 use tokio::time::Instant;
@@ -42,6 +43,8 @@ struct Unsaved {
     number: u64,
     job: Job,
     record: Record,
+    /// What it takes in an offer, once it has been in one.
+    bytes: usize,
 }
 
 /// Which of a device's changes an outbox has. A real device keeps its backlog out of the way of the others too.
@@ -73,6 +76,8 @@ pub struct Outbox {
     failures: u32,
     /// With an owner, when to leave it. Without, when to turn to the next.
     due: Option<Instant>,
+    /// Until when the owner has the device wait, and the bytes that may await verdicts meanwhile.
+    told_to_wait: Option<(Instant, usize)>,
 }
 
 impl Outbox {
@@ -99,6 +104,7 @@ impl Outbox {
             turn: rand::random_range(0..OWNERS),
             failures: 0,
             due: None,
+            told_to_wait: None,
         }
     }
 
@@ -136,7 +142,7 @@ impl Outbox {
         let change = change.context("cannot sign a change")?;
         self.stage.wrote(&job, tree, change.id(), &change.parents, &bytes);
         recorder.note(&Entry::Durable { change: change.id().into() });
-        self.unsaved.push_back(Unsaved { number: self.written, job, record: Record { ty, nonce, change } });
+        self.unsaved.push_back(Unsaved { number: self.written, job, record: Record { ty, nonce, change }, bytes: 0 });
         self.written += 1;
         Ok(())
     }
@@ -151,6 +157,7 @@ impl Outbox {
         self.owner = None;
         self.offered = 0;
         self.due = None;
+        self.told_to_wait = None;
         self.uploads.leave_owner();
     }
 
@@ -170,6 +177,12 @@ impl Outbox {
     fn patience(&self) -> Duration {
         let least = if self.queue == Queue::Backlog { BACKLOG_PATIENCE } else { PATIENCE };
         self.backed_off(least + 4 * self.connections.gauge().round_trip())
+    }
+
+    /// Whether the owner lets the device begin another offer.
+    fn may_offer(&self) -> bool {
+        let window_bytes = self.told_to_wait.filter(|(until, _)| Instant::now() < *until).map(|(_, bytes)| bytes);
+        window_bytes.is_none_or(|most| self.unsaved.iter().take(self.offered).map(|it| it.bytes).sum::<usize>() < most)
     }
 
     fn window(&self) -> usize {
@@ -196,11 +209,15 @@ impl Outbox {
         if self.offered == 0 {
             self.due = Some(Instant::now() + self.patience());
         }
-        let Some(owner) = &mut self.owner else { return };
-        while self.offered < end {
+        while self.offered < end
+            && self.may_offer()
+            && let Some(owner) = &mut self.owner
+        {
             let mut records = Vec::new();
             while self.offered < end && records.len() < OFFER_BYTES {
-                self.unsaved[self.offered].record.encode(&mut records);
+                let (unsaved, before) = (&mut self.unsaved[self.offered], records.len());
+                unsaved.record.encode(&mut records);
+                unsaved.bytes = records.len() - before;
                 self.offered += 1;
             }
             owner.send(&ToNode::Offer { space: self.space, standing: None, records: records.into() });
@@ -209,15 +226,9 @@ impl Outbox {
 
     /// Waits for word from the owner or a time-out, and takes those in. It is safe to cancel.
     pub async fn tend(&mut self) {
-        let heard = async {
-            match &mut self.owner {
-                Some(owner) => owner.hear().await,
-                None => std::future::pending().await,
-            }
-        };
         let heard = tokio::select! {
             biased;
-            heard = heard => heard,
+            heard = Handle::hear_if(self.owner.as_mut()) => heard,
             () = until(self.due) => Err(Closed),
         };
         match heard {
@@ -226,23 +237,23 @@ impl Outbox {
                 self.uploads.note_wanted(&self.stage.plan, request, &key, part);
                 self.upload();
             }
-            Ok(Some(ToDevice::Echo { .. })) => {
-                self.uploads.note_echo(self.connections.gauge().round_trip());
-                self.upload();
+            Ok(Some(ToDevice::Wait { window_bytes, .. })) => {
+                self.told_to_wait = Some((Instant::now() + WAIT + self.connections.gauge().lag(), window_bytes as usize));
+                if self.offered > 0 {
+                    self.due = self.due.max(Some(Instant::now() + WAIT + self.patience()));
+                }
             }
+            Ok(None) if self.uploads.are_wanted() => self.upload(),
             Ok(_) => {}
             Err(Closed) if self.offered == 0 => self.leave_owner(),
             Err(Closed) => self.fail(),
         }
     }
 
-    /// Sends what the window has room for. The owner has just shown that it is at work.
+    /// Sends what the way has room for. The owner waits for the device, and not the other way round.
     fn upload(&mut self) {
-        while let Some(owner) = &mut self.owner
-            && let Some(piece) = self.uploads.next_piece()
-        {
-            owner.send(&piece);
-            owner.send(&ToNode::Mark);
+        if let Some(owner) = &mut self.owner {
+            self.uploads.send(owner);
         }
         self.wait_anew();
     }
@@ -284,7 +295,10 @@ impl Outbox {
             self.failures = 0;
             self.undecided.fetch_sub(1, SeqCst);
         }
-        if is_put_off {
+        if is_put_off && self.told_to_wait.is_some_and(|(until, bytes)| bytes == 0 && Instant::now() < until) {
+            // The owner has no memory for them, and wants them again later.
+            self.offered = 0;
+        } else if is_put_off {
             self.fail();
         } else if self.offered < offered_before {
             self.wait_anew();

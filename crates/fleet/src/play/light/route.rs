@@ -107,6 +107,10 @@ impl Route {
         self.slow_relays.clone()
     }
 
+    pub fn has_every_owner_failed(&self) -> bool {
+        self.failing.is_some_and(|(attempts, _)| attempts >= OWNERS)
+    }
+
     /// Forgets past failures.
     pub fn worked(&mut self) {
         self.failing = None;

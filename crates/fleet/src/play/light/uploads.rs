@@ -10,24 +10,11 @@ use instep_model::{PayloadHash, chunk_hash};
 use instep_wire::{PayloadKey, PayloadMessage, PayloadPart, RequestId, ToNode};
 use tokio::time::Instant;
 
+use super::connections::Handle;
 use crate::plan::{Plan, Rng};
 
-/// As on a real device, about this much of the link's time is unconfirmed, beyond a round trip. So a small write never
-/// waits long behind payloads.
-const WINDOW_TIME: Duration = Duration::from_millis(500);
-const FIRST_WINDOW_BYTES: usize = 16 << 10;
-const LEAST_WINDOW_BYTES: usize = 4 << 10;
-const MOST_WINDOW_BYTES: usize = 4 << 20;
-/// A piece is half of the window, and at most this.
-const MOST_PIECE_BYTES: usize = 64 << 10;
-
-/// A piece that awaits the echo of the mark behind it.
-struct Flight {
-    sent_at: Instant,
-    /// The bytes that were unconfirmed then, with its own.
-    ahead_bytes: usize,
-    bytes: usize,
-}
+/// As on a real device, an upload gets a frame at least this often, or five times as seldom while it yields.
+const TURN: Duration = Duration::from_secs(2);
 
 pub struct Uploads {
     /// The type of each unsaved payload, and what it was drawn from. A crowd's bytes would not fit in memory.
@@ -35,19 +22,12 @@ pub struct Uploads {
     last_made: Option<(PayloadHash, Bytes)>,
     /// What is left of each part that the owner has asked for. `None` if it has no such part.
     wanted: VecDeque<(RequestId, Option<Bytes>)>,
-    flights: VecDeque<Flight>,
-    window_bytes: usize,
+    sent_at: Instant,
 }
 
 impl Uploads {
     pub fn new() -> Self {
-        Self {
-            seeds: HashMap::default(),
-            last_made: None,
-            wanted: VecDeque::new(),
-            flights: VecDeque::new(),
-            window_bytes: FIRST_WINDOW_BYTES,
-        }
+        Self { seeds: HashMap::default(), last_made: None, wanted: VecDeque::new(), sent_at: Instant::now() }
     }
 
     /// Keeps a payload of this type, which [`Plan::payload`] has drawn from `rng`.
@@ -61,10 +41,14 @@ impl Uploads {
         self.last_made.take_if(|(last, _)| *last == hash);
     }
 
-    /// Forgets what was asked and sent on a connection that the device no longer uses.
+    /// Forgets what was asked on a connection that the device no longer uses.
     pub fn leave_owner(&mut self) {
         self.wanted.clear();
-        self.flights.clear();
+    }
+
+    /// Whether the owner waits for the device.
+    pub fn are_wanted(&self) -> bool {
+        !self.wanted.is_empty()
     }
 
     pub fn note_wanted(&mut self, plan: &Plan, request: RequestId, key: &PayloadKey, part: PayloadPart) {
@@ -85,34 +69,18 @@ impl Uploads {
         self.last_made.as_ref().map(|(_, bytes)| bytes.clone())
     }
 
-    /// The next piece, if the window has room. A mark has to follow it.
-    pub fn next_piece(&mut self) -> Option<ToNode> {
-        let unconfirmed_bytes: usize = self.flights.iter().map(|flight| flight.bytes).sum();
-        let (request, rest) = self.wanted.front_mut().filter(|_| unconfirmed_bytes < self.window_bytes)?;
-        let (request, most_bytes) = (*request, MOST_PIECE_BYTES.min(self.window_bytes / 2));
-        let piece = rest.as_mut().map(|rest| rest.split_to(rest.len().min(most_bytes)));
-        let is_last = rest.as_ref().is_none_or(Bytes::is_empty);
-        let bytes = piece.as_ref().map_or(0, Bytes::len);
-        self.flights.push_back(Flight { sent_at: Instant::now(), ahead_bytes: unconfirmed_bytes + bytes, bytes });
-        if is_last {
-            self.wanted.pop_front();
-        }
-        Some(ToNode::Payload(match piece {
-            None => PayloadMessage::Missing { request },
-            Some(bytes) if is_last => PayloadMessage::Part { request, bytes },
-            Some(bytes) => PayloadMessage::Piece { request, bytes },
-        }))
-    }
-
-    /// Takes in the echo of the oldest mark, and fits the window to the rate that it shows.
-    pub fn note_echo(&mut self, round_trip: Duration) {
-        let Some(flight) = self.flights.pop_front() else { return };
-        let rate = flight.ahead_bytes as f64 / flight.sent_at.elapsed().as_secs_f64();
-        let fitting_bytes = (rate * (WINDOW_TIME + round_trip).as_secs_f64()) as usize;
-        // A piece that left with little ahead of it cannot show that the link is slow.
-        if fitting_bytes > self.window_bytes || flight.ahead_bytes >= self.window_bytes / 2 {
-            let most_bytes = MOST_WINDOW_BYTES.min(self.window_bytes + flight.bytes);
-            self.window_bytes = fitting_bytes.clamp(LEAST_WINDOW_BYTES, most_bytes);
+    /// Sends what the way to the `owner` has room for.
+    pub fn send(&mut self, owner: &mut Handle) {
+        while let Some((request, rest)) = self.wanted.front_mut() {
+            let ((frame_bytes, has_room), yields) = owner.on_wire(|wire| (wire.room_for_bulk(), wire.holds_bulk()));
+            if owner.is_closed() || !has_room && self.sent_at.elapsed() < if yields { 5 * TURN } else { TURN } {
+                return;
+            }
+            let (request, missing) = (*request, PayloadMessage::Missing { request: *request });
+            let piece = rest.as_mut().map_or(missing, |rest| PayloadMessage::next_of(request, rest, frame_bytes));
+            self.wanted.pop_front_if(|(_, rest)| rest.as_ref().is_none_or(Bytes::is_empty));
+            self.sent_at = Instant::now();
+            owner.send(&ToNode::Payload(piece));
         }
     }
 }
