@@ -34,7 +34,7 @@ case $row in
   shift-change | night-hundredth | new-tablets | thin-depot | van) file=$row edit= ;;
   absences-after-restart) file=targets/absences
     edit='/^event = /a { at_s = 512, do = "kill_node", zone = 0, for_s = 1 },' ;;
-  absences | widening-hour | sync-beside-widening) file=targets/$row edit= ;;
+  box-restart | box-dead | box-join-and-night | absences | widening-hour | sync-beside-widening) file=targets/$row edit= ;;
   *) echo "there is no row $row" >&2; exit 2 ;;
 esac
 

@@ -8,12 +8,14 @@ use std::time::Instant;
 use instep_fleet::link::{Access, Gate, Link, Shape};
 use instep_fleet::plan::Plan;
 use instep_fleet::plan::workload::Workload;
+use instep_fleet::report::Visit;
 use instep_fleet::site::{BOX_ADDRESS, Namespace, Site, ip, leave_machines_network};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
 
 const SITES: &str = "tests/workloads/sites.toml";
+const DEPOT: &str = "tests/workloads/depot.toml";
 const THIN: &str = "tests/workloads/thin.toml";
 /// With the 28 bytes of its headers, a datagram of this size takes 1 ms at 10 Mbit/s.
 const DATAGRAM_BYTES: usize = 1_222;
@@ -148,7 +150,33 @@ fn assert_all_was_played(report: &Report) {
 #[ignore = "needs root and the instep program"]
 fn sites_backlogs_cuts_and_moves_work_together() {
     let folder = tempdir().unwrap();
-    assert_all_was_played(&report_of(fleet("run", SITES, &folder).arg("--no-boxes"), &folder));
+    assert_all_was_played(&report_of(&mut fleet("run", SITES, &folder), &folder));
+}
+
+#[test]
+#[ignore = "needs root and the instep program"]
+fn a_box_serves_real_and_light_tablets_and_comes_back_from_each_fault() {
+    let play = |options: &[&str]| {
+        let folder = tempdir().unwrap();
+        let report = report_of(fleet("run", DEPOT, &folder).args(options), &folder);
+        assert!(report.violations.is_empty(), "{:#?}", report.violations);
+        report
+    };
+    let (with, without) = std::thread::scope(|scope| {
+        let control = scope.spawn(|| play(&["--no-boxes"]));
+        (play(&[]), control.join().unwrap())
+    });
+    let faults = with.timeline.iter().flat_map(|second| &second.faults).filter_map(|it| it.strip_prefix("box of depot "));
+    assert_eq!(Vec::from_iter(faults), ["killed", "back", "paused", "back", "wiped", "back"]);
+    let (site, control) = (&with.sites[0], &without.sites[0]);
+    assert!(site.box_outages.len() == 3 && site.box_cpu_s > 0.0 && site.box_peak_rss_mb > 0.0, "{site:?}");
+    assert!(control.box_outages.is_empty() && control.box_sent_bytes == 0, "{control:?}");
+    // A handshake has far less.
+    let is_from_box = |visit: &Visit| visit.node.is_none() && visit.bytes_by_second.iter().sum::<u64>() > 10_000;
+    for light in [false, true] {
+        let mut returns = with.returns.iter().filter(|wait| wait.light == light);
+        assert!(returns.any(|wait| wait.visits.iter().any(is_from_box)), "{:#?}", with.returns);
+    }
 }
 
 #[test]
@@ -164,11 +192,7 @@ fn sites_of_a_split_run_reach_nodes_on_another_machine() {
         scope.spawn(|| nodes.inside(|| ip(&format!("{cable}\n{}", plug_in(1)))).unwrap().unwrap());
     });
     ip(&plug_in(2)).unwrap();
-    let part = |part| {
-        let mut command = split.part(part, 0);
-        command.arg("--no-boxes");
-        command
-    };
+    let part = |part| split.part(part, 0);
 
     std::fs::write("/proc/sys/net/ipv4/ip_forward", "0").unwrap();
     assert!(refusal(&mut part(0)).contains("sysctl net.ipv4.ip_forward=1"));
@@ -219,12 +243,6 @@ fn refusal(command: &mut Command) -> String {
     let output = command.output().unwrap();
     assert_eq!(output.status.code(), Some(2));
     String::from_utf8(output.stderr).unwrap()
-}
-
-#[test]
-fn a_workload_with_a_box_is_refused() {
-    let refusal = refusal(&mut fleet("run", SITES, &tempdir().unwrap()));
-    assert!(refusal.contains("the site \"van\" has a box") && refusal.contains("--no-boxes"), "{refusal}");
 }
 
 #[test]
