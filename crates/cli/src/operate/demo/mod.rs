@@ -1,6 +1,7 @@
 //! `instep demo`: the main job as a short story, with real node processes and real devices. Every claim that it prints
 //! is checked, and any that fails ends it with an error.
 
+mod depot;
 mod stage;
 
 use std::io::{self, Read, Write as _};
@@ -12,6 +13,7 @@ use instep_device::{Content, Selection, Space, State, TreeId, Write};
 use rand::{RngCore, SeedableRng, rngs::SmallRng};
 use serde_json::json;
 
+use self::depot::Depot;
 use self::stage::{Stage, blocking, sync};
 use super::signals::StopSignals;
 
@@ -21,6 +23,7 @@ const BEN: &str = "Ben's tablet";
 const ORDERS: u64 = 2000;
 /// Photos are taken in two lots of this many.
 const PHOTOS: u64 = 60;
+const CREW: usize = 12;
 const PHOTO_BYTES: usize = 200 << 10;
 
 macro_rules! say {
@@ -74,7 +77,7 @@ async fn play(stage: &mut Stage) -> Result<()> {
 
     say!("\n5. Ada returns, and agrees on photos that she never downloaded.");
     let returned = Instant::now();
-    let ada = stage.open(ADA, orders_only, Network::On)?;
+    let ada = stage.open(ADA, orders_only.clone(), Network::On)?;
     sync(&ada).await?;
     let (received, all_photos) =
         (HumanBytes(ada.status()?.bytes_received), HumanBytes(2 * PHOTOS * PHOTO_BYTES as u64));
@@ -99,7 +102,37 @@ async fn play(stage: &mut Stage) -> Result<()> {
         ensure!(bytes == photo(number), "the photo {id} differs from the original");
     }
     say!("   All {} photos are on her tablet, byte for byte.", photos.len());
-    stage.show_agreement().await
+    stage.show_agreement().await?;
+
+    say!("\n7. {CREW} tablets share a depot's uplink. They go out for a shift, in which every order changes, and return together.");
+    let mut depot = stage.depot(CREW, orders_only).await?;
+    let without = play_shift(&mut depot, &office, &orders, "inspected").await?;
+    say!("   The uplink carried {}.", HumanBytes(without));
+
+    say!("\n8. The depot gets a box, which the tablets find by themselves. They work another shift.");
+    depot.add_box().await?;
+    let with = play_shift(&mut depot, &office, &orders, "approved").await?;
+    say!("   The uplink carried {}, the box's share included. That is {:.0}% of what it did without.", HumanBytes(with), 100.0 * with as f64 / without as f64);
+    Ok(())
+}
+
+/// The crew leaves in step, the office puts all `orders` in a new `state`, and the crew returns. Gives the uplink's bytes for that.
+async fn play_shift(depot: &mut Depot, office: &Space, orders: &[TreeId], state: &'static str) -> Result<u64> {
+    depot.gather().await?;
+    depot.scatter()?;
+    depot.take_uplink_bytes();
+    let change = move |order| Write::change(order, Content::json(&json!({ "state": state })));
+    let (writer, all_orders) = (office.clone(), orders.to_vec());
+    blocking(move || writer.batch(all_orders.into_iter().map(change))).await?;
+    sync(office).await?;
+    let (tablets, digest) = (depot.gather().await?, office.status()?.digest);
+    let bytes = depot.take_uplink_bytes();
+    for tablet in tablets {
+        ensure!(tablet.status()?.digest == digest, "a tablet at the depot has another digest than the office");
+        ensure!(tablet.get(orders[0])?.value["state"] == state, "a tablet at the depot lacks an edit");
+    }
+    say!("   All {CREW} have the office's digest, {:.16}.", digest.to_string());
+    Ok(bytes)
 }
 
 /// Whether a device may connect.

@@ -13,14 +13,15 @@ use instep_net::{ClusterFolder, LocalPorts};
 use tempfile::TempDir;
 
 use super::Network;
+use super::depot::Depot;
 use crate::operate::cluster::{admin_client, init};
 use crate::operate::process::NodeProcess;
 use crate::operate::survey::{Depth, Survey};
 
-const SPACE: &str = "north-yard";
+pub const SPACE: &str = "north-yard";
 /// The promise: digests agree this soon after writes stop.
-const PATIENCE: Duration = Duration::from_secs(60);
-const LOOK_EVERY: Duration = Duration::from_millis(20);
+pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Stage {
     devices: BTreeMap<&'static str, (Device, Space)>,
@@ -75,6 +76,11 @@ impl Stage {
         let space = device.join(device.space_id(SPACE), types)?;
         self.devices.insert(name, (device, space.clone()));
         Ok(space)
+    }
+
+    /// A depot with a `crew` of new tablets. Drop it before the stage.
+    pub async fn depot(&self, crew: usize, types: Selection) -> Result<Depot> {
+        Depot::new(self.cluster(), self.scratch.path().join("depot"), crew, types).await
     }
 
     /// Waits until every running node and every device has the same digest, and prints them all.
