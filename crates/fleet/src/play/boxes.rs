@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::process::Command;
 use std::sync::{Mutex, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
 use super::Stage;
+use super::fleet::Fleet;
+use super::station::starts_in_step;
 use crate::cluster::{Placement, Process};
 use crate::plan::Plan;
 use crate::plan::schedule::{BoxAction, BoxFault};
@@ -18,6 +20,7 @@ use crate::site::{BOX_ADDRESS, Sites};
 /// Each site has a network of its own, so all boxes can use the same ports.
 const PORT: u16 = 7420;
 const HTTP_PORT: u16 = 7421;
+const FINDING_LIMIT: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// By the index of their sites.
@@ -74,6 +77,20 @@ impl Boxes {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         Ok(())
+    }
+
+    /// Waits until the devices that start in step beside a box have gone to it. Those that do not are left to the run to show.
+    pub fn await_devices(&self, stage: &Stage, fleet: &Fleet) {
+        let (plan, began) = (&stage.plan, Instant::now());
+        let devices = self.0.keys().flat_map(|site| plan.devices_at(*site)).map(|device| device.index);
+        let mut absent = Vec::from_iter(devices.filter(|device| starts_in_step(plan, *device)));
+        while !absent.is_empty() && began.elapsed() < FINDING_LIMIT {
+            std::thread::sleep(LOOK_EVERY);
+            absent.retain(|device| !fleet.is_at_box(*device));
+        }
+        if let Some(first) = absent.first() {
+            eprintln!("{} devices have not gone to their box, such as {}", absent.len(), plan.device_name(*first));
+        }
     }
 
     /// Notes that a fault has begun or ended, without acting on it.

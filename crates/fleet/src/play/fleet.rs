@@ -73,6 +73,13 @@ impl Fleet {
         }
     }
 
+    /// Whether a device is in step at a box.
+    pub fn is_at_box(&self, device: usize) -> bool {
+        let status = self.real(device).and_then(|real| real.space()?.status().ok());
+        status.is_some_and(|status| status.in_step && status.site.is_some_and(|site| site.is_in_use))
+            || self.light.get(&device).is_some_and(Light::is_at_box)
+    }
+
     /// Stops the light devices.
     pub fn into_real(self) -> Vec<Real> {
         self.real

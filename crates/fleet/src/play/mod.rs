@@ -372,6 +372,7 @@ fn load(
         }
         Ok(())
     })?;
+    stage.boxes.await_devices(stage, &fleet);
     let start = start.learn(deadline)?;
     std::thread::sleep(start.saturating_duration_since(Instant::now() + WATCH_AHEAD));
     for (_, process) in stage.processes() {

@@ -166,7 +166,8 @@ fn a_box_serves_real_and_light_tablets_and_comes_back_from_each_fault() {
         let control = scope.spawn(|| play(&["--no-boxes"]));
         (play(&[]), control.join().unwrap())
     });
-    let faults = with.timeline.iter().flat_map(|second| &second.faults).filter_map(|it| it.strip_prefix("box of depot "));
+    let faults =
+        with.timeline.iter().flat_map(|second| &second.faults).filter_map(|it| it.strip_prefix("box of depot "));
     assert_eq!(Vec::from_iter(faults), ["killed", "back", "paused", "back", "wiped", "back"]);
     let (site, control) = (&with.sites[0], &without.sites[0]);
     assert!(site.box_outages.len() == 3 && site.box_cpu_s > 0.0 && site.box_peak_rss_mb > 0.0, "{site:?}");

@@ -80,7 +80,11 @@ impl Depot {
         client.set_role(self.space, &[device], Some(Role::Reader)).await?;
         client.extend(self.space, &Extension::Site(Site { device, addresses })).await?;
         let (keep, dialer) = (vec![(self.space, self.types.clone())], Some(self.uplink.clone() as _));
-        let site_box = self.site_box.insert(SiteServer::start(SiteOptions { keep, dialer, ..SiteOptions::new(folder, listener) })?);
+        let site_box = self.site_box.insert(SiteServer::start(SiteOptions {
+            keep,
+            dialer,
+            ..SiteOptions::new(folder, listener)
+        })?);
         let began = Instant::now();
         while !site_box.status().is_some_and(|status| status.is_ready()) {
             ensure!(began.elapsed() < PATIENCE, "the box is not in step after {PATIENCE:?}");

@@ -104,7 +104,9 @@ async fn play(stage: &mut Stage) -> Result<()> {
     say!("   All {} photos are on her tablet, byte for byte.", photos.len());
     stage.show_agreement().await?;
 
-    say!("\n7. {CREW} tablets share a depot's uplink. They go out for a shift, in which every order changes, and return together.");
+    say!(
+        "\n7. {CREW} tablets share a depot's uplink. They go out for a shift, in which every order changes, and return together."
+    );
     let mut depot = stage.depot(CREW, orders_only).await?;
     let without = play_shift(&mut depot, &office, &orders, "inspected").await?;
     say!("   The uplink carried {}.", HumanBytes(without));
@@ -112,7 +114,11 @@ async fn play(stage: &mut Stage) -> Result<()> {
     say!("\n8. The depot gets a box, which the tablets find by themselves. They work another shift.");
     depot.add_box().await?;
     let with = play_shift(&mut depot, &office, &orders, "approved").await?;
-    say!("   The uplink carried {}, the box's share included. That is {:.0}% of what it did without.", HumanBytes(with), 100.0 * with as f64 / without as f64);
+    say!(
+        "   The uplink carried {}, the box's share included. That is {:.0}% of what it did without.",
+        HumanBytes(with),
+        100.0 * with as f64 / without as f64
+    );
     Ok(())
 }
 

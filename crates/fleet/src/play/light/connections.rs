@@ -142,7 +142,13 @@ impl Connections {
             let (link, carrying) = self.endpoint.open(self.client.dialer.clone(), address.to_owned(), id, report);
             task = Some(carrying);
             let wire = Wire::new(link, self.gauge.clone(), is_to_box);
-            Mutex::new(Shared { wire, is_closed: false, users: BTreeMap::new(), last_user: 0, beating: BTreeSet::new() })
+            Mutex::new(Shared {
+                wire,
+                is_closed: false,
+                users: BTreeMap::new(),
+                last_user: 0,
+                beating: BTreeSet::new(),
+            })
         });
         let task = tokio::spawn(keep_up(shared.clone(), task.expect("it has just been made")));
         Connection { shared, task: task.abort_handle() }

@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use bytes::Bytes;
 use instep_compare::Index;
-use instep_model::{ChangeId, Heads, Prefix, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, Extension, Heads, Members, Prefix, Since, Site, SpaceId, TreeId, TypeName};
 use instep_wire::limits::LOCATED_CHANGES;
 use instep_wire::{BatchReader, Channel, Codebook, Cursor, Item, Sample, ToDevice, ToNode, Told, TreeRef, TypeState};
 
@@ -97,6 +97,8 @@ pub struct Holdings {
     locating: usize,
     /// Whether it has compared or fetched since this was last taken.
     pub has_fetched: bool,
+    /// The boxes that the members have named since this was last taken.
+    pub new_sites: Vec<Site>,
 }
 
 impl Holdings {
@@ -107,18 +109,25 @@ impl Holdings {
         is_empty: bool,
         last_request: u64,
     ) -> Self {
+        let (space, mut downloads) = (plan.spaces[device.space].id, Downloads::new(last_request));
+        // A real device that starts in step has the members, which list the boxes.
+        if !is_empty && (0..plan.sites.len()).any(|site| plan.has_box(site)) {
+            let tree = Members::new(space, plan.admin.id()).tree();
+            downloads.pull(&TypeName::members(), vec![(tree, Since::Heads(Heads::default()))]);
+        }
         Self {
             plan: plan.clone(),
-            space: plan.spaces[device.space].id,
+            space,
             chronicle,
             types: plan.types.iter().map(|_| Followed::default()).collect(),
             selected: device.types,
             is_given_all: !is_empty,
             stale: Vec::new(),
-            downloads: Downloads::new(last_request),
+            downloads,
             to_locate: VecDeque::new(),
             locating: 0,
             has_fetched: false,
+            new_sites: Vec::new(),
         }
     }
 
@@ -206,7 +215,8 @@ impl Holdings {
         if followed.state.is_none() {
             followed.first_bytes += batch.len() as u64;
         }
-        let passed_over = state.filter(|state| !self.is_given_all && !is_from_box && followed.cannot_have(state, batch));
+        let passed_over =
+            state.filter(|state| !self.is_given_all && !is_from_box && followed.cannot_have(state, batch));
         if let Some(state) = passed_over {
             let stale = Stale {
                 chronicle: self.chronicle.clone(),
@@ -267,11 +277,21 @@ impl Holdings {
                 self.types[kind].pending.paged(&self.chronicle, kind, range, made_at);
             }
             Some(Got::Pulled { ty, batch, trees, .. }) => {
-                let Some(kind) = self.plan.kind_of(&ty) else { return Ok(()) };
+                let Some(kind) = self.plan.kind_of(&ty) else { return self.read_members(&batch) };
                 self.look_into(kind, &batch)?;
                 self.types[kind].pending.pulled(trees, batch.len());
             }
             Some(Got::Chunk(..)) | None => {}
+        }
+        Ok(())
+    }
+
+    /// Takes in a batch of edits of the members.
+    pub fn read_members(&mut self, batch: &Bytes) -> Result<()> {
+        for item in BatchReader::new(batch, self.space, &TypeName::members())? {
+            if let Some(Ok(Extension::Site(site))) = item?.body().and_then(Extension::of) {
+                self.new_sites.push(site);
+            }
         }
         Ok(())
     }

@@ -16,15 +16,14 @@ mod wire;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
-use bytes::Bytes;
-use instep_model::{Extension, TypeName};
+use instep_model::TypeName;
 use instep_net::{Client, Endpoint};
 use instep_wire::limits::DEFAULT_BEAT;
-use instep_wire::{BatchReader, Channel, Cursor, End, Goal, Opening, Seal, Signing, ToDevice, ToNode};
+use instep_wire::{Channel, Cursor, End, Goal, Opening, Seal, Signing, ToDevice, ToNode};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
@@ -54,6 +53,7 @@ pub struct Light {
     pub index: usize,
     pub in_step: watch::Receiver<bool>,
     undecided: Arc<AtomicU64>,
+    is_at_box: Arc<AtomicBool>,
     commands: mpsc::UnboundedSender<Command>,
 }
 
@@ -71,10 +71,9 @@ impl Light {
         let connections = Arc::new(Connections::new(client, endpoint, gauge));
         let spawn = |station: Station| {
             let (commands, inbox) = mpsc::unbounded_channel();
-            let light =
-                Self { index: station.device.index, in_step: station.watch(), undecided: Arc::default(), commands };
-            let (stage, index, actor) =
-                (stage.clone(), light.index, Actor::new(station, &connections, &light.undecided)?);
+            let (index, in_step, undecided) = (station.device.index, station.watch(), Arc::default());
+            let (stage, actor) = (stage.clone(), Actor::new(station, &connections, &undecided)?);
+            let light = Self { index, in_step, undecided, is_at_box: actor.is_at_box.clone(), commands };
             runtime.spawn(async move {
                 if let Err(error) = actor.run(inbox).await {
                     stage.fail(format!("{} failed: {error:#}", stage.plan.device_name(index)));
@@ -97,6 +96,11 @@ impl Light {
     pub fn write(&self, job: Job) {
         self.undecided.fetch_add(1, SeqCst);
         self.send(Command::Write(job));
+    }
+
+    /// Whether it has had a fresh beat from a box at which it still is.
+    pub fn is_at_box(&self) -> bool {
+        self.is_at_box.load(SeqCst)
     }
 
     /// The writes that it has been given, and has not seen decided.
@@ -122,6 +126,7 @@ struct Actor {
     station: Station,
     lines: Lines,
     visits: Visits,
+    is_at_box: Arc<AtomicBool>,
     holdings: Holdings,
     outbox: Outbox,
     backlog: Outbox,
@@ -150,16 +155,15 @@ impl Actor {
         let (stage, device) = (&station.stage, station.device);
         let is_joining = stage.plan.group_of(device.index).start == Start::Empty;
         let chronicle = stage.chronicle(device.space)?.clone();
-        // A real device that starts in step has the members, which list the boxes. This asks for them from their start.
-        let needs_members = !is_joining && (0..stage.plan.sites.len()).any(|site| stage.plan.has_box(site));
         Ok(Self {
             lines: Lines::new(connections.clone(), stage.plan.spaces[device.space].id),
             visits: Visits::new(connections.clone(), stage.plan.spaces[device.space].id),
+            is_at_box: Arc::default(),
             holdings: Holdings::new(&stage.plan, chronicle, &device, is_joining, request_base(device.slot)),
             outbox: Outbox::new(Queue::Writes, &station, connections.clone(), undecided.clone()),
             backlog: Outbox::new(Queue::Backlog, &station, connections.clone(), undecided.clone()),
             stream: Stream { channel: device.slot as Channel, ..Stream::default() },
-            cursors: needs_members.then(|| (TypeName::members(), Cursor::default())).into_iter().collect(),
+            cursors: BTreeMap::new(),
             goal: None,
             goal_at: None,
             token: 0,
@@ -343,7 +347,8 @@ impl Actor {
 
     /// When a cut was signed.
     fn time_of(&self, seal: &Seal) -> Time {
-        let age = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(Duration::from_millis(seal.time_ms));
+        let age =
+            SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(Duration::from_millis(seal.time_ms));
         self.station.stage.recorder.now().saturating_sub(age)
     }
 
@@ -356,10 +361,11 @@ impl Actor {
                 let (cursor, behind) = (&Cursor::default(), if state.is_some() { 0 } else { u32::MAX.into() });
                 match self.station.stage.plan.kind_of(&ty) {
                     Some(kind) => {
-                        let frame = Frame { kind, batch: &batch, cursor, behind, state, goal_at: signed_at, is_from_box: true };
+                        let frame =
+                            Frame { kind, batch: &batch, cursor, behind, state, goal_at: signed_at, is_from_box: true };
                         self.holdings.feed(frame)?;
                     }
-                    None => self.read_members(&ty, &batch)?,
+                    None => self.holdings.read_members(&batch)?,
                 }
                 if let Some(seal) = self.visits.signed().filter(|_| state.is_some()) {
                     self.cursors.insert(ty, seal.cut.clone().into());
@@ -373,18 +379,11 @@ impl Actor {
         Ok(())
     }
 
-    fn read_members(&mut self, ty: &TypeName, batch: &Bytes) -> Result<()> {
-        let space = self.station.stage.plan.spaces[self.station.device.space].id;
-        for item in BatchReader::new(batch, space, ty)? {
-            if let Some(Ok(Extension::Site(site))) = item?.body().and_then(Extension::of) {
-                self.visits.learn(site);
-            }
-        }
-        Ok(())
-    }
-
     /// Goes to a box or to the nodes, as a real device would now.
     fn choose_source(&mut self) {
+        for site in self.holdings.new_sites.drain(..) {
+            self.visits.learn(site);
+        }
         // Without cursors it needs an owner.
         if self.holdings.is_given_all || self.unplaced().next().is_some() {
             return self.lines.allow(Leeway::Subscribe);
@@ -400,6 +399,7 @@ impl Actor {
         }
         let leeway = self.visits.tend(at_owner);
         self.lines.allow(leeway);
+        self.is_at_box.store(self.visits.fresh_token().is_some(), SeqCst);
     }
 
     fn send_samples(&mut self, types: &[TypeName]) {
@@ -431,9 +431,17 @@ impl Actor {
                 self.goal.take_if(|_| !is_for_goal && !ty.is_members());
                 if let Some(kind) = self.station.stage.plan.kind_of(&ty) {
                     let goal_at = self.goal_at.filter(|_| is_for_goal).unwrap_or(sent_at);
-                    self.holdings.feed(Frame { kind, batch: &batch, cursor: &cursor, behind, state, goal_at, is_from_box: false })?;
+                    self.holdings.feed(Frame {
+                        kind,
+                        batch: &batch,
+                        cursor: &cursor,
+                        behind,
+                        state,
+                        goal_at,
+                        is_from_box: false,
+                    })?;
                 } else {
-                    self.read_members(&ty, &batch)?;
+                    self.holdings.read_members(&batch)?;
                 }
                 self.cursors.insert(ty, cursor);
             }

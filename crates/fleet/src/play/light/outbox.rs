@@ -238,7 +238,8 @@ impl Outbox {
                 self.upload();
             }
             Ok(Some(ToDevice::Wait { window_bytes, .. })) => {
-                self.told_to_wait = Some((Instant::now() + WAIT + self.connections.gauge().lag(), window_bytes as usize));
+                self.told_to_wait =
+                    Some((Instant::now() + WAIT + self.connections.gauge().lag(), window_bytes as usize));
                 if self.offered > 0 {
                     self.due = self.due.max(Some(Instant::now() + WAIT + self.patience()));
                 }

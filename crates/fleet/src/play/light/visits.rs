@@ -233,9 +233,12 @@ impl Visits {
             let due_at = |(device, _): &(DeviceId, String), door: &Door| match door.tries.checked_sub(1) {
                 None => Now::ZERO,
                 Some(_) if Some(*device) == last && is_restarting => door.dialled_at + RESTART_PAUSE,
-                Some(pauses) => door.dialled_at + if Some(*device) == last { LAST_SITE_PAUSES } else { PAUSES }.after(pauses),
+                Some(pauses) => {
+                    door.dialled_at + if Some(*device) == last { LAST_SITE_PAUSES } else { PAUSES }.after(pauses)
+                }
             };
-            let doors = self.doors.iter().map(|(key, door)| (due_at(key, door).max(now), Some(key.0) != last, door.tries, key));
+            let doors =
+                self.doors.iter().map(|(key, door)| (due_at(key, door).max(now), Some(key.0) != last, door.tries, key));
             let Some((at, .., key)) = doors.min() else { return Leeway::Subscribe };
             let key = key.clone();
             if !self.is_due(at) {
@@ -271,7 +274,8 @@ impl Visits {
         }
         // The round that was asked for may have ended just short of the answer.
         let answered = stay.answers.back().map(|(_, drawn)| drawn.token);
-        if answered > stay.fresh.map(|drawn| drawn.token) && stay.beat_token >= stay.sync_token && stay.passed.is_some() {
+        if answered > stay.fresh.map(|drawn| drawn.token) && stay.beat_token >= stay.sync_token && stay.passed.is_some()
+        {
             stay.ask_round();
         }
         self.due_at = Some(stay.drawn_at + DEFAULT_BEAT);
@@ -405,7 +409,8 @@ impl Stay {
     }
 
     fn review_freshness(&mut self) {
-        let included = self.passed.as_ref().and_then(|seal| self.answers.iter().rposition(|(place, _)| seal.includes(place)));
+        let included =
+            self.passed.as_ref().and_then(|seal| self.answers.iter().rposition(|(place, _)| seal.includes(place)));
         if let Some(last) = included {
             self.answers.drain(..last);
             self.fresh = self.answers.front().map(|(_, drawn)| *drawn);

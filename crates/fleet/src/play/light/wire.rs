@@ -148,7 +148,11 @@ impl Wire {
         if self.spoke.elapsed() >= HEARTBEAT {
             self.put(Bytes::new());
         }
-        if self.alive_at().elapsed() > self.measure(|_, link, _| node_silence(link.lag())) { Err(Closed) } else { Ok(()) }
+        if self.alive_at().elapsed() > self.measure(|_, link, _| node_silence(link.lag())) {
+            Err(Closed)
+        } else {
+            Ok(())
+        }
     }
 }
 
