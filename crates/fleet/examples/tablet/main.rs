@@ -10,6 +10,7 @@
 //! To give an x86 processor only the code that Arm runs, build it with
 //! `RUSTFLAGS='--cfg instep_128_bits --cfg curve25519_dalek_backend="serial" -C target-feature=+avx'`.
 
+mod depot;
 mod meters;
 mod site;
 mod stages;
@@ -32,11 +33,13 @@ use rustix::{
 };
 use tempfile::TempDir;
 
-use self::site::Site;
+use self::{depot::Depot, site::Site};
 
 const AWAY: Duration = Duration::from_secs(60);
 /// A long absence is so many of those.
 const LONG_AWAYS: usize = 25;
+/// The one in `shift-change.toml` is so many.
+const SHIFT_AWAYS: usize = 5;
 /// As many as write in `headline-json.toml`.
 const FEW_AUTHORS: usize = 32;
 const MANY_AUTHORS: usize = 2000;
@@ -66,7 +69,7 @@ struct Arguments {
     /// A node's address, and the one to dial for it.
     #[arg(long, hide = true)]
     route: Vec<String>,
-    /// What to do, in order [default: all]
+    /// What to do, in order [default: all but those at a depot]
     stages: Vec<Stage>,
 }
 
@@ -80,6 +83,8 @@ enum Stage {
     AwayMany,
     /// It misses 25 minutes, by 32 authors.
     AwayLong,
+    /// It misses five minutes, as in `shift-change.toml`.
+    AwayShift,
     /// It catches up on an unshaped link, while its app reads.
     CatchUp,
     /// The same with no cursor.
@@ -90,6 +95,12 @@ enum Stage {
     Slow20,
     /// The same at 200 Mbit/s.
     Slow200,
+    /// It catches up on a radio of 100 Mbit/s, from an owner and from a site's box in turn. It has to be away in the same run.
+    Depot,
+    /// The same on a quarter of one core.
+    SlowDepot,
+    /// An empty tablet joins in those two ways.
+    JoinDepot,
     /// It stays in step for a minute with no local calls, and then beside reads and writes.
     InStep,
     /// It stays in step for 15 minutes, which has at least one of the index's large merges.
@@ -122,12 +133,16 @@ fn main() -> Result<()> {
     let (scratch, own) = (TempDir::new()?, env::current_exe()?);
     let copies = TempDir::new_in(arguments.disk.as_deref().or(own.parent()).context("no folder for the copies")?)?;
     let site = Site::start(arguments.keep.as_deref().unwrap_or(scratch.path()), arguments.objects)?;
-    let bench = Bench { site, copy: copies.path().join("tablet"), arguments: &arguments };
     let stages = if arguments.stages.is_empty() { ALL } else { &arguments.stages };
+    let needs_box = stages.iter().any(|stage| matches!(stage, Stage::Depot | Stage::SlowDepot | Stage::JoinDepot));
+    let depot = needs_box.then(|| Depot::start(&site)).transpose()?;
+    depot.iter().try_for_each(Depot::await_ready)?;
+    let bench = Bench { depot, site, copy: copies.path().join("tablet"), arguments: &arguments };
     stages.iter().try_for_each(|stage| bench.play(*stage))
 }
 
 struct Bench<'a> {
+    depot: Option<Depot>,
     site: Site,
     copy: PathBuf,
     arguments: &'a Arguments,
@@ -136,46 +151,56 @@ struct Bench<'a> {
 impl Bench<'_> {
     fn play(&self, stage: Stage) -> Result<()> {
         let site = &self.site;
-        let repeat = |mbit_s| (0..self.arguments.runs).try_for_each(|_| self.measure(stage, mbit_s));
+        let routes = |mbit_s: Option<f64>| mbit_s.map_or(Ok(Vec::new()), |mbit_s| site.shaped_routes(mbit_s));
+        let repeat = |mbit_s| (0..self.arguments.runs).try_for_each(|_| self.measure(stage, &routes(mbit_s)?));
         match stage {
             Stage::Away | Stage::AwayMany => {
                 let authors = if stage == Stage::Away { FEW_AUTHORS } else { MANY_AUTHORS };
                 println!("away for {} s, while {authors} authors write", AWAY.as_secs());
                 site.writer(authors)?.write(AWAY)
             }
-            Stage::AwayLong => {
-                println!("away for {LONG_AWAYS} times {} s", AWAY.as_secs());
+            Stage::AwayLong | Stage::AwayShift => {
+                let aways = if stage == Stage::AwayLong { LONG_AWAYS } else { SHIFT_AWAYS };
+                println!("away for {aways} times {} s", AWAY.as_secs());
                 let mut writer = site.writer(FEW_AUTHORS)?;
-                (0..LONG_AWAYS).try_for_each(|_| writer.write(AWAY))
+                (0..aways).try_for_each(|_| writer.write(AWAY))
             }
             Stage::CatchUp | Stage::Compare => repeat(None),
             Stage::Link20 | Stage::Slow20 => repeat(Some(20.0)),
             Stage::Slow200 => repeat(Some(200.0)),
+            Stage::Depot | Stage::SlowDepot | Stage::JoinDepot => {
+                let depot = self.depot.as_ref().context("there is no box")?;
+                depot.await_ready()?;
+                (0..2 * self.arguments.runs).try_for_each(|run| {
+                    println!("from {}", ["an owner", "the box"][run % 2]);
+                    self.measure(stage, &depot.routes(site, run % 2 == 1)?)
+                })
+            }
             Stage::InStep | Stage::Cycle | Stage::Widen => {
                 let mut writer = site.writer(FEW_AUTHORS)?;
                 thread::scope(|scope| {
-                    let measuring = scope.spawn(|| self.measure(stage, None));
+                    let measuring = scope.spawn(|| self.measure(stage, &[]));
                     writer.write_until(|| measuring.is_finished())?;
                     measuring.join().ok().context("a thread panicked")?
                 })
             }
-            Stage::Join | Stage::Idle | Stage::Writers | Stage::Batch | Stage::Disk => self.measure(stage, None),
+            Stage::Join | Stage::Idle | Stage::Writers | Stage::Batch | Stage::Disk => self.measure(stage, &[]),
         }
     }
 
-    /// Runs a stage in a process of its own, on a link of this rate if there is one.
-    fn measure(&self, stage: Stage, mbit_s: Option<f64>) -> Result<()> {
+    /// Runs a stage in a process of its own, with these `routes` to its peers.
+    fn measure(&self, stage: Stage, routes: &[String]) -> Result<()> {
         remove_folder(&self.copy)?;
         match stage {
-            Stage::Join | Stage::Idle | Stage::Writers | Stage::Batch => self.site.new_tablet(&self.copy)?,
+            Stage::Join | Stage::JoinDepot | Stage::Idle | Stage::Writers | Stage::Batch => {
+                self.site.new_tablet(&self.copy)?
+            }
             _ => self.site.copy_tablet(&self.copy)?,
         }
         let mut command = self.command(stage, &self.copy)?;
-        if let Some(mbit_s) = mbit_s {
-            command.args(self.site.shaped_routes(mbit_s)?.iter().flat_map(|route| ["--route", route]));
-        }
+        command.args(routes.iter().flat_map(|route| ["--route", route]));
         let mut child = command.spawn()?;
-        if matches!(stage, Stage::Slow20 | Stage::Slow200) {
+        if matches!(stage, Stage::Slow20 | Stage::Slow200 | Stage::SlowDepot) {
             hold_to_a_quarter(&mut child)?;
         }
         ensure!(child.wait()?.success(), "{} failed", stage.name());

@@ -121,7 +121,12 @@ impl Site {
 
     /// For each node, `ADDRESS=PROXY`. The proxies share one link, and run here so that they cost the tablet nothing.
     pub fn shaped_routes(&self, mbit_s: f64) -> Result<Vec<String>> {
-        let link = Arc::new(Link::exact(Shape { one_way: ROUND_TRIP / 2, bytes_per_s: Some(mbit_s * 1e6 / 8.0) }));
+        self.routes(&self.cluster.addresses(), (mbit_s, ROUND_TRIP))
+    }
+
+    /// The same for any `addresses`, and a link with any round trip.
+    pub fn routes(&self, addresses: &[&str], (mbit_s, round_trip): (f64, Duration)) -> Result<Vec<String>> {
+        let link = Arc::new(Link::exact(Shape { one_way: round_trip / 2, bytes_per_s: Some(mbit_s * 1e6 / 8.0) }));
         link.start_shaping();
         let route = |address: &str| {
             let listener = self.runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
@@ -129,7 +134,7 @@ impl Site {
             self.runtime.spawn(carry(listener, link.clone(), address.to_owned()));
             Ok(route)
         };
-        self.cluster.addresses().into_iter().map(route).collect()
+        addresses.iter().copied().map(route).collect()
     }
 }
 

@@ -38,7 +38,7 @@ pub fn run(stage: Stage, folder: &Path, routes: &[String]) -> Result<()> {
     if stage == Stage::Compare {
         Device::open_with(folder, Options { offline: true, ..Options::default() })?.forget_cursors()?;
     }
-    if matches!(stage, Stage::Slow20 | Stage::Slow200) {
+    if matches!(stage, Stage::Slow20 | Stage::Slow200 | Stage::SlowDepot) {
         let mut one = CpuSet::new();
         one.set(sched_getcpu());
         sched_setaffinity(None, &one)?;
@@ -49,11 +49,11 @@ pub fn run(stage: Stage, folder: &Path, routes: &[String]) -> Result<()> {
     let device = Device::open_with(folder, Options { dialer: Some(Arc::new(dialer)), ..Options::default() })?;
     let busy = || device.space(device.space_id(BUSY_SPACE));
     match stage {
-        Stage::Join => join(&device)?,
+        Stage::Join | Stage::JoinDepot => join(&device)?,
         Stage::InStep => in_step(&device, &busy()?, folder)?,
         Stage::Cycle => cycle(&busy()?, folder)?,
         Stage::CatchUp | Stage::Compare => catch_up_and_read(stage, &busy()?, opened)?,
-        Stage::Link20 | Stage::Slow20 | Stage::Slow200 => catch_up(stage, &busy()?)?,
+        Stage::Link20 | Stage::Slow20 | Stage::Slow200 | Stage::Depot | Stage::SlowDepot => catch_up(stage, &busy()?)?,
         Stage::Widen => widen(&device, &busy()?, folder)?,
         Stage::Disk => {
             busy()?.sync(PATIENCE)?;
@@ -62,7 +62,16 @@ pub fn run(stage: Stage, folder: &Path, routes: &[String]) -> Result<()> {
         Stage::Batch => batch(&device)?,
         Stage::Writers => writers(&device)?,
         Stage::Idle => idle(&device)?,
-        Stage::Away | Stage::AwayMany | Stage::AwayLong => bail!("the tablet has no part in being away"),
+        Stage::Away | Stage::AwayMany | Stage::AwayLong | Stage::AwayShift => {
+            bail!("the tablet has no part in being away")
+        }
+    }
+    if let Some(site) = busy().and_then(|space| space.status()).ok().and_then(|status| status.site) {
+        println!(
+            "  the box is {}in use {}",
+            if site.is_in_use { "" } else { "not " },
+            site.obstacle.unwrap_or_default()
+        );
     }
     std::process::exit(0)
 }
