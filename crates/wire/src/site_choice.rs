@@ -133,7 +133,7 @@ impl SiteChoice {
     pub fn stale_at(&self, beat: Duration) -> Now {
         let (since, bytes) = self.waiting.unwrap_or_default();
         let more = Duration::from_secs((bytes / BYTES_PER_SECOND_MORE).min(MOST_SECONDS_MORE));
-        (self.answered_at.min(self.worked_at) + PATIENCE).min(since + LONGEST_WAIT + more) + beat
+        (self.answered_at.min(self.worked_at) + PATIENCE).min(since + LONGEST_WAIT + more) + 2 * beat
     }
 
     /// Takes in that an owner answers again, after all had been out of reach.

@@ -384,11 +384,11 @@ impl Space {
         let mut receipt = Receipt::default();
         let is_heard = match &message {
             _ if !self.stream.is_at_site() => self.stream.conn() == Some(conn),
-            ToDevice::Pulled { .. } | ToDevice::Later { .. } => {
+            ToDevice::Pulled { .. } | ToDevice::Later { .. } | ToDevice::Answer { .. } => {
                 return self.hear_box(core, conn, Hearsay::new(message), bytes);
             }
             ToDevice::LookedUp { request, .. } => self.stream.attends_on(conn, Some(channel_of(*request))),
-            ToDevice::Attending { channel } | ToDevice::Located { channel, .. } | ToDevice::Ended { channel, .. } => {
+            ToDevice::Located { channel, .. } | ToDevice::Ended { channel, .. } => {
                 self.stream.attends_on(conn, Some(*channel))
             }
             _ => false,
@@ -409,10 +409,6 @@ impl Space {
         self.monitor.hear(&message, bytes);
         let is_first = self.stream.following().is_none() && self.stream.inbox().is_none_or(Inbox::is_empty);
         match message {
-            ToDevice::Attending { .. } => {
-                self.stream.note_attending(core);
-                receipt.needs_turn = true;
-            }
             ToDevice::Gated { .. } => self.stream.note_gated(core.clock.now),
             ToDevice::Ended { why, .. }
                 if is_first || self.stream.is_at_site() || why.is_denial() && core.room.level() == Level::Nothing =>

@@ -169,6 +169,18 @@ fn apply(
         position.goal.take_if(|_| !matches!(message, ToDevice::Feed { is_for_goal: true, .. }));
         following.note_moving(matches!(message, ToDevice::Feed { is_passing: true, .. }));
     }
+    if let Some(site) = following.subscription.site.as_mut().filter(|_| cover.is_none())
+        && matches!(message, ToDevice::Pulled { .. })
+    {
+        let count = steps.len();
+        let Some(whole) = site.histories.complete(core, local.trees(), &ty, steps.collect())? else {
+            return Ok(Applied::Bad("an object's history is too long to be checked"));
+        };
+        if whole.len() > count {
+            *foreseen = Default::default();
+        }
+        *steps = whole.into_iter();
+    }
     let is_from_node = following.subscription.site.is_none();
     let cover = cover.get_or_insert_with(|| Cover::of(following.types().get(&ty), message, is_from_node));
     let setback = following.setback(core, local.trees(), position, &ty, source);

@@ -321,9 +321,9 @@ impl Following {
         self.compare(core, trees)?;
         if self.requests.may_fill(&mut core.clock) {
             let Subscription { line, inbox, site, .. } = &mut self.subscription;
-            let aside = site.as_mut().map(|site| &mut site.attendance.line);
+            let site = site.as_deref_mut();
             let mut asking =
-                Asking { trees, line, aside, requests: &mut self.requests, guesses, inbox_bytes: inbox.bytes() };
+                Asking { trees, line, site, requests: &mut self.requests, guesses, inbox_bytes: inbox.bytes() };
             fill::fill(core, &mut self.types, &mut asking)?;
         }
         Ok(())
@@ -540,7 +540,7 @@ impl Following {
         let mut asking = Asking {
             trees: local.trees(),
             line,
-            aside: None,
+            site: None,
             requests: &mut self.requests,
             guesses,
             inbox_bytes: inbox.bytes(),

@@ -333,6 +333,9 @@ impl Stream {
         local: &mut Local,
         answer: Result<Vec<Option<u64>>, End>,
     ) -> Result<()> {
+        if answer.is_ok() && !self.heeds_places(core) {
+            return Ok(());
+        }
         let Some(subscription) = self.phase.subscription_mut() else { return Ok(()) };
         match answer {
             Ok(places) => {

@@ -23,6 +23,7 @@ use super::{
     Line,
     following::Followed,
     requests::{Asked, Requests},
+    site::AtSite,
 };
 use crate::{
     Result,
@@ -219,8 +220,8 @@ fn survey(core: &Core, trees: &Trees, ty: &TypeName, range: RangeInclusive<Prefi
 pub(super) struct Asking<'a> {
     pub trees: &'a Trees,
     pub line: &'a mut Line,
-    /// If that leads to a box, the one to an owner, for the types that are skipped.
-    pub aside: Option<&'a mut Line>,
+    /// Set if that leads to a box. The types that are skipped are then asked of an owner.
+    pub site: Option<&'a mut AtSite>,
     pub requests: &'a mut Requests,
     pub guesses: &'a mut Guesses,
     /// How much has arrived and waits to be applied.
@@ -238,7 +239,8 @@ impl Asking<'_> {
     }
 
     fn fetch(&mut self, core: &mut Core, ty: &TypeName, asked: Asked, what: Fetch, expected_bytes: usize) {
-        let line = self.aside.as_deref_mut().filter(|_| !self.trees.selects(ty)).unwrap_or(self.line);
+        let aside = self.site.as_mut().filter(|_| !self.trees.selects(ty));
+        let line = aside.map_or(&mut *self.line, |site| &mut site.attendance.line);
         self.requests.fetch(core, line, ty, (asked, what), expected_bytes);
     }
 }
@@ -428,7 +430,8 @@ impl Filler {
                 && asking.trees.wants(ty, tree)
                 && !asking.trees.downloads().stash().is_downloading(tree)
             {
-                let since = asking.guesses.since(stub, &mut core.rng);
+                let reached = asking.site.as_ref().and_then(|site| site.histories.reached(&stub));
+                let since = reached.map_or_else(|| asking.guesses.since(stub, &mut core.rng), Since::Heads);
                 heads_bytes += since.named().saturating_sub(1) * size_of::<ChangeId>();
                 named.push((tree, since));
             }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use instep_model::NodeIndex;
-use instep_wire::{Backoff, Channel, ConnId, Now, ToNode};
+use instep_wire::{Backoff, BootId, Challenge, Channel, ConnId, Now, ToNode};
 
 use crate::{core::Core, outbox::Local, route::Route, stream::Line};
 
@@ -31,8 +31,8 @@ pub(in crate::stream) struct Attendance {
     /// It keeps what is sent until the channel is open. Each attempt has a new channel, which tells the askers to ask again.
     pub line: Line,
     state: State,
-    /// Whether it is to be opened even without a question, so that the operator hears of the device.
-    pub owes_report: bool,
+    /// The boot of the owner that has last let the device attend.
+    boot: BootId,
     failures: u32,
     /// What earlier channels have sent.
     sent_bytes: u64,
@@ -45,9 +45,9 @@ fn new_line(core: &mut Core, local: &Local, node: NodeIndex) -> Line {
 }
 
 impl Attendance {
-    pub fn new(core: &mut Core, local: &Local, node: NodeIndex, owes_report: bool) -> Self {
+    pub fn new(core: &mut Core, local: &Local, node: NodeIndex) -> Self {
         let line = new_line(core, local, node);
-        Self { line, state: State::Closed(Now::ZERO), owes_report, failures: 0, sent_bytes: 0 }
+        Self { line, state: State::Closed(Now::ZERO), boot: BootId::default(), failures: 0, sent_bytes: 0 }
     }
 
     pub fn sent_bytes(&self) -> u64 {
@@ -83,11 +83,17 @@ impl Attendance {
         self.turn_to(core, local, if next == self.line.node { route.owner(self.failures as usize + 1) } else { next });
     }
 
-    pub fn note_attending(&mut self, core: &mut Core) {
+    /// Whether it answers in the order of this log. A node that has started again may have copied its log from another.
+    pub fn speaks_for(&self, log: (NodeIndex, BootId)) -> bool {
+        (self.line.node, self.boot) == log
+    }
+
+    /// Takes in the owner's answer to the challenge behind `Attend`.
+    pub fn note_attending(&mut self, core: &mut Core, boot: BootId) {
         if matches!(self.state, State::Asked(_)) {
             self.line.release(core);
             self.state = State::Open(core.clock.now, self.line.sent_bytes());
-            self.owes_report = false;
+            self.boot = boot;
             self.failures = 0;
         }
     }
@@ -97,7 +103,7 @@ impl Attendance {
         let (now, Line { node, channel, .. }) = (core.clock.now, &self.line);
         let (node, channel) = (*node, *channel);
         if let State::Closed(until) = self.state {
-            if !(is_awaited || self.owes_report || self.line.has_held()) || !core.clock.due(until) {
+            if !(is_awaited || self.line.has_held()) || !core.clock.due(until) {
                 return;
             }
             self.line.conn = core.dial(node).unwrap_or(ConnId(0));
@@ -109,7 +115,8 @@ impl Attendance {
                 let (selection, map_version) = (local.trees().selection().clone(), core.config.map.version);
                 let report = Some(local.report());
                 let attend = ToNode::Attend { channel, space: local.id(), selection, map_version, report };
-                self.sent_bytes += core.send(self.line.conn, &attend);
+                let challenge = ToNode::Challenge { channel, request: 0, challenge: Challenge([0; 32]) };
+                self.sent_bytes += core.send(self.line.conn, &attend) + core.send(self.line.conn, &challenge);
                 self.state = State::Asked(now);
                 core.clock.wake(now + PATIENCE);
             }

@@ -57,6 +57,8 @@ pub(in crate::stream) struct Draft {
     /// The first bytes of the id of each of its changes.
     changes: HashSet<u64>,
     purged: BTreeSet<TreeId>,
+    /// Whether it gives heads to a tree that has changes of this device, and does not say what they follow.
+    pub(super) moves_own_trees: bool,
 }
 
 #[derive(Debug)]
@@ -208,9 +210,18 @@ impl Draft {
     }
 
     /// Takes in that a frame has no more items.
-    pub(super) fn end_frame(&mut self, core: &Core, spool: &mut Spool) -> Result<(), Flaw> {
+    pub(super) fn end_frame(
+        &mut self,
+        core: &Core,
+        (local, ty): (&Local, &TypeName),
+        spool: &mut Spool,
+    ) -> Result<(), Flaw> {
         let mut named = std::mem::take(&mut self.named);
         named.sort_unstable();
+        if local.outbox().types.contains_key(ty) || !local.refused().changes.is_empty() {
+            let is_own = |tree: &TreeId| local.outbox().trees.contains_key(tree) || local.refused().has_tree(*tree);
+            self.moves_own_trees |= named.iter().any(is_own);
+        }
         if let Some((first, last)) = named.first().zip(named.last()) {
             let overlaps = self.ranges.range(first..).next().is_some_and(|(_, other_first)| other_first <= last);
             if overlaps || named.windows(2).any(|pair| pair[0] == pair[1]) {

@@ -2,7 +2,6 @@
 
 use instep_wire::{ConnId, Departure, End, SiteSign, ToDevice};
 
-use super::Flaw;
 use crate::{
     core::Core,
     outbox::Local,
@@ -61,16 +60,13 @@ impl Stream {
                 }
                 site.heard.receive(message, bytes, now);
             }
+            ToDevice::Answer { answer, .. } if is_aside => site.attendance.note_attending(core, answer.place.boot),
             ToDevice::Answer { request, answer, path, .. } => {
                 match site.freshness.take_answer(core, self.space, request, (&answer, &path)) {
                     Ok(true) => self.note_answered(core),
                     Ok(false) => {}
                     Err(why) => self.reject(core, why.into()),
                 }
-            }
-            // The parts of a long history come oldest first, so nothing shows that they lead to the heads.
-            ToDevice::Pulled { rest: Some(_), .. } => {
-                self.reject(core, Flaw::Unproven("an object's history is too long to be checked in one piece"));
             }
             // These move no heads, and only the ancestors of proven heads are stored. That the cluster has lost content is not believed.
             ToDevice::Pulled { request, batch, answered, .. } => {

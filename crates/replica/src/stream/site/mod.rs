@@ -5,6 +5,7 @@
 //! | `visiting` | when the stream goes to a box, and when it leaves |
 //! | `hearing` | every kind of message that a box can send, and what little is taken from it |
 //! | `proving` | checks each type's step against a signed cut; `draft` works out where it leads, and `spool` keeps it meanwhile |
+//! | `histories` | keeps the beginning of a long pull until its heads have come |
 //! | `freshness` | the challenges that show a cut to be recent |
 //! | `attendance` | the questions that only an owner can answer |
 //!
@@ -15,6 +16,7 @@ mod attendance;
 mod draft;
 mod freshness;
 mod hearing;
+mod histories;
 mod proving;
 mod spool;
 mod visiting;
@@ -25,13 +27,14 @@ use std::{
 };
 
 use instep_model::{Digest, NodeIndex, TypeName};
-use instep_wire::{Now, Position, Seal, SignedCut, Unproven};
+use instep_wire::{BootId, Now, Position, Seal, SignedCut, Unproven};
 
 pub(crate) use self::hearing::Hearsay;
 use self::{attendance::Attendance, freshness::Freshness, spool::Spool};
 pub(super) use self::{
     draft::{Draft, ProvenBatch},
     freshness::Drawn,
+    histories::Histories,
     visiting::{Leeway, Visits},
 };
 use super::Inbox;
@@ -44,7 +47,8 @@ enum Flaw {
     False(&'static str),
     /// It has sent what the device cannot prove. The fault may be the device's.
     Unproven(&'static str),
-    /// It builds on a step that the device has passed over, so it has to hear again where the device is.
+    /// It has to start again from where the device is: it builds on a step that has been passed over, or the owner that has signed
+    /// a step cannot be asked about it.
     Gap,
     /// A step has more changes than the device can keep track of, so heads have to come first.
     TooLong,
@@ -90,14 +94,14 @@ pub(super) struct AtSite {
     drafts: BTreeMap<TypeName, Draft>,
     spool: Spool,
     due: VecDeque<Due>,
-    /// The owner in whose log the steps in the inbox end.
-    released_by: Option<NodeIndex>,
+    /// The log in which the steps in the inbox end.
+    released_in: Option<(NodeIndex, BootId)>,
     /// Whether the next slice goes to proving, and not to applying.
     is_proving_next: bool,
     /// For each type that it has moved, the last cut and the digest there.
     stands: BTreeMap<TypeName, (Seal, Digest)>,
-    /// Whether a step has been passed over, since it might have taken its type back.
-    has_gap: bool,
+    /// Why a step has been passed over, unless all types have reached a cut since.
+    gap: Option<&'static str>,
     /// The last cut that all types have reached.
     passed: Option<Seal>,
     freshness: Freshness,
@@ -105,6 +109,7 @@ pub(super) struct AtSite {
     sync_token: u64,
     beat_token: u64,
     pub attendance: Attendance,
+    pub histories: Histories,
 }
 
 impl AtSite {

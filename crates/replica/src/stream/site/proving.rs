@@ -31,6 +31,7 @@ const MOST_DUE: usize = 256;
 const RELEASED: usize = 8;
 /// What a proven batch counts as at most. The inbox holds no more than its place in the spool.
 const RELEASED_BYTES: usize = 64 << 10;
+const NOT_AHEAD: &str = "its state is not known to include all that this device has";
 
 impl AtSite {
     /// Takes in finished jobs, and says whether a slice would find something to prove.
@@ -90,7 +91,7 @@ impl AtSite {
                 }
                 if steps.len() > 0 {
                     return Ok(Ok(false));
-                } else if let Err(flaw) = draft.end_frame(core, &mut self.spool) {
+                } else if let Err(flaw) = draft.end_frame(core, (local, ty), &mut self.spool) {
                     return Ok(Err(flaw));
                 } else if state.is_none() {
                     let weight: usize = self.drafts.values().map(|draft| draft.weight()).sum();
@@ -121,12 +122,16 @@ impl AtSite {
         let batches = if core.store.digest(space, ty) == digest {
             Vec::new()
         } else if !is_ahead || !ty.is_members() && !self.has_members_of(core, (local, position), &cut) {
-            self.has_gap = true;
+            self.gap = Some(NOT_AHEAD);
+            return Ok(Ok(()));
+        } else if draft.moves_own_trees && !self.has_recent_answer(core) {
+            // It would wait for an owner, and all other types behind it.
+            self.gap = Some("only an owner can tell whether its state has this device's unsaved edits");
             return Ok(Ok(()));
         } else {
             match draft.prove(core.store.set_hash(space, ty)?, digest) {
                 Some(batches) => batches,
-                None if self.has_gap => return Ok(Err(Flaw::Gap)),
+                None if self.gap.is_some() => return Ok(Err(Flaw::Gap)),
                 None => return Ok(Err(Flaw::Unproven("what it has sent does not come to the signed digest"))),
             }
         };
@@ -183,10 +188,10 @@ impl AtSite {
                 Due::Step { ty, batches, cut, is_ahead } => {
                     let place = cut.seal().place().expect("a step ends at a place");
                     // One answer to `Locate` serves all frames in the inbox, and holds for one owner's heads.
-                    if self.released_by != Some(place.node) && !inbox.is_empty() {
+                    if self.released_in != Some((place.node, place.boot)) && !inbox.is_empty() {
                         return;
                     }
-                    self.released_by = Some(place.node);
+                    self.released_in = Some((place.node, place.boot));
                     match batches.pop_front() {
                         Some(batch) => {
                             let bytes = batch.len().min(RELEASED_BYTES);
@@ -273,12 +278,12 @@ impl Stream {
             (_, Proof::Beat { cut, token }) => {
                 site.beat_token = site.beat_token.max(token);
                 if !site.have_all_reached(core, local, &cut) {
+                    self.visits.note_obstacle(site.gap.unwrap_or(NOT_AHEAD));
                     following.note_unproven_beat();
-                    self.visits.note_obstacle("its state is not known to include all that this device has");
                     return Ok(());
                 }
                 site.passed = Some(cut.seal().clone());
-                site.has_gap = false;
+                site.gap = None;
                 self.position.note_whole(&core.store, |ty| site.stands.contains_key(ty));
                 following.take_signed_beat(core, local.trees(), &cut);
                 self.visits.note_passed(cut.seal());

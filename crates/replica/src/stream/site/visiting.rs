@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_model::{DeviceId, TypeName};
-use instep_wire::{ConnId, Departure, End, Now, Seal, SiteChoice, SiteSign, ToNode};
+use instep_wire::{Channel, ConnId, Departure, End, Now, Seal, SiteChoice, SiteSign, ToNode};
 
 use super::{AtSite, Flaw, attendance::Attendance};
 use crate::{
@@ -21,6 +21,10 @@ const GATED_FOR: Duration = Duration::from_secs(3);
 /// A box counts as cut off from the cluster once it has answered no challenge for two beats and this long.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 
+fn is_recent(core: &Core, at: Now) -> bool {
+    core.clock.now < at + 2 * core.beat() + CUT_OFF_AFTER
+}
+
 /// What a space remembers of boxes, from one session to the next.
 #[derive(Debug, Default)]
 pub(in crate::stream) struct Visits {
@@ -29,7 +33,8 @@ pub(in crate::stream) struct Visits {
     status: Option<SiteStatus>,
     /// Whether the next subscription at a box asks for heads alone, until it has all.
     pub takes_heads_first: bool,
-    reported_at: Option<Now>,
+    /// When an owner has last been told that the device is in step, and on which channel unless that has opened.
+    reported: Option<(Now, Option<Channel>)>,
     /// While the box is stale, the dial that looks for an owner.
     probe: Option<ConnId>,
     /// How much content had come by the last look.
@@ -79,8 +84,7 @@ impl Stream {
 
     /// Whether it is at a box that has passed on no owner's answer of late.
     pub fn is_site_cut_off(&self, core: &Core) -> bool {
-        let is_recent = |at: Now| core.clock.now < at + 2 * core.beat() + CUT_OFF_AFTER;
-        self.site().is_some_and(|site| !is_recent(site.freshness.answered().map_or(site.entered_at, |drawn| drawn.at)))
+        self.site().is_some_and(|site| !site.has_recent_answer(core) && !is_recent(core, site.entered_at))
     }
 
     /// The node whose word the stream rests on: its own, or the one that has signed its box's last cut.
@@ -118,7 +122,7 @@ impl Stream {
     }
 
     /// Whether this is the channel on which it asks an owner, beside its box.
-    pub fn attends_on(&self, conn: ConnId, channel: Option<instep_wire::Channel>) -> bool {
+    pub fn attends_on(&self, conn: ConnId, channel: Option<Channel>) -> bool {
         self.site().is_some_and(|it| (it.attendance.line.conn, Some(it.attendance.line.channel)) == (conn, channel))
     }
 
@@ -127,13 +131,6 @@ impl Stream {
         match self.site() {
             Some(site) => site.attendance.open_channel().map(|(conn, _)| conn),
             None => self.connected(core).map(Following::conn),
-        }
-    }
-
-    pub fn note_attending(&mut self, core: &mut Core) {
-        if let Some(site) = self.phase.subscription_mut().and_then(|it| it.site.as_mut()) {
-            site.attendance.note_attending(core);
-            self.visits.reported_at = Some(core.clock.now);
         }
     }
 }
@@ -205,7 +202,6 @@ impl Stream {
         let (state_time_ms, obstacle) = before.map_or((None, None), |it| (it.state_time_ms, it.obstacle));
         let (device, address) = (reached.device, reached.address.clone());
         visits.status = Some(SiteStatus { device, address, is_in_use: true, state_time_ms, obstacle });
-        let owes_report = visits.reported_at.is_none_or(|at| now >= at + REPORT_EVERY);
         core.using(reached.conn);
         self.phase = Phase::Dialling(Line::new(SITE_NODE, reached.conn, core.open_channel(self.space)));
         let site = AtSite {
@@ -216,21 +212,27 @@ impl Stream {
             drafts: Default::default(),
             spool: Default::default(),
             due: Default::default(),
-            released_by: None,
+            released_in: None,
             is_proving_next: true,
             stands: Default::default(),
-            has_gap: false,
+            gap: None,
             passed: None,
             freshness: Default::default(),
             sync_token: self.next_token(),
             beat_token: 0,
-            attendance: Attendance::new(core, local, self.route.owner(0), owes_report),
+            attendance: Attendance::new(core, local, self.route.owner(0)),
+            histories: Default::default(),
         };
         self.subscribe(core, local, is_awaited, Some(Box::new(site)));
     }
 }
 
 impl AtSite {
+    /// Whether the box has passed on an owner's answer of late.
+    pub(super) fn has_recent_answer(&self, core: &Core) -> bool {
+        self.freshness.answered().is_some_and(|drawn| is_recent(core, drawn.at))
+    }
+
     /// Draws the challenge for the barrier with this `token`.
     pub fn challenge(&mut self, core: &mut Core, line: &mut Line, token: u64) {
         self.freshness.challenge(core, line, token);
@@ -258,6 +260,7 @@ impl Stream {
             return;
         }
         let (now, covered) = (core.clock.now, self.following().and_then(Following::beat).map(|beat| beat.covered));
+        let is_in_step = !self.is_behind(core);
         let subscription = self.phase.subscription_mut().expect("it is at a box");
         subscription.follow(core, local.trees(), self.visits.takes_heads_first);
         let token = subscription.token();
@@ -271,15 +274,22 @@ impl Stream {
         if is_answered && site.beat_token >= site.sync_token && site.passed.is_some() {
             site.ask_round(core, line);
         }
-        site.attendance.owes_report |= self.visits.reported_at.is_some_and(|at| now >= at + REPORT_EVERY);
         let channel = site.attendance.line.channel;
+        let is_told = |(at, on): (Now, Option<Channel>)| now < at + REPORT_EVERY && on.is_none_or(|on| on == channel);
+        if is_in_step && !self.visits.reported.is_some_and(is_told) {
+            site.attendance.line.send(core, &ToNode::Matched { channel });
+            self.visits.reported = Some((now, Some(channel)));
+        }
+        if let Some((_, on)) = self.visits.reported.as_mut().filter(|_| site.attendance.open_channel().is_some()) {
+            on.take_if(|on| *on == channel);
+        }
         let trees = local.trees();
         let lacks_pins =
             || core.store.types(self.space).any(|(ty, _)| !trees.selects(ty) && trees.pending(core, ty) > 0);
         let is_awaited = inbox.places.are_awaited() || trees.pins().len() > 0 && lacks_pins();
         site.attendance.tend(core, local, &self.route, is_awaited);
-        if site.attendance.line.channel != channel {
-            inbox.places = Default::default();
+        if inbox.places.are_awaited() && site.attendance.line.channel != channel {
+            return self.reject(core, Flaw::Gap);
         }
         if core.clock.due(self.visits.choice.stale_at(core.beat())) {
             self.look_for_owner(core);
@@ -388,7 +398,18 @@ impl Stream {
         }
         if let Some(Subscription { site: Some(site), inbox, .. }) = self.phase.subscription_mut() {
             site.attendance.fail(core, local, &self.route);
-            inbox.places = Default::default();
+            if inbox.places.are_awaited() {
+                self.reject(core, Flaw::Gap);
+            }
         }
+    }
+
+    /// Says whether an answer about places is of use to the steps that wait for it. If not, it asks the box for later ones.
+    pub(in crate::stream) fn heeds_places(&mut self, core: &mut Core) -> bool {
+        let is_of_use = self.site().is_none_or(|it| it.released_in.is_some_and(|log| it.attendance.speaks_for(log)));
+        if !is_of_use {
+            self.reject(core, Flaw::Gap);
+        }
+        is_of_use
     }
 }
