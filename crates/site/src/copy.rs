@@ -189,14 +189,9 @@ impl Copy {
         slice.index(&mut self.served, &mut means.recorder, &mut means.notices)?;
         let ended = self.copying.take_if(|(copying, _)| !copying.has_more());
         let is_at_cut = self.served.commit(ended.as_ref().map(|(copying, _)| &copying.cut), means.started + now)?;
-        let deletions = self.served.store.deletions()[deletions..].to_vec();
-        for Listed { space, cause, .. } in deletions {
-            match cause {
-                Cause::Signed(Deletion::Cutoff { ty, end_ms }) => {
-                    means.notices.push(Notice::CutOff { space, ty, end_ms })
-                }
-                Cause::Signed(Deletion::Purge(tree)) => self.served.note_erased(tree)?,
-                _ => {}
+        for Listed { space, cause, .. } in &self.served.store.deletions()[deletions..] {
+            if let Cause::Signed(Deletion::Cutoff { ty, end_ms }) = cause.clone() {
+                means.notices.push(Notice::CutOff { space: *space, ty, end_ms });
             }
         }
         let Some((copying, searched)) = ended else { return Ok(false) };

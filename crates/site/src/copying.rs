@@ -74,6 +74,7 @@ impl Slice {
         }
         for mut logged in self.changes {
             if logged.is_purge() {
+                served.note_erased(logged.tree)?;
                 let erased = served.store.stub(served.id, &logged.ty, logged.tree)?;
                 notices.extend(erased.map(|it| Notice::Erasing(served.id, logged.ty.clone(), it.created..=it.changed)));
             } else if served.carriage().mode(&logged.ty) == Mode::Filling {
@@ -83,7 +84,12 @@ impl Slice {
             // The replica does not keep the bounds of batches. So only a whole cut is known to have no part of one.
             logged.ties.to_next = true;
             recorder.showing(&served.store, &logged);
+            let types = logged.ty.is_members().then(|| served.store.types(served.id).count());
             served.store.index_change(&logged)?;
+            // A cutoff has taken periods, which may be a small part of many files.
+            if types.is_some_and(|types| served.store.types(served.id).count() < types) {
+                served.store.search_for_dead(served.id, logged.end);
+            }
         }
         notices.extend(recorder.take());
         Ok(())

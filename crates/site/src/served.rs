@@ -87,10 +87,10 @@ impl Served {
         Ok(self.store.meta(key)?.map(|value| instep_wire::decode(&value)).transpose()?)
     }
 
-    /// Sees to it that all of a tree that has just been erased leaves the disk.
+    /// Sees to it that all of a tree that is about to be erased leaves the disk.
     pub fn note_erased(&mut self, tree: TreeId) -> Result<()> {
         if let Some(end) = self.number(&[STRAY_KEY, &tree.0].concat())? {
-            self.store.search_for_erased(self.id, end);
+            self.store.search_for_dead(self.id, end);
         }
         Ok(())
     }

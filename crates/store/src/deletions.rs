@@ -381,8 +381,9 @@ impl Store {
         self.side.deletions.put(&mut self.index, listed);
     }
 
-    /// Has the log searched up to `end` for the erased records of a space, since the index has not led to all of them.
-    pub fn search_for_erased(&mut self, space: SpaceId, end: Offset) {
+    /// Has the log searched up to `end` for the dead records of a space, however few a file has. Call it in the deletion's commit.
+    pub fn search_for_dead(&mut self, space: SpaceId, end: Offset) {
+        erased::mark(&mut self.index, space);
         self.side.erased.add_search(space, end);
     }
 
