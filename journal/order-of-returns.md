@@ -1,0 +1,34 @@
+# The order of returns at a box
+
+## The problem
+
+In `shift-change.toml` 150 tablets come back within a minute, and each needs 49 MB over one of ten radios. Tablets that share a radio fairly all finish late. Serving each radio's tablets in order of arrival is better,
+but the box does not know who shares a radio.
+
+## A fluid model
+
+It has those figures, radios of 96 Mbit/s less 2.2 for each tablet in step, and a debt that grows while a tablet waits. A tablet's first type, a fifth of its bytes, always flows. Each row is the mean of eight seeds, in seconds.
+
+| policy | time to step: median | p99 | the last is done at | first type: p99 |
+|---|---|---|---|---|
+| all share fairly | 49 | 72.5 | 113 | 12.9 |
+| one at a time on each radio, which needs to know the radios | 28 | 59.4 | 115 | 5.4 |
+| one line for all, with 10 places | 65 | 160 | 220 | 6.8 |
+| with 20 | 46 | 94 | 152 | 9.4 |
+| with 40 | 42 | 72.2 | 127 | 11.9 |
+| twice as many places as the total rate has single rates | 49 | 72.5 | 113 | 12.9 |
+| one that wakes rests again if an earlier one has slowed to its rate | 40 | 77 | 113 | 12.1 |
+| **of those under 30% of the usual rate, the later half rests for about 2 s** | 45 | **64.0** | 117 | **5.9** |
+| the same under 45% | 49 | 70.6 | 129 | 6.0 |
+| under 45%, and only the latest quarter rests | 42 | 64.6 | 121 | 8.2 |
+
+With tablets that can take only 40 Mbit/s, fair sharing gives 74 s at p99, resting 71 s, and one at a time on each radio 135 s.
+
+**The wrong guess** was that admitting one more return while that raises the total rate would come near the order of arrival. With one line the earliest tablets bunch up on the slowest radios, since the others' have left.
+The places are then all taken while most radios stand idle. No number of places beats fair sharing, and a rule that finds the number by the total rate ends at fair sharing.
+
+Resting needs no number of places. Each tablet senses its own link, as Wi-Fi itself does, and what it is sent while it tries is not wasted.
+
+## Rank
+
+A restart of the box forgets who came first. So returns are ranked by when they would end at 100,000 changes a second. Those that had got furthest are then first again, and a short return does not wait behind a join.
