@@ -20,7 +20,9 @@ Five losses had one root. A record was acknowledged, and its payload was tracked
 
 The price: another device can see a change whose payload only its author can still supply. It has the object as pending until then.
 
-## Why the guarantees keep that exception
+## Why the guarantees kept that exception
+
+[Deposits](deposits.md) have since ended it. This is how it stood until then.
 
 The order of old still holds. A batch is logged only once the owner that took it has each payload, and a co-owner has said the same on a link that stands (`intake/uploads.rs`).
 But that is a fact about the moment of logging. A logged record is finished unconditionally: it is shipped without its payload, and shown once two owners have it. In between, copies can go:

@@ -11,3 +11,5 @@ The guarantees say that such an object can stay pending, and no fix exists: the 
 
 **Fix.** A device is not put back while a change that a node has logged, and that lost a copy on its way, has fewer than two on its owners. One is too few, since that owner may still be wiped (`is_last_source` in `sim/src/payloads.rs`).
 Excusing the pending object instead would have taken an exception in each check of progress and of the end, where it could hide a real loss.
+
+**Later.** A fix did exist: [deposits](../deposits.md) keep the bytes from getting that far. The simulator's exceptions went with it.

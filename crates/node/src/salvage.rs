@@ -100,7 +100,7 @@ struct Changes {
     records: Vec<Record>,
     /// Whether the batch goes on, in records that are damaged.
     cut: Ties,
-    /// Those that may have needed a claim, unless they are known to be saved.
+    /// Those that may have needed a claim or a deposit, unless they are known to be saved.
     doubts: Vec<Doubt>,
 }
 
@@ -307,7 +307,7 @@ impl Unit {
                 }
             }
         }
-        // Their claims may have been forgotten, so they come back only if they may have been saved on a disk that is lost.
+        // Their claims and deposits may have been forgotten, so they come back only if they may have been saved on a disk that is lost.
         let may_be_last_copy = replication.groups().has_heard_of_loss() || ledger.is_closed(changes.space);
         let is_whole = replication.groups().is_whole(me, &place);
         for doubt in &changes.doubts {
@@ -401,7 +401,8 @@ fn read(spans: &mut VecDeque<Span>) -> Vec<Unit> {
                 continue;
             }
             is_in_batch = ties.to_next;
-            let doubts = Vec::from_iter(Doubt::of(&logged, Some(&record.change)).filter(|_| !span.was_saved()));
+            let doubts = Doubt::of(&logged, Some(&record.change)).into_iter().chain(Doubt::of_payload(&logged));
+            let doubts = Vec::from_iter(doubts.filter(|_| !span.was_saved()));
             match units.last_mut().filter(|_| follows && ties.to_previous) {
                 Some(Unit { span, changes: Some(batch) }) if batch.space == space => {
                     span.range.end = end;

@@ -44,6 +44,11 @@ pub enum Claimer {
 }
 
 impl Claimer {
+    /// One that votes with the asker in a later boot. It has read the third owner too, unless the two are pledged.
+    pub fn restarted(is_pledged: bool, is_salvaging: bool) -> Self {
+        Self::HasRestarted { has_read_all: !is_pledged && !is_salvaging }
+    }
+
     /// Whether the asker's log has all that will ever come of the claim. `have_all_answered` says that both its co-owners have
     /// answered such a check, at a time when no former owner could ship to them.
     pub fn settles_claim(self, have_all_answered: bool) -> bool {

@@ -63,9 +63,7 @@ impl World {
         }
         let parts =
             [("record", Self::has_record as fn(&Self, ChangeId, Host) -> bool), ("payload", Self::has_large_payload)];
-        for (part, has) in
-            parts.into_iter().filter(|(part, _)| *part == "record" || !self.is_left_to_its_author(change))
-        {
+        for (part, has) in parts {
             let counts = |node: &&Host| {
                 self.record.lossy_node == Some(**node)
                     || has(self, change, **node)

@@ -287,11 +287,11 @@ impl World {
         if self.nodes.contains(&host) {
             assert!(self.may_lose_data(host) || self.record.is_restored(), "a second node may not lose its disk");
             self.record.lossy_node = Some(host);
-            self.catch_changes_in_flight();
         }
         self.crash(host, Crash::PowerLoss);
         self.trace(host, format_args!("DISK REPLACED by one of {} bytes", backup.used_bytes()));
         self.disk(host).rewind(backup);
+        self.machines[host.0].has_lapsed_record = false;
         self.record.excuse(host);
         // An older folder has not heard of the refusals.
         self.record.refused.retain(|id| self.record.changes[id].author.host != host);

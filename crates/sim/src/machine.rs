@@ -111,6 +111,8 @@ pub(crate) struct Machine {
     pub(crate) corruption: Corruption,
     /// Its log was harmed, perhaps while another node had lost data too.
     pub(crate) has_bad_sectors: bool,
+    /// While it had lost data, a peer has told it that one of its records has lapsed.
+    pub(crate) has_lapsed_record: bool,
     /// One copy of a file that it keeps twice was harmed. That excuses nothing, but it may take a pass of the scrub to find.
     pub(crate) has_harmed_copy: bool,
     /// Its disk has failed fsyncs, after which the system may drop what was written.
@@ -160,6 +162,7 @@ impl World {
             planned_crash: (Crash::PowerLoss, secs(1)),
             corruption: Corruption::None,
             has_bad_sectors: false,
+            has_lapsed_record: false,
             has_harmed_copy: false,
             fails_syncs: false,
             has_been_limited: false,
@@ -231,7 +234,8 @@ impl World {
         }
         let opened = self.open(host);
         let machine = &self.machines[host.0];
-        let is_excused = machine.is_corrupted() || machine.has_bad_sectors || !self.has_set_apart(host);
+        let is_excused =
+            machine.is_corrupted() || machine.has_bad_sectors || machine.has_lapsed_record || !self.has_set_apart(host);
         assert!(is_excused, "{} has set apart a log that nobody harmed", self.name(host));
         self.trace(host, format_args!("START {:?}", opened.as_ref().err()));
         let machine = &mut self.machines[host.0];

@@ -386,7 +386,6 @@ impl World {
         let moves = Vec::from_iter(self.spaces.iter().map(|space| (self.map().owners(space), map.owners(space))));
         self.trace(OPERATOR, format_args!("MAP {} of {nodes:?}, with the owners {moves:?}", map.version));
         self.maps.push(map.clone());
-        self.catch_changes_in_flight();
         self.instruct_operator(|operator| {
             operator.proposal = Some(map);
             operator.accepts_loss = accepts_loss;

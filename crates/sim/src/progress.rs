@@ -126,7 +126,6 @@ impl World {
         if ended.is_none() && lives != self.sound_lives() {
             return gone_on + self.check_progress();
         }
-        bound.retain(|tablet| !(self.has_its_writes_saved(*tablet) && self.lacks_only_stranded_payloads(*tablet)));
         bound.retain(|tablet| !self.waits_for_its_disk(*tablet));
         let stuck = Vec::from_iter(bound.iter().map(|tablet| (self.name(*tablet), tablet.space)));
         assert!(stuck.is_empty(), "could go on, and did not: {stuck:?}\n{}", self.describe());

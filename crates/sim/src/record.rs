@@ -31,8 +31,6 @@ pub(crate) struct Written {
     pub(crate) saved: Option<usize>,
     /// Whether a node has told a device so, if it has a large payload.
     pub(crate) has_verdict: bool,
-    /// It had been offered, and awaited that verdict, when a node lost its disk or while the map changed.
-    pub(crate) was_caught_in_flight: bool,
     /// Its key in [`Record::batches`].
     pub(crate) batch: Option<ChangeId>,
 }
@@ -127,7 +125,6 @@ impl Record {
                 forbidden_at,
                 saved,
                 has_verdict,
-                was_caught_in_flight: false,
                 batch,
             }
         })

@@ -80,6 +80,8 @@ impl World {
                 }
                 let sent = instep_node::decode(frame.clone()).expect("a node's frames can be decoded");
                 self.wiretap.shipped_to.entry(from).or_default().extend(sent.has_records().then_some(to));
+                let has_lost_data = self.record.lossy_node == Some(to) || self.record.is_restored();
+                self.machines[to.0].has_lapsed_record |= sent.is_lapse() && has_lost_data;
                 self.check_facts_are_durable(from, to, &sent);
             }
             (true, false) => {
@@ -191,7 +193,6 @@ impl World {
             let (author, is_repeat) = (written.author, written.signature.is_some());
             self.check_not_refused(id, device);
             self.take_expired_out_of_batch(id, device);
-            self.catch_if_map_changes(id);
             if is_repeat {
                 continue;
             }

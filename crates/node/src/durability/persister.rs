@@ -153,6 +153,14 @@ impl Persister {
         }
     }
 
+    /// The same ahead of its time, for a peer that waits. A disk that fails is left to the next checkpoint.
+    pub fn hurry(&mut self, ledger: &mut Ledger, log: &Log, ready: &mut Ready) {
+        if self.checkpoint.is_none() && !self.has_failed {
+            ledger.synced = log.synced();
+            self.checkpoint(ledger, ready);
+        }
+    }
+
     /// The files, to write them on this thread while the store is being opened or closed.
     pub fn file(&mut self) -> &mut LedgerFile {
         &mut self.file

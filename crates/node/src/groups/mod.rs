@@ -163,6 +163,11 @@ impl Groups {
         (Standing { abstains, lacks, ..self.standing.clone() }, self.exchange.stamp(peer))
     }
 
+    /// Names those words. It changes with each pledge and stage.
+    pub fn last_words_to(&self, peer: NodeIndex) -> Stamp {
+        self.exchange.stamp(peer)
+    }
+
     /// Whether the lane has been read to its end, in this boot and with the spaces that it has now.
     pub fn has_read_lane(&self, lane: LaneOf) -> bool {
         self.read_lanes.contains(&lane)

@@ -123,7 +123,7 @@ impl Intake {
         if is_enough {
             let here = awaited.into_iter().filter(|key| !has_sent_holds && self.uploads.is_here(key));
             for key in here {
-                ready.send(link, &Message::Hold(key));
+                ready.send(link, &self.uploads.request(ledger, &key));
             }
             self.uploads.ask_for_more(payloads, name);
         } else if replication.sinks(ledger.me(), &place).all(|shipper| has_none(shipper.conn)) {

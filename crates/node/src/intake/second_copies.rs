@@ -11,7 +11,7 @@ use crate::{
     ledger::Ledger,
     log::{Log, foresight::Foresight},
     payloads::Payloads,
-    protocol::Message,
+    protocol::HeldAs,
     ready::Ready,
     replication::{Clearance, Rebuff, Replication},
 };
@@ -31,6 +31,11 @@ impl Intake {
         self.uploads.has(key)
     }
 
+    /// Nothing more is logged on the deposits that were asked for before this.
+    pub fn deposits_open_from(&self, now: Now) -> Now {
+        self.uploads.first_deposit().unwrap_or(now)
+    }
+
     /// A payload is durable here. If changes wait for it, the co-owners that have room are asked for the second copy.
     pub fn fetched(
         &mut self,
@@ -45,7 +50,7 @@ impl Intake {
         }
         for shipper in replication.sinks(ledger.me(), &ledger.place(key.space)) {
             if self.uploads.fits(key, shipper.conn) == Some(true) {
-                ready.send(shipper.conn, &Message::Hold(key.clone()));
+                ready.send(shipper.conn, &self.uploads.request(ledger, key));
             }
         }
     }
@@ -59,13 +64,15 @@ impl Intake {
         payloads: &mut Payloads,
         link: ConnId,
         key: &PayloadKey,
+        held_as: HeldAs,
     ) -> Option<Held<'a>> {
         let may_log = replication.groups().is_clear(ledger, &ledger.place(key.space)) && payloads.files.has(key);
         let Some(cleared) = Clearance::of(replication, ledger, key.space).filter(|_| may_log) else {
             self.abandon(key, |_| true);
             return None;
         };
-        let batches = self.uploads.held(payloads, key, link, |link| stands(ledger, replication, key.space, link));
+        let batches =
+            self.uploads.held(payloads, key, (link, held_as), |link| stands(ledger, replication, key.space, link));
         Some(Held { cleared, batches })
     }
 

@@ -1,4 +1,7 @@
 //! Batches that wait until two owners hold each of their large payloads. Nothing else waits for them.
+//!
+//! A batch is logged only on deposits, which co-owners keep for as long as this node is out of their reach. Half an album should not
+//! keep its room like that. So a batch with several payloads first gets all its second copies, and then asks for each again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +12,12 @@ use instep_wire::{
 };
 
 use super::room::Room;
-use crate::{payloads::Payloads, replication::Rebuff};
+use crate::{
+    ledger::Ledger,
+    payloads::Payloads,
+    protocol::{HeldAs, Message},
+    replication::Rebuff,
+};
 
 /// How many payloads may be on their way from all devices.
 const PAYLOADS: usize = 8192;
@@ -19,9 +27,19 @@ const CONN_BYTES: usize = 128 << 20;
 /// Slow links hold their places for long. So half of both is kept for connections that have no batch waiting, and each of
 /// those is asked for this many payloads at a time.
 const PAYLOADS_IN_A_CROWD: usize = 2;
+/// How many deposits a batch asks for at a time, once its payloads have their second copies.
+const DEPOSITS: usize = 256;
 
 /// A batch's connection, and its last change.
 pub(super) type Name = (ConnId, ChangeId);
+
+/// What a batch asks of the co-owners.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wish {
+    Copies,
+    /// With when it first asked for one.
+    Deposits(Option<Now>),
+}
 
 pub(super) struct Parked {
     pub conn: ConnId,
@@ -35,10 +53,28 @@ pub(super) struct Parked {
     pub room: BTreeMap<ConnId, Room>,
     /// The payloads that have their second copy, by the link on which a co-owner said so.
     held: BTreeMap<ConnId, Vec<PayloadKey>>,
+    wish: Wish,
     load: Load,
 }
 
 impl Parked {
+    fn deposits_asked(&self) -> Option<Now> {
+        if let Wish::Deposits(since) = self.wish { since } else { None }
+    }
+
+    fn is_content_with(&self, held_as: HeldAs) -> bool {
+        match held_as {
+            HeldAs::Unsaid => true,
+            HeldAs::Copy => self.wish == Wish::Copies,
+            HeldAs::Deposit(at) => self.wish == Wish::Copies || self.deposits_asked().is_some_and(|since| since <= at),
+        }
+    }
+
+    /// How many payloads it asks for at a time.
+    fn window(&self) -> usize {
+        if self.wish == Wish::Copies { self.load.payloads } else { DEPOSITS }
+    }
+
     pub fn has_one_payload(&self) -> bool {
         self.unheld().nth(1).is_none() && self.held.is_empty()
     }
@@ -82,6 +118,8 @@ struct Load {
 pub(super) struct Uploads {
     parked: BTreeMap<Name, Parked>,
     payloads: BTreeMap<PayloadKey, Upload>,
+    /// The batches that have asked for deposits, by when they first did.
+    depositing: BTreeSet<(Now, Name)>,
     loads: BTreeMap<ConnId, Load>,
     total: Load,
     /// Batches that the co-owners have yet to hear of.
@@ -133,9 +171,21 @@ impl Uploads {
         store.fetcher.note_device(conn);
         payloads.reverse();
         let (awaited, room, held) = Default::default();
+        let wish = if payloads.len() == 1 { Wish::Deposits(None) } else { Wish::Copies };
         self.parked.insert(
             name,
-            Parked { conn, space, standing, records: batch.to_vec(), unasked: payloads, awaited, room, held, load },
+            Parked {
+                conn,
+                space,
+                standing,
+                records: batch.to_vec(),
+                unasked: payloads,
+                awaited,
+                room,
+                held,
+                wish,
+                load,
+            },
         );
         self.new.push(name);
         Ok(())
@@ -146,7 +196,7 @@ impl Uploads {
     }
 
     pub fn ask_for_more(&mut self, store: &mut Payloads, name: Name) {
-        while let Some(batch) = self.parked.get_mut(&name).filter(|batch| batch.awaited.len() < batch.load.payloads)
+        while let Some(batch) = self.parked.get_mut(&name).filter(|batch| batch.awaited.len() < batch.window())
             && let Some(key) = batch.unasked.pop()
         {
             // What is on its way from other owners need not go up again.
@@ -187,7 +237,25 @@ impl Uploads {
     pub fn note_asked(&mut self, key: &PayloadKey, now: Now) -> Vec<Name> {
         let Some(upload) = self.payloads.get_mut(key) else { return Vec::new() };
         upload.asked = Some(now);
+        for name in &upload.batches {
+            if let Some(Parked { wish: Wish::Deposits(since @ None), .. }) = self.parked.get_mut(name) {
+                *since = Some(now);
+                self.depositing.insert((now, *name));
+            }
+        }
         upload.batches.clone()
+    }
+
+    /// What asks a co-owner to hold a payload, for all batches that wait for it.
+    pub fn request(&self, ledger: &Ledger, key: &PayloadKey) -> Message {
+        let names = self.payloads.get(key).into_iter().flat_map(|upload| &upload.batches);
+        let latest = names.filter_map(|name| self.parked.get(name)?.deposits_asked()).max();
+        Message::Hold(key.clone(), latest.map(|at| ledger.moment(at)))
+    }
+
+    /// When the first deposit was asked for on which a batch may yet be logged.
+    pub fn first_deposit(&self) -> Option<Now> {
+        self.depositing.first().map(|(since, _)| *since)
     }
 
     /// Whether a payload that a batch waits for has its first copy.
@@ -208,21 +276,31 @@ impl Uploads {
         self.payloads.iter().filter_map(|(key, upload)| Some((key, upload.asked?)))
     }
 
-    /// Notes a second copy, and returns the batches that now have all theirs. A co-owner's word counts only as long as
+    /// Notes a second copy, and returns the batches that now have all their deposits. A co-owner's word counts only as long as
     /// the link on which it came `is_current`, since the co-owner may have lost its disk since.
     pub fn held(
         &mut self,
         store: &mut Payloads,
         key: &PayloadKey,
-        link: ConnId,
+        (link, held_as): (ConnId, HeldAs),
         is_current: impl Fn(ConnId) -> bool,
     ) -> Vec<Parked> {
         let mut ready = Vec::new();
-        for name in self.payloads.remove(key).unwrap_or_default().batches {
+        let Some(upload) = self.payloads.get_mut(key) else { return ready };
+        let is_content = |name: &mut Name| self.parked.get(name).is_none_or(|batch| batch.is_content_with(held_as));
+        let content = Vec::from_iter(upload.batches.extract_if(.., is_content));
+        if upload.batches.is_empty() {
+            self.payloads.remove(key);
+        }
+        for name in content {
             let Some(batch) = self.parked.get_mut(&name) else { continue };
             batch.awaited.remove(key);
             batch.held.entry(link).or_default().push(key.clone());
             batch.unasked.extend(batch.held.extract_if(.., |link, _| !is_current(*link)).flat_map(|(_, keys)| keys));
+            if batch.wish == Wish::Copies && batch.unheld().next().is_none() {
+                batch.wish = Wish::Deposits(None);
+                batch.unasked = std::mem::take(&mut batch.held).into_values().flatten().collect();
+            }
             match batch.unasked.is_empty() && batch.awaited.is_empty() {
                 true => ready.extend(self.remove(name)),
                 false => self.ask_for_more(store, name),
@@ -260,6 +338,9 @@ impl Uploads {
 
     pub fn remove(&mut self, name: Name) -> Option<Parked> {
         let batch = self.parked.remove(&name)?;
+        if let Some(since) = batch.deposits_asked() {
+            self.depositing.remove(&(since, name));
+        }
         for taken in self.loads.get_mut(&batch.conn).into_iter().chain([&mut self.total]) {
             taken.payloads -= batch.load.payloads;
             taken.bytes -= batch.load.bytes;

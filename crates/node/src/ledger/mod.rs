@@ -5,6 +5,7 @@
 
 mod claims;
 mod closing;
+mod deposits;
 mod earlier;
 mod floors;
 mod history;
@@ -21,6 +22,7 @@ use std::{
 };
 
 pub(crate) use claims::{Claim, ClaimId};
+pub(crate) use deposits::{Deposit, DepositId, Moment};
 pub(crate) use floors::Floors;
 pub use history::LogHistory;
 use instep_disk::{Disk, File, Job, Ticket};
@@ -119,6 +121,8 @@ pub(crate) struct Ledger {
     pub lost_records: BTreeMap<SpaceId, (u64, BTreeSet<Offset>)>,
     /// The claims to names whose puts may be in another log, and not in the fsynced part of this one.
     pub claims: BTreeMap<ClaimId, Arc<Claim>>,
+    /// The large payloads whose records may be in another log, and not in the fsynced part of this one.
+    pub deposits: BTreeMap<DepositId, Deposit>,
     /// The spaces that are closed, or in which the work that devices bring back still has its head start.
     pub head_start: Closure,
     /// What `cluster backup` has told of its runs.
@@ -164,6 +168,7 @@ impl Ledger {
             lost_payloads: BTreeMap::new(),
             lost_records: BTreeMap::new(),
             claims: BTreeMap::new(),
+            deposits: BTreeMap::new(),
             head_start: Closure::default(),
             backups: None,
         }
@@ -185,6 +190,10 @@ impl Ledger {
     /// The offset in the log as it is now that a position of any boot stands for.
     pub fn resolve(&self, position: &Position, log_end: Offset) -> Option<Offset> {
         self.boots.resolve(position, log_end).filter(|_| position.node == self.index)
+    }
+
+    pub fn moment(&self, at: instep_wire::Now) -> Moment {
+        Moment { node: self.index, boot: self.boot(), at }
     }
 
     pub fn place(&self, space: SpaceId) -> Placement {

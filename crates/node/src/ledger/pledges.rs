@@ -20,6 +20,10 @@ pub(crate) struct Pledges {
 }
 
 impl Pledges {
+    pub fn has_any(&self) -> bool {
+        !self.given.is_empty()
+    }
+
     /// Whether any pledge leaves out this third owner.
     pub fn leaves_out(&self, third: NodeIndex) -> bool {
         self.given.iter().any(|(pair, partner)| pair.other(*partner) == third)

@@ -84,6 +84,7 @@ sections! {
         75 => backups,
         91 => lost_records,
         101 => head_start,
+        171 => deposits,
     }
     unstored {
         old_keepers,

@@ -6,7 +6,7 @@ use instep_model::NodeIndex;
 use instep_rules::{Finding, Holders};
 use instep_wire::Now;
 
-use super::{Missing, Payloads, lacks::holders};
+use super::{Missing, Payloads, lacks::holders, third_copies::is_third_copy};
 use crate::{ledger::Ledger, log::Log, map::Placement, replication::Replication};
 
 fn in_reach(replication: &Replication, place: &Placement) -> Holders {
@@ -29,16 +29,16 @@ fn absentees(
 impl Payloads {
     /// The absent co-owners without whose answer about a payload a start or a change of map cannot end.
     pub fn awaited_holders(&self, ledger: &Ledger, replication: &Replication, now: Now) -> BTreeSet<NodeIndex> {
-        let is_owed = |space, start| {
-            self.lacks.finding(space, start) != Some(Finding::Lost) && !self.is_third_copy(ledger, (space, start))
-        };
+        let is_owed = |space, finding| finding != Finding::Lost && !is_third_copy(ledger, space, finding);
         let is_changing = ledger.layout.extra_lane().is_some();
         let holds_up = |(place, it): &(Placement, &Missing)| {
             !replication.groups().is_whole(ledger.me(), place)
                 || is_changing && !it.search.is_held_by_any(in_reach(replication, place))
         };
-        let stuck =
-            self.missing.iter().filter(|(key, it)| it.is_stuck && it.starts.iter().any(|at| is_owed(key.space, *at)));
+        let stuck = self
+            .missing
+            .iter()
+            .filter(|(key, it)| it.is_stuck && self.findings(key, it).any(|finding| is_owed(key.space, finding)));
         let places = stuck.map(|(key, it)| (ledger.place(key.space), it)).filter(holds_up);
         absentees(ledger, replication, places.map(|(place, _)| place), now)
     }

@@ -10,7 +10,9 @@ use std::{
 use instep_model::{NodeIndex, SpaceId};
 use instep_rules::{Finding, Holders};
 use instep_store::Offset;
+use instep_wire::PayloadKey;
 
+use super::deposits::Lack;
 use crate::{
     groups::PayloadsHeld,
     ledger::Ledger,
@@ -127,6 +129,7 @@ impl Lacks {
 /// The payloads that the node may not go on without, by the co-owners of their spaces.
 pub(crate) struct Lacking<'a> {
     lacks: &'a Lacks,
+    deposits: &'a BTreeMap<PayloadKey, Lack>,
     /// The first record that has yet to be looked at.
     unknown_from: Option<Offset>,
     /// Where the first change that lacks one starts.
@@ -136,8 +139,12 @@ pub(crate) struct Lacking<'a> {
 }
 
 impl<'a> Lacking<'a> {
-    pub(super) fn new(lacks: &'a Lacks, unknown_from: Option<Offset>) -> Self {
-        Self { lacks, unknown_from, firsts: OnceCell::new(), unsaved: OnceCell::new() }
+    pub(super) fn new(
+        lacks: &'a Lacks,
+        deposits: &'a BTreeMap<PayloadKey, Lack>,
+        unknown_from: Option<Offset>,
+    ) -> Self {
+        Self { lacks, deposits, unknown_from, firsts: OnceCell::new(), unsaved: OnceCell::new() }
     }
 
     /// What is known of the payloads which a space's records before `end` lack, if they lack any. An operator can accept
@@ -153,27 +160,36 @@ impl<'a> Lacking<'a> {
         self.lacks.spaces().map(|space| ledger.place(space))
     }
 
-    /// Whether all records before `end` have theirs in the spaces that this node owns under the map that is being entered.
+    /// Where each record or deposit starts that is among the first which the node may not go on without, as one of the `owners`.
+    fn owed(&self, ledger: &Ledger, owners: fn(&Placement) -> Owners) -> impl Iterator<Item = (Pair, Offset)> {
+        let me = ledger.me();
+        let records = self.places(ledger).filter_map(move |place| self.lacks.owed(me, &place, owners(&place)));
+        let deposits = self.deposits.iter().filter_map(move |(key, lack)| {
+            let place = ledger.place(key.space);
+            let pair = Pair::among(owners(&place), me)?;
+            (!lack.finding.excuses(holders(&place, |node| pair.0.contains(&node)))).then_some((pair, lack.start))
+        });
+        records.map(|(pair, first, _)| (pair, first)).chain(deposits)
+    }
+
+    /// Whether all records and deposits before `end` have theirs in the spaces that this node owns under the map that is being entered.
     pub fn has_all_under_next_map(&self, ledger: &Ledger, end: Offset) -> bool {
-        let owed = self.places(ledger).filter_map(|place| self.lacks.owed(ledger.me(), &place, place.new));
-        self.unknown_from.into_iter().chain(owed.map(|(_, first, _)| first)).all(|start| start >= end)
+        let owed = self.owed(ledger, |place| place.new).map(|(_, start)| start);
+        self.unknown_from.into_iter().chain(owed).all(|start| start >= end)
     }
 }
 
 impl PayloadsHeld for Lacking<'_> {
     fn is_complete(&self) -> bool {
-        self.lacks.spaces.is_empty() && self.unknown_from.is_none()
+        self.lacks.spaces.is_empty() && self.deposits.is_empty() && self.unknown_from.is_none()
     }
 
     fn has_all(&self, ledger: &Ledger, pair: Pair, end: Offset) -> bool {
         let firsts = || {
             let mut firsts = BTreeMap::new();
-            for place in self.places(ledger) {
-                let owed = [place.old, place.new].map(|owners| self.lacks.owed(ledger.me(), &place, owners));
-                for (pair, start, _) in owed.into_iter().flatten() {
-                    let first = firsts.entry(pair).or_insert(start);
-                    *first = start.min(*first);
-                }
+            for (pair, start) in self.owed(ledger, |place| place.old).chain(self.owed(ledger, |place| place.new)) {
+                let first = firsts.entry(pair).or_insert(start);
+                *first = start.min(*first);
             }
             firsts
         };

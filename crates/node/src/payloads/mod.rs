@@ -1,5 +1,5 @@
 //! Getting the large payloads that this node ought to have: those of its logged changes, and those that a peer wants
-//! a second copy of before it answers a device.
+//! a second copy of before it logs one. `deposits` keeps the latter safe until the record comes.
 //!
 //! `roll` and `patrol` find what is missing, and `lacks` keeps all of that. A few thousand are fetched at a time. If one does not come,
 //! `searches` asks the other holders where it is, and if none has it, `appeals` asks the devices.
@@ -8,6 +8,7 @@
 mod absentees;
 mod appeals;
 mod dead;
+mod deposits;
 mod failures;
 mod lacks;
 mod orphans;
@@ -26,6 +27,7 @@ use std::{
 
 use appeals::Appeals;
 use dead::Removal;
+use deposits::Deposits;
 use failures::Failures;
 use instep_model::{DeviceId, Payload, SpaceId};
 use instep_payload::{Fetcher, Files, Setback};
@@ -40,12 +42,12 @@ use patrol::Patrol;
 use roll::Roll;
 pub(crate) use searches::Testimony;
 use stocktaking::Stocktaking;
-use third_copies::ThirdCopies;
+use third_copies::{ThirdCopies, is_third_copy};
 use witness::Witness;
 
 use crate::{
     driver::Config,
-    ledger::Ledger,
+    ledger::{Ledger, Moment},
     log::{Log, second_look::Urgency, start_of},
     protocol::Message,
     ready::Ready,
@@ -61,9 +63,9 @@ const HOLDS: usize = 4096;
 /// How many that have waited are taken up in one turn, and how many that have made room on one beat.
 const TAKEN_UP: usize = 64;
 
-/// A logged change's payload that is being fetched.
+/// The payload of a logged change or of a deposit, while it is being fetched.
 struct Missing {
-    /// Where the changes that name it are in the log.
+    /// Where the changes that name it are in the log, if any are.
     starts: BTreeSet<Offset>,
     search: Search,
     search_at: Now,
@@ -91,6 +93,7 @@ pub(crate) struct Payloads {
     stocktaking: Option<Stocktaking>,
     third_copies: ThirdCopies,
     lacks: Lacks,
+    deposits: Deposits,
     appeals: Appeals,
     witness: Witness,
     /// [`Lacks::losses`], when the ledger was last told of them.
@@ -104,8 +107,8 @@ pub(crate) struct Payloads {
     excused: VecDeque<(SpaceId, Offset)>,
     /// Payloads that have ceased to be `missing`, and may still be being fetched.
     pub put_aside: Vec<PayloadKey>,
-    /// The links on which a `Held` is owed.
-    holds: BTreeMap<PayloadKey, BTreeSet<ConnId>>,
+    /// The links on which a `Held` is owed, each with when it asked for a deposit, if it has.
+    holds: BTreeMap<PayloadKey, BTreeMap<ConnId, Option<Moment>>>,
     /// How many have been found lost since the last warning, and when the next may be.
     newly_lost: u64,
     warn_at: Now,
@@ -156,8 +159,9 @@ fn naming(log: &Log, key: &PayloadKey, most: usize) -> (Naming, usize) {
 }
 
 impl Payloads {
-    pub fn new(files: Files, config: &Config, log: &Log, ledger: &Ledger, now: Now) -> Self {
+    pub fn new(files: Files, config: &Config, log: &Log, ledger: &mut Ledger, now: Now) -> Self {
         Self {
+            deposits: Deposits::open(ledger, &files),
             fetcher: Fetcher::new(files.clone()),
             files: files.clone(),
             removal: Removal::new(log),
@@ -190,6 +194,7 @@ impl Payloads {
     /// Sees to it that the payload of the logged change at `start` gets here.
     pub fn need(&mut self, ledger: &Ledger, replication: &Replication, key: PayloadKey, start: Offset, now: Now) {
         self.roll.note(&key, start);
+        self.deposits.note_record(ledger, &key, start);
         if !self.is_newly_missing(ledger, &key, start) {
             return;
         }
@@ -198,7 +203,7 @@ impl Payloads {
         }
         self.lacks.set(key.space, start, Finding::Owed);
         if self.missing.len() < MISSING || self.fetcher.is_wanted(&key) && self.missing.len() < 2 * MISSING {
-            self.fetch(ledger, replication, key, start, now);
+            self.fetch(ledger, replication, key, Finding::Owed, now).starts.insert(start);
         } else {
             self.untried.push_back((key.space, start));
         }
@@ -224,9 +229,15 @@ impl Payloads {
         self.roll.queue(records);
     }
 
-    /// Begins to fetch one of the `lacks`.
-    fn fetch(&mut self, ledger: &Ledger, replication: &Replication, key: PayloadKey, start: Offset, now: Now) {
-        let finding = self.lacks.finding(key.space, start).unwrap_or_default();
+    /// Begins to fetch a payload of which this is the last `finding`.
+    fn fetch(
+        &mut self,
+        ledger: &Ledger,
+        replication: &Replication,
+        key: PayloadKey,
+        finding: Finding,
+        now: Now,
+    ) -> &mut Missing {
         if !self.missing.contains_key(&key) {
             let is_uploading = self.fetcher.is_wanted(&key) && !self.holds.contains_key(&key);
             let first = ask_holders(&mut self.fetcher, ledger, replication, &key, false);
@@ -236,9 +247,7 @@ impl Payloads {
             }
         }
         let (starts, bringers, search) = (BTreeSet::new(), BTreeSet::new(), Search::after(finding));
-        let missing =
-            self.missing.entry(key).or_insert(Missing { starts, search, search_at: now, is_stuck: false, bringers });
-        missing.starts.insert(start);
+        self.missing.entry(key).or_insert(Missing { starts, search, search_at: now, is_stuck: false, bringers })
     }
 
     /// [`Payloads::fetch`], by the record alone. Gives the payload, if that is still missing.
@@ -250,10 +259,10 @@ impl Payloads {
         (space, start): (SpaceId, Offset),
         now: Now,
     ) -> Option<PayloadKey> {
-        self.lacks.finding(space, start)?;
+        let finding = self.lacks.finding(space, start)?;
         match payload_at(log, ledger, start) {
             Ok(Some(key)) if self.files.holds(&key) != Some(true) => {
-                self.fetch(ledger, replication, key.clone(), start, now);
+                self.fetch(ledger, replication, key.clone(), finding, now).starts.insert(start);
                 return Some(key);
             }
             Ok(_) => self.lacks.remove(space, start),
@@ -270,7 +279,13 @@ impl Payloads {
         self.put_aside.push(key.clone());
     }
 
-    /// Whether a logged change's payload is being fetched from the other holders.
+    /// What has been found of a payload that is being fetched: for each of its records, and for its deposits.
+    fn findings(&self, key: &PayloadKey, missing: &Missing) -> impl Iterator<Item = Finding> {
+        let of_records = missing.starts.iter().filter_map(|start| self.lacks.finding(key.space, *start));
+        of_records.chain(self.deposits.lacks.get(key).map(|lack| lack.finding))
+    }
+
+    /// Whether the payload of a logged change or a deposit is being fetched from the other holders.
     pub fn is_missing(&self, key: &PayloadKey) -> bool {
         self.missing.contains_key(key)
     }
@@ -283,7 +298,15 @@ impl Payloads {
     }
 
     /// Takes a peer's `Hold`.
-    pub fn hold(&mut self, ledger: &Ledger, ready: &mut Ready, conn: ConnId, key: PayloadKey) {
+    pub fn hold(
+        &mut self,
+        ledger: &mut Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        conn: ConnId,
+        key: PayloadKey,
+        asked: Option<Moment>,
+    ) {
         self.orphans.suspects.remove(&key);
         self.third_copies.keep(&key);
         // A fetch that waits for room meets no further setback, which would bring this answer.
@@ -291,11 +314,15 @@ impl Payloads {
             ready.send(conn, &Message::NoRoomFor(key));
         } else if self.holds.len() < HOLDS
             && ledger.place(key.space).is_owner(ledger.me())
+            && asked.is_none_or(|asked| self.deposits.expect(ledger, replication.last_round(), &key, asked))
             && self.fetcher.want(&key, conn, true)
-            && self.holds.entry(key.clone()).or_default().insert(conn)
         {
+            let links = self.holds.entry(key.clone()).or_default();
+            let latest = asked.max(links.get(&conn).copied().flatten());
             // An owner that asked earlier may have frozen since, which is why the device has gone to this one.
-            self.fetcher.turn_to(&key, conn);
+            if links.insert(conn, latest).is_none() {
+                self.fetcher.turn_to(&key, conn);
+            }
         }
     }
 
@@ -350,6 +377,7 @@ impl Payloads {
     pub fn enter_stage(&mut self, ledger: &Ledger, replication: &Replication, now: Now) {
         let is_kept = |space| ledger.place(space).is_holder(ledger.me());
         self.lacks.start_over(is_kept);
+        self.deposits.doubt_findings(|_| true);
         self.put_aside.extend(self.missing.extract_if(.., |key, _| !is_kept(key.space)).map(|(key, _)| key));
         for (key, it) in &mut self.missing {
             // A link that has outlasted the stage may have an answer on its way, and then the space has the same holders.
@@ -365,39 +393,36 @@ impl Payloads {
     pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
         self.fetcher.closed(conn);
         self.third_copies.closed(conn);
+        self.deposits.closed(conn);
         for (key, missing) in &mut self.missing {
             if missing.bringers.remove(&conn) {
                 self.appeals.repeat(key.space);
             }
         }
-        let orphaned = self.holds.extract_if(.., |_, conns| conns.remove(&conn) && conns.is_empty());
+        let orphaned = self.holds.extract_if(.., |_, conns| conns.remove(&conn).is_some() && conns.is_empty());
         orphaned.map(|(key, _)| key).collect()
     }
 
-    /// Stops fetching a payload, unless a logged change or a peer still needs it.
+    /// Stops fetching a payload, unless a logged change, a deposit or a peer still needs it.
     pub fn release(&mut self, key: &PayloadKey) {
         if !self.missing.contains_key(key) && !self.holds.contains_key(key) {
             self.fetcher.cancel(key);
         }
     }
 
-    pub fn fetched(&mut self, ledger: &Ledger, ready: &mut Ready, replication: &Replication, key: &PayloadKey) {
-        for it in self.missing.remove(key).into_iter().flat_map(|it| it.starts) {
-            self.lacks.remove(key.space, it);
+    /// Follow it with [`Payloads::answer_holds`].
+    pub fn fetched(&mut self, ledger: &mut Ledger, ready: &mut Ready, replication: &Replication, key: &PayloadKey) {
+        for (conn, asked) in self.holds.remove(key).unwrap_or_default() {
+            self.deposits.answer(ledger, replication.last_round(), key, conn, asked);
         }
+        for start in self.missing.remove(key).into_iter().flat_map(|it| it.starts) {
+            self.lacks.remove(key.space, start);
+            self.deposits.note_record(ledger, key, start);
+        }
+        self.deposits.lacks.remove(key);
         self.witness.forget(key);
         self.failures.note_stored(key);
         Self::tell_of_arrival(ledger, ready, replication, key);
-        let (me, place) = (ledger.me(), ledger.place(key.space));
-        let may_hear = |conn: &ConnId| {
-            replication
-                .links()
-                .sources(me, &place)
-                .any(|it| it.conn() == Some(*conn) && replication.groups().works_with(it.peer, &place))
-        };
-        for conn in self.holds.remove(key).unwrap_or_default().into_iter().filter(may_hear) {
-            ready.send(conn, &Message::Held(key.clone()));
-        }
     }
 
     pub fn set_back(
@@ -417,12 +442,12 @@ impl Payloads {
         }
         if is_full || matches!(setback, Setback::NoRoom) {
             self.orphans.is_room_wanted = true;
-            for it in self.holds.remove(key).into_iter().flatten() {
+            for it in self.holds.remove(key).unwrap_or_default().into_keys() {
                 ready.send(it, &Message::NoRoomFor(key.clone()));
             }
         }
         if let Setback::Missing(conn) | Setback::Wrong(conn) = setback {
-            if self.holds.get_mut(key).is_some_and(|conns| conns.remove(conn) && conns.is_empty()) {
+            if self.holds.get_mut(key).is_some_and(|conns| conns.remove(conn).is_some() && conns.is_empty()) {
                 self.holds.remove(key);
             }
             if self.missing.get_mut(key).is_some_and(|missing| missing.bringers.remove(conn)) {
@@ -464,6 +489,7 @@ impl Payloads {
         }
         self.roll.write(log, now);
         self.note_losses(ledger, ready, false);
+        self.advance_deposits(log, ledger, ready, replication, now);
         for _ in 0..TAKEN_UP {
             let Some(record) = self.untried.pop_front_if(|_| self.missing.len() < MISSING) else { break };
             self.take_up(log, ledger, replication, record, now);
@@ -506,7 +532,8 @@ impl Payloads {
         let is_room_needed = self.make_room(log, ledger, ready, replication, now);
         if is_room_needed {
             let is_third = |(key, it): &(&PayloadKey, &Missing)| {
-                it.bringers.is_empty() && it.starts.iter().all(|start| self.is_third_copy(ledger, (key.space, *start)))
+                it.bringers.is_empty()
+                    && self.findings(key, it).all(|finding| is_third_copy(ledger, key.space, finding))
             };
             let thirds = Vec::from_iter(self.missing.iter().filter(is_third).map(|(key, _)| key.clone()));
             for key in &thirds {
@@ -516,7 +543,10 @@ impl Payloads {
         for _ in 0..TAKEN_UP {
             let next = [&mut self.stuck, &mut self.excused].map(|it| it.pop_front_if(|_| has_room(&self.missing)));
             for record in next.into_iter().flatten() {
-                match is_room_needed && self.is_third_copy(ledger, record) {
+                let (space, start) = record;
+                match is_room_needed
+                    && self.lacks.finding(space, start).is_some_and(|it| is_third_copy(ledger, space, it))
+                {
                     true => self.excused.push_back(record),
                     false => _ = self.take_up(log, ledger, replication, record, now),
                 }
@@ -563,7 +593,7 @@ impl Payloads {
 
     /// How many are known to be missing, and one more while not all have been looked for.
     pub fn missing_count(&self) -> u64 {
-        (self.lacks.len() + self.roll.unknown_count()) as u64
+        (self.lacks.len() + self.deposits.lacks.len() + self.roll.unknown_count()) as u64
     }
 
     /// See [`Witness::mark`].
@@ -577,7 +607,7 @@ impl Payloads {
     }
 
     pub fn lacking(&self) -> Lacking<'_> {
-        Lacking::new(&self.lacks, self.roll.unknown_from())
+        Lacking::new(&self.lacks, &self.deposits.lacks, self.roll.unknown_from())
     }
 }
 

@@ -5,7 +5,7 @@
 //! read. Any later batch asks for the payload anew. What is still an orphan then joins the remains of unfinished uploads.
 //!
 //! In two-owner mode the absent owner is not asked. This node's word has ended with their link, so that owner can call no
-//! batch saved on it. And a change that it has saved is in one of the other two logs.
+//! batch saved on it. A change that it has saved is in one of the other two logs, and one that it has only logged has a deposit.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,7 +21,7 @@ use crate::{
     ledger::Ledger,
     log::Log,
     map::Lane,
-    protocol::{Message, Round},
+    protocol::{Message, Pong, Round},
     ready::Ready,
     replication::Replication,
 };
@@ -173,7 +173,10 @@ impl Payloads {
             && let Some(key) = keys.pop()
         {
             let (naming, reads) = naming(log, &key, READS);
-            if naming == Naming::Nowhere && Self::has_settled(ledger, replication, claims, key.space) {
+            if naming == Naming::Nowhere
+                && !ledger.has_deposit(&key)
+                && Self::has_settled(ledger, replication, claims, key.space)
+            {
                 self.orphans.suspects.insert(key);
             }
             read += reads;
@@ -221,21 +224,27 @@ impl Payloads {
         round: Round,
         now: Now,
     ) -> bool {
-        let is_read = |peer: NodeIndex| {
+        let is_read = |key: &PayloadKey, peer: NodeIndex| {
+            let place = ledger.place(key.space);
+            // A partner that has yet to recover may have lost a record that the third owner has too.
+            let is_enough =
+                |pong: &Pong| !ledger.pledges.binds(ledger.me(), place.owners()) || pong.counts(peer, &place);
             replication.links().followers.get(&(peer, Lane::Kept)).is_some_and(|follower| {
                 links.get(&peer).is_some_and(|link| follower.conn() == Some(*link))
                     && follower.withheld.is_empty()
-                    && follower.pong.as_ref().is_some_and(|pong| pong.number >= round)
+                    && follower.pong.as_ref().is_some_and(|pong| pong.number >= round && is_enough(pong))
             })
         };
-        self.orphans.suspects.iter().flat_map(|key| co_owners(ledger, replication, key, now)).all(is_read)
+        self.orphans.suspects.iter().all(|key| co_owners(ledger, replication, key, now).all(|peer| is_read(key, peer)))
     }
 
     fn give_up_orphans(&mut self, log: &Log, ledger: &Ledger, replication: &Replication, claims: Claims<'_>) -> Step {
         let mut suspects = std::mem::take(&mut self.orphans.suspects);
         (claims.take_used)(&mut suspects);
         suspects.retain(|key| {
-            naming(log, key, READS).0 == Naming::Nowhere && Self::has_settled(ledger, replication, claims, key.space)
+            naming(log, key, READS).0 == Naming::Nowhere
+                && !ledger.has_deposit(key)
+                && Self::has_settled(ledger, replication, claims, key.space)
         });
         if !suspects.is_empty() {
             tracing::info!(count = suspects.len(), "uploads whose batch never came will give way to others");

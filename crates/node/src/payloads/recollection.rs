@@ -126,7 +126,7 @@ impl Payloads {
         }
         let is_recalled = |start: &Offset| is_named || list.is_some_and(|(_, starts)| starts.contains(start));
         match self.missing.get(key) {
-            Some(missing) => missing.starts.iter().all(is_recalled),
+            Some(missing) => !missing.starts.is_empty() && missing.starts.iter().all(is_recalled),
             None => matches!(
                 naming(log, key, READS).0,
                 Naming::At(start) if self.lacks.finding(key.space, start).is_some() && is_recalled(&start)

@@ -79,6 +79,7 @@ impl Payloads {
         for (space, start) in Vec::from_iter(self.lacks.spaces().flat_map(lost)) {
             self.lacks.set(space, start, Finding::Owed);
         }
+        self.deposits.doubt_findings(|finding| finding == Finding::Lost);
         for missing in self.missing.values_mut() {
             missing.search.doubt_loss();
             missing.search_at = now;
@@ -181,6 +182,9 @@ impl Payloads {
         }
         for start in &missing.starts {
             self.lacks.set(key.space, *start, finding);
+        }
+        if let Some(lack) = self.deposits.lacks.get_mut(key) {
+            lack.finding = finding;
         }
         missing.search_at = now + if finding.excuses(others) { LONG_PAUSE } else { PAUSE };
         let can_come = !lacks_room

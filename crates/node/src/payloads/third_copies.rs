@@ -61,6 +61,13 @@ impl ThirdCopies {
     }
 }
 
+/// Whether a payload that is not here has two copies on the co-owners, by this `finding`.
+pub(super) fn is_third_copy(ledger: &Ledger, space: SpaceId, finding: Finding) -> bool {
+    let place = ledger.place(space);
+    let co_owners = holders(&place, |node| node != ledger.me() && place.is_owner(node));
+    matches!(finding, Finding::Elsewhere(_)) && finding.excuses(co_owners)
+}
+
 impl Payloads {
     /// Answers a co-owner's question with those of the `keys` that this node holds, and is not about to give up.
     pub fn kept(&self, mut keys: Vec<PayloadKey>) -> Vec<PayloadKey> {
@@ -80,13 +87,6 @@ impl Payloads {
                 pass.spare.insert(key.clone(), *start);
             }
         }
-    }
-
-    /// Whether a payload that is not here has two copies on the co-owners.
-    pub(super) fn is_third_copy(&self, ledger: &Ledger, (space, start): (SpaceId, Offset)) -> bool {
-        let place = ledger.place(space);
-        let co_owners = holders(&place, |node| node != ledger.me() && place.is_owner(node));
-        matches!(self.lacks.finding(space, start), Some(finding @ Finding::Elsewhere(_)) if finding.excuses(co_owners))
     }
 
     /// Takes the next step, on a beat. Returns whether third copies have to leave the room to others.
@@ -133,13 +133,13 @@ impl Payloads {
         if replication.groups().is_all_whole() || ledger.layout.extra_lane().is_some() {
             return Vec::new();
         }
-        let is_needed = |space, start: &Offset| {
-            matches!(self.lacks.finding(space, *start), Some(Finding::Elsewhere(_)))
-                && !self.is_third_copy(ledger, (space, *start))
+        let is_needed = |space, finding| {
+            matches!(finding, Finding::Elsewhere(_))
+                && !is_third_copy(ledger, space, finding)
                 && ledger.place(space).co_owners(ledger.me()).all(|peer| replication.links().link_to(peer).is_some())
         };
         let waiting = self.missing.iter().filter(|(key, _)| self.fetcher.lacks_room_for(key));
-        let needed = waiting.filter(|(key, it)| it.starts.iter().any(|start| is_needed(key.space, start)));
+        let needed = waiting.filter(|(key, it)| self.findings(key, it).any(|finding| is_needed(key.space, finding)));
         needed.map(|(key, _)| key.len).collect()
     }
 

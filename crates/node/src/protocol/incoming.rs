@@ -48,6 +48,11 @@ impl Incoming {
         matches!(&self.0, Frame::Peer(_, batches) if !batches.is_empty())
     }
 
+    /// Whether it tells a node to give up its log, for a record that has lapsed.
+    pub fn is_lapse(&self) -> bool {
+        matches!(self.0, Frame::Peer(Message::Lapsed(_), _))
+    }
+
     /// Whether it is a device's offer of changes.
     pub fn is_offer(&self) -> bool {
         self.offered_space().is_some()

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Stamp, Words, audit, copy};
 use crate::{
-    ledger::{Claim, ClaimId, Floors, Ledger, Losses},
+    ledger::{Claim, ClaimId, Floors, Ledger, Losses, Moment},
     map::{Gossip, Lane, Layout, Outline, Placement, Standing},
 };
 
@@ -49,12 +49,13 @@ pub(crate) enum Message {
     WhetherFits { batch: (u64, ChangeId), keys: Vec<PayloadKey> },
     /// Follower: the answer.
     Fits { batch: (u64, ChangeId), has_room: bool },
-    /// Shipper: asks the follower to fetch a large payload, whose change is waiting for a second copy.
-    Hold(PayloadKey),
+    /// Shipper: asks the follower to fetch a large payload, whose change is waiting for a second copy. With a moment, that is
+    /// to be a deposit, since the change may be logged on the answer.
+    Hold(PayloadKey, #[serde(with = "instep_wire::added")] Option<Moment>),
     /// More has come of a slow upload. The follower takes what there is, so that the device can go on there.
     Uploading(PayloadKey),
     /// Follower: that payload is durable here.
-    Held(PayloadKey),
+    Held(PayloadKey, #[serde(with = "instep_wire::added")] HeldAs),
     /// Follower: it has no room for that payload.
     NoRoomFor(PayloadKey),
     /// Follower: asks which of these payloads, for which it has no record, belong to a batch that waits at the shipper.
@@ -105,15 +106,35 @@ pub(crate) enum Message {
     /// Both, with the sender's boot: claims to names. Its own come before any later `Ping`, and all before any later `Pong`.
     Claims { boot: BootId, claims: Vec<(ClaimId, Arc<Claim>)> },
     /// Shipper, before any `Ship`: unsaved records whose claims may have been forgotten, and whether a peer has met a boot that its disk lacks.
-    Doubts { records: Vec<Doubt>, has_sign: bool },
+    Doubts {
+        records: Vec<Doubt>,
+        has_sign: bool,
+        /// Those whose deposits may have been. Earlier releases cannot read their stake.
+        #[serde(with = "instep_wire::added")]
+        with_payloads: Vec<Doubt>,
+    },
     /// Follower, last: it has gone on without this one, so the shipper has to give it up.
     Lapsed(Doubt),
     /// What the sender knows of the backup, for a follower that is new or has lost its disk.
     Backups(instep_wire::BackupRuns),
+    /// Shipper, before a `Pong` to its partner or to a new owner: deposits that the follower has to take over.
+    Deposits(Vec<(PayloadKey, Moment)>),
 }
 
-/// A record that may have needed a claim, and is not known to be saved.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+/// What a [`Message::Held`] promises.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum HeldAs {
+    /// Its sender runs a release that makes no deposits.
+    #[default]
+    Unsaid,
+    /// The payload is there, and may be freed if its batch never comes.
+    Copy,
+    /// It is a deposit for the batches that had asked for one by this time.
+    Deposit(Now),
+}
+
+/// A record that may have needed a claim or a deposit, and is not known to be saved.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Doubt {
     pub space: SpaceId,
     pub ty: TypeName,
@@ -129,6 +150,7 @@ pub(crate) enum Stake {
     Deletes,
     /// It is this author's edit of the members.
     EditBy(instep_model::DeviceId),
+    NamesPayload,
 }
 
 impl Message {
@@ -209,6 +231,9 @@ pub(crate) struct Pong {
     /// The shipper's disk is full, or refuses writes. It still answers rounds, so nothing else would tell an idle co-owner.
     pub cannot_write: bool,
     pub claims: OwnClaims,
+    /// The shipper logs nothing more on the deposits that it has asked for before this.
+    #[serde(with = "instep_wire::added")]
+    pub deposits_open_from: Option<Moment>,
 }
 
 /// What has become of the claims that a node has made.

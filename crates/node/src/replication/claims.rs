@@ -185,17 +185,24 @@ impl Replication {
     /// Whether an own claim is open, and the log has all that either co-owner had logged before it heard of that.
     pub fn is_known_to_all(&self, ledger: &Ledger, id: ClaimId) -> bool {
         let claim = ledger.claims.get(&id).filter(|_| self.claims.open.contains(&id.number));
-        claim.is_some_and(|claim| self.have_all_answered(ledger.me(), &ledger.place(claim.space), id))
+        claim.is_some_and(|claim| {
+            self.have_all_answered(ledger.me(), &ledger.place(claim.space), self.claims.heard[&id].round)
+        })
     }
 
-    /// The co-owners' votes in rounds that began after this node had heard of the claim.
-    fn answers(&self, me: NodeIndex, place: &Placement, id: ClaimId) -> impl Iterator<Item = (NodeIndex, &Pong)> {
-        let since = self.claims.heard[&id].round.max(self.claims.stage.1);
+    /// The co-owners' votes in rounds that began after the one in which this node has `heard` of something.
+    pub(super) fn answers(
+        &self,
+        me: NodeIndex,
+        place: &Placement,
+        heard: Round,
+    ) -> impl Iterator<Item = (NodeIndex, &Pong)> {
+        let since = heard.max(self.claims.stage.1);
         self.links.sources(me, place).filter_map(move |it| Some((it.peer, answer(it, place, since)?)))
     }
 
-    fn have_all_answered(&self, me: NodeIndex, place: &Placement, id: ClaimId) -> bool {
-        !place.has_moved() && self.answers(me, place, id).count() == place.co_owners(me).count()
+    pub(super) fn have_all_answered(&self, me: NodeIndex, place: &Placement, heard: Round) -> bool {
+        !place.has_moved() && self.answers(me, place, heard).count() == place.co_owners(me).count()
     }
 
     /// Whether another owner, or an earlier boot of this one, is known to claim this name.
@@ -283,25 +290,23 @@ impl Replication {
 
     /// Whether the log has all that will ever come of a claim.
     fn is_settled(&self, ledger: &Ledger, place: &Placement, id: ClaimId, own: &OwnClaims) -> bool {
-        let me = ledger.me();
+        let (me, heard) = (ledger.me(), self.claims.heard[&id].round);
         let by_word = |claims: &OwnClaims| {
             if claims.boot != id.boot {
-                // It votes with this node, so it has read the third owner too, unless the two are pledged.
-                let is_pledged = ledger.pledges.binds(me, place.owners());
-                Claimer::HasRestarted { has_read_all: !is_pledged && !claims.is_salvaging }
+                Claimer::restarted(ledger.pledges.binds(me, place.owners()), claims.is_salvaging)
             } else if claims.open.contains(&id.number) {
                 Claimer::MayLog
             } else {
                 Claimer::HasClosed
             }
         };
-        let claimer = match self.answers(me, place, id).find(|(peer, _)| *peer == id.owner) {
+        let claimer = match self.answers(me, place, heard).find(|(peer, _)| *peer == id.owner) {
             Some((_, pong)) => by_word(&pong.claims),
             None if id.owner == me => by_word(own),
             None if place.is_owner(id.owner) => Claimer::MayLog,
             None => Claimer::HasLeft,
         };
-        claimer.settles_claim(self.have_all_answered(me, place, id))
+        claimer.settles_claim(self.have_all_answered(me, place, heard))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Records that come back after their claims have been forgotten.
+//! Records that come back after their claims, or the deposits of their payloads, have been forgotten.
 //!
 //! A claim goes once its maker has recovered, or left, with nothing to show for it. But the record may be on an earlier disk, or
 //! on a node that has slept while the space moved away and back. So a stream begins by naming the unsaved records that may have
@@ -42,12 +42,19 @@ impl Doubt {
         Some(Self { space: *space, ty: ty.clone(), tree: *tree, change: logged.id, stake })
     }
 
+    /// For a record with a large payload, which may have needed a deposit.
+    pub fn of_payload(logged @ Logged { space, ty, tree, .. }: &Logged) -> Option<Self> {
+        let doubt =
+            || Self { space: *space, ty: ty.clone(), tree: *tree, change: logged.id, stake: Stake::NamesPayload };
+        logged.has_large_payload.then(doubt)
+    }
+
     /// Whether a log lacks the record, and could not simply take it.
     pub fn is_open(&self, log: &mut Log) -> Result<bool> {
         let Self { space, ty, tree, change, stake } = self;
         let is_claimed_first = match stake {
             Stake::TakesName => log.members(*space)?.logged.is_create_only_for_any(ty),
-            Stake::Deletes => true,
+            Stake::Deletes | Stake::NamesPayload => true,
             Stake::EditBy(author) => *author != log.members(*space)?.logged.cluster_admin(),
         };
         Ok(is_claimed_first
@@ -77,7 +84,13 @@ impl Replication {
         for some in Vec::from_iter(doubts.filter(|doubt| may_be_forgotten || doubt.stake == Stake::TakesName))
             .chunks(DOUBTS_PER_MESSAGE)
         {
-            ready.send(conn, &Message::Doubts { records: some.to_vec(), has_sign });
+            ready.send(conn, &Message::Doubts { records: some.to_vec(), has_sign, with_payloads: Vec::new() });
+        }
+        let doubts = log.unsaved_to(self.doubted.end).filter(|_| has_sign || self.doubted.has_slept);
+        for some in
+            Vec::from_iter(doubts.filter_map(|(logged, _)| Doubt::of_payload(logged))).chunks(DOUBTS_PER_MESSAGE)
+        {
+            ready.send(conn, &Message::Doubts { records: Vec::new(), has_sign, with_payloads: some.to_vec() });
         }
     }
 
@@ -92,10 +105,12 @@ impl Replication {
         now: Now,
     ) {
         for doubt in doubts {
-            match self.has_lapsed(log, ledger, peer, doubt, has_sign) {
+            match self.has_lapsed(log, ledger, peer, doubt, has_sign, now) {
                 Ok(false) => continue,
                 // The third owner may be about to bring it.
-                Ok(true) if doubt.stake == Stake::TakesName && self.is_behind_third(ledger, peer, doubt, now) => {}
+                Ok(true)
+                    if matches!(doubt.stake, Stake::TakesName | Stake::NamesPayload)
+                        && self.is_behind_third(ledger, peer, doubt, now) => {}
                 Ok(true) => ready.send(conn, &Message::Lapsed(doubt.clone())),
                 Err(error) => tracing::debug!(%error, "cannot check a peer's unsaved records"),
             }
@@ -115,6 +130,7 @@ impl Replication {
         shipper: NodeIndex,
         doubt: &Doubt,
         has_sign: bool,
+        now: Now,
     ) -> Result<bool> {
         let is_claimed = || {
             let mut claims = ledger.claims.iter();
@@ -131,6 +147,16 @@ impl Replication {
             Stake::TakesName => has_sign && may_object || doubt.has_rival(log)?,
             Stake::Deletes => has_gone_on(),
             Stake::EditBy(author) => has_gone_on() && !log.members(doubt.space)?.logged.may_write(&author, &doubt.ty),
+            // Unless the shipper has lost data anyway, the third owner has to show that the two have not saved it.
+            Stake::NamesPayload => {
+                let place = ledger.place(doubt.space);
+                let has_read_third = self.groups.is_clear(ledger, &place)
+                    && self
+                        .links
+                        .sources(ledger.me(), &place)
+                        .any(|it| it.peer != shipper && it.can_answer(now, &place));
+                may_object && (has_sign || has_read_third && !ledger.has_deposit_in(doubt.space, &doubt.ty, doubt.tree))
+            }
         };
         Ok(is_overtaken && doubt.is_open(log)?)
     }

@@ -5,6 +5,7 @@
 
 mod claims;
 mod clearance;
+mod deposits;
 mod greeting;
 mod lapsed;
 mod pace;

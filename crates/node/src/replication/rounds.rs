@@ -97,15 +97,15 @@ impl Replication {
         self.rounds.pinged + 1
     }
 
-    /// Takes a `Ping` from the follower on `lane`.
+    /// Takes a `Ping` from the follower on `lane`. No batch waits for a deposit that was asked for before `deposits_open_from`.
     pub fn pinged(
         &mut self,
         log: &Log,
         ledger: &Ledger,
         lane: LaneOf,
-        number: Round,
-        absorbed: Vec<Position>,
+        (number, absorbed): (Round, Vec<Position>),
         salvaged: Salvaged,
+        deposits_open_from: Now,
     ) {
         // What such a peer has lost may be in a log that was set apart, and nowhere else.
         if salvaged == Salvaged::NotYet && !self.links.followers.get(&lane).is_some_and(Follower::has_kept_its_data) {
@@ -121,7 +121,8 @@ impl Replication {
         };
         let (standing, stamp) = self.groups.standing_for(lane.0);
         let cannot_write = self.disk_failing_since().is_some() || log.fullness >= Fullness::Full;
-        let pong = Pong { number, standing, after: stamp, covers, cannot_write, claims: self.claims.own(salvaged) };
+        let (claims, deposits_open_from) = (self.claims.own(salvaged), Some(ledger.moment(deposits_open_from)));
+        let pong = Pong { number, standing, after: stamp, covers, cannot_write, claims, deposits_open_from };
         self.links.shippers.entry(lane).and_modify(|shipper| shipper.pinged(after, pong, absorbed));
     }
 

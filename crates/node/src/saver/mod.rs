@@ -112,7 +112,7 @@ impl Saver {
     /// Opens or makes the node's data. `seed` must be fresh randomness at each start.
     pub fn open(disk: Arc<dyn Disk>, config: Config, seed: u64, now: Now) -> Result<(Self, Feed), Error> {
         let disk = ForgivingDisk::shared(disk);
-        let Opened { log, ledger, persister, birthmark } = opening::open(&disk, &config, seed)?;
+        let Opened { log, mut ledger, persister, birthmark } = opening::open(&disk, &config, seed)?;
         let mut ready = Ready::default();
         ready.busy = true;
         let files = Files::open(disk.clone()).map_err(instep_store::Error::from)?.with_reserve(config.reserve_bytes);
@@ -125,7 +125,7 @@ impl Saver {
             barriers: Barriers::default(),
             serving: Serving::default(),
             relay_links: RelayLinks::default(),
-            payloads: Payloads::new(files.clone(), &config, &log, &ledger, now),
+            payloads: Payloads::new(files.clone(), &config, &log, &mut ledger, now),
             salvage: Salvage::new(&log, &mut ready, now)?,
             enforced: Closure::default(),
             giving: Giving::new(files.clone(), config.copy_bytes_per_s),

@@ -223,7 +223,9 @@ impl Saver {
                 self.enforce_closure();
             }
             Message::Claims { boot, claims } => replication.hear_claims(ledger, boot, claims, now),
-            Message::Doubts { records, has_sign } => {
+            Message::Deposits(deposits) => self.payloads.hear_deposits(log, ledger, ready, replication, deposits),
+            Message::Doubts { mut records, has_sign, with_payloads } => {
+                records.extend(with_payloads);
                 replication.hear_doubts(log, ledger, ready, PeerConn { conn, peer: lane.0 }, (&records, has_sign), now)
             }
             // A node that has dated writes by an earlier run must not learn of one that began before those.
@@ -242,12 +244,13 @@ impl Saver {
                 }
                 replication.hear_words(ledger, lane.0, *words);
             }
-            Message::Uploading(key) | Message::Hold(key) if log.store.is_tree_dead(key.space, &key.ty, key.tree) => {}
+            Message::Uploading(key) | Message::Hold(key, _) if log.store.is_tree_dead(key.space, &key.ty, key.tree) => {
+            }
             Message::Uploading(key) => self.payloads.follow(ledger, conn, &key),
             Message::WhetherFits { batch, keys } => {
                 ready.send(conn, &Message::Fits { batch, has_room: self.payloads.has_room_for(&keys) });
             }
-            Message::Hold(key) => self.payloads.hold(ledger, ready, conn, key),
+            Message::Hold(key, asked) => self.payloads.hold(ledger, ready, replication, conn, key, asked),
             Message::Holding(key, holding, recalls_loss) => {
                 self.payloads.hear_holder(
                     log,
@@ -289,13 +292,15 @@ impl Saver {
                 log.set_apart_by = Some(now);
             }
             Message::Ping { number, synced, absorbed } => {
-                replication.pinged(log, ledger, lane, number, absorbed, self.salvage.salvaged());
+                self.payloads.tell_deposits(ledger, ready, replication, lane);
+                let open_from = self.intake.deposits_open_from(now);
+                replication.pinged(log, ledger, lane, (number, absorbed), self.salvage.salvaged(), open_from);
                 replication.links().witness(ledger, lane, synced);
             }
-            Message::Held(_) if !replication.links().shippers.get(&lane).is_some_and(|it| it.is_counted()) => {}
-            Message::Held(key) if !replication.groups().works_with(lane.0, &ledger.place(key.space)) => {}
-            Message::Held(key) => {
-                if let Some(held) = self.intake.held(ledger, replication, &mut self.payloads, conn, &key) {
+            Message::Held(..) if !replication.links().shippers.get(&lane).is_some_and(|it| it.is_counted()) => {}
+            Message::Held(key, _) if !replication.groups().works_with(lane.0, &ledger.place(key.space)) => {}
+            Message::Held(key, held_as) => {
+                if let Some(held) = self.intake.held(ledger, replication, &mut self.payloads, conn, &key, held_as) {
                     self.intake.log_held(log, ledger, ready, &mut self.payloads, held, now);
                 }
             }

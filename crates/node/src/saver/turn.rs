@@ -353,6 +353,9 @@ impl Saver {
                 }
             }
         }
+        if payloads.answer_holds(ledger, self.persister.durable(), ready, replication) {
+            self.persister.hurry(ledger, log, ready);
+        }
     }
 
     /// Forgets a connection as a source of payloads, and those payloads that were wanted only for its sake.
@@ -389,6 +392,7 @@ impl Saver {
         if let Some(error) = timers.disk_error() {
             log.note_failure(error);
         }
+        self.payloads.settle_deposits(log, ledger, replication, self.salvage.salvaged());
         self.payloads.on_beat(log, ledger, ready, replication, now);
         self.replies.append(self.payloads.appeal(log, ledger, replication, &self.devices, now));
         // A device should not wait here for what this node cannot finish. A repeat elsewhere does no harm.

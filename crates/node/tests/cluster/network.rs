@@ -78,6 +78,8 @@ pub struct Cluster {
     pub blocked: BTreeSet<(usize, usize)>,
     /// This node does not get the `Ship`s that are long enough to hold a change.
     pub loses_shipments: Option<usize>,
+    /// No node hears of another's deposits, as beside one that runs 0.10.0.
+    pub loses_deposits: bool,
     /// Each connection from the first node to the second passes one frame in 400 ms.
     pub slow: Option<(usize, usize)>,
     pub node_bytes: u64,
@@ -105,6 +107,7 @@ impl Cluster {
             client: Client::default(),
             blocked: BTreeSet::new(),
             loses_shipments: None,
+            loses_deposits: false,
             slow: None,
             node_bytes: 0,
             node_messages: BTreeMap::new(),
@@ -370,7 +373,10 @@ impl Cluster {
                     if let [0xff, kind, ..] = frame[..] {
                         *self.node_messages.entry(kind).or_default() += 1;
                     }
-                    node.received(conn, instep_node::decode(frame).unwrap(), self.now);
+                    let incoming = instep_node::decode(frame).unwrap();
+                    if !(self.loses_deposits && format!("{incoming:?}").starts_with("Deposits")) {
+                        node.received(conn, incoming, self.now);
+                    }
                 }
                 (None, Some(frame)) => {
                     let reply = self.client.received(conn, &frame);

@@ -223,8 +223,9 @@ fn withhold_payloads(cluster: &mut Cluster, is_on: bool) {
 }
 
 /// Node 0 logs the photo and ships it to the returning node 2 alone. It is wiped, and has just become whole by node 1's
-/// note. That leaves the record on node 2 and the payload on node 1.
+/// note. Without deposits, that leaves the record on node 2 and the payload on node 1.
 fn part_record_from_payload(cluster: &mut Cluster, space: SpaceId, photo: &Record) {
+    cluster.loses_deposits = true;
     cluster.freeze(2);
     cluster.wait_for_notes(2);
     cluster.offer(0, space, std::slice::from_ref(photo));
@@ -239,9 +240,7 @@ fn part_record_from_payload(cluster: &mut Cluster, space: SpaceId, photo: &Recor
     cluster.blocked.clear();
     cluster.isolate(2);
     cluster.start(0);
-    while !cluster.status(0).ready {
-        cluster.step();
-    }
+    cluster.until("it has recovered", seconds(10), |it| it.status(0).ready);
     assert_eq!([0, 1, 2].map(|node| cluster.status(node).unsaved), [0, 0, 1]);
     assert_eq!([0, 1, 2].map(|node| cluster.payload_file(node, photo).is_some()), [false, true, false]);
 }

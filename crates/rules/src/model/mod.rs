@@ -9,11 +9,13 @@
 //! `payloads` is a world of its own, for when a node may go on without a payload. So is `refusals`, for when a refusal is final.
 //! And so is `deletions`, for when a dead record may go, and `claims`, for rival puts of one name.
 //! `agreement` is for choosing a map, and `moving` for changes of map that leave other groups alone. `cutoffs` is for late ones.
+//! `deposits` is for the payload of a change that only one log has.
 
 mod agreement;
 mod claims;
 mod cutoffs;
 mod deletions;
+mod deposits;
 mod explore;
 mod flaws;
 mod moving;

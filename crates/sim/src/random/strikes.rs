@@ -292,7 +292,6 @@ impl Run {
                 self.take_file_back(node);
                 self.world.crash_for(node, how, downtime);
             }
-            Fault::RestoredDevice if self.world.is_last_source(tablet.host) => return,
             Fault::RestoredNode | Fault::RestoredDevice => {
                 let host = if fault == Fault::RestoredNode { node } else { tablet.host };
                 let Some(backup) = self.backups.get(&host) else {

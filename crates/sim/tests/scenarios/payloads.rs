@@ -1,5 +1,6 @@
 //! Large payloads that lag behind their records, find no room, or are lost.
 
+mod deposits;
 mod files;
 mod lacking;
 mod lost;
@@ -21,6 +22,16 @@ fn photo(world: &mut World, camera: Tablet, bytes: usize) -> ChangeId {
 fn saved_photo(world: &mut World, camera: Tablet, bytes: usize) -> ChangeId {
     let change = photo(world, camera, bytes);
     world.wait_until("the camera is told", secs(60), |world| is_told(world, camera, change));
+    change
+}
+
+/// Has `taker` log a photo of which `second` has the second copy, and cuts it off from that one before the record is there.
+fn strand(world: &mut World, camera: Tablet, [taker, second]: [Host; 2]) -> ChangeId {
+    world.reach_only(camera, taker);
+    let change = photo(world, camera, 100_000);
+    assert!(world.run_until_logged(taker));
+    world.separate(taker, &[second]);
+    world.drop_connections(taker, Some(second));
     change
 }
 
