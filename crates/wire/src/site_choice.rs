@@ -21,8 +21,8 @@ const RESTARTS_APART: Duration = Duration::from_secs(60);
 const RETRY: Duration = Duration::from_millis(300);
 /// A connection that ends this soon after a change of network has ended because of that.
 const MOVE: Duration = Duration::from_secs(2);
-/// After an outage of the uplink, the box has this long to get through as well.
-const RECOVERY: Duration = Duration::from_secs(15);
+/// After its restart or an outage of the uplink, the box has this long to get through to an owner.
+const RECOVERY: Duration = Duration::from_secs(20);
 /// How long a box is kept away from, after each failure in a row.
 const SHUNS: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_secs(3600));
 
@@ -101,8 +101,8 @@ impl SiteChoice {
 
     /// Takes in a subscription at the box.
     pub fn enter(&mut self, now: Now) {
-        self.answered_at = now;
-        self.worked_at = now;
+        self.answered_at = if now < self.awaited_until() { now + RECOVERY - PATIENCE } else { now };
+        self.worked_at = self.answered_at;
         let away = self.left_at.take().map_or(Duration::ZERO, |at| now.saturating_sub(at));
         self.waiting = Some(self.waiting.map_or((now, 0), |(since, bytes)| (now.min(since + away), bytes)));
     }
@@ -200,6 +200,16 @@ mod tests {
         choice.enter(at(120));
         choice.leave(Departure::Failed, at(130));
         assert_eq!([false, true].map(|is_cut_off| choice.open_at(is_cut_off)), [at(150), at(140)]);
+    }
+
+    #[test]
+    fn a_box_that_has_just_restarted_has_longer_to_get_through() {
+        let mut choice = SiteChoice::default();
+        choice.enter(at(100));
+        assert_eq!(choice.stale_at(Duration::ZERO), at(110));
+        choice.leave(Departure::Lost, at(101));
+        choice.enter(at(104));
+        assert_eq!(choice.stale_at(Duration::ZERO), at(124));
     }
 
     #[test]

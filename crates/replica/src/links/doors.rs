@@ -21,6 +21,8 @@ const LAST_SITE_PAUSES: Backoff = Backoff::new(Duration::from_millis(500), Durat
 const RESTART_PAUSE: Duration = Duration::from_millis(400);
 /// No owner is subscribed at during this much of a dial to the last site. A box on the same network answers well within it.
 const HEAD_START: Duration = Duration::from_millis(500);
+/// Nor for this long if that dial has been refused. Elsewhere nothing would answer, so the box is probably restarting.
+const REFUSED_WAIT: Duration = Duration::from_secs(4);
 /// A search for an owner has the other sites tried again at most this often.
 const SEARCH_EVERY: Duration = Duration::from_secs(10);
 
@@ -39,6 +41,8 @@ pub(crate) struct Sites {
     /// The box that was last in reach, and whether the network has changed since.
     last: Option<DeviceId>,
     may_have_moved: bool,
+    /// When its dial was first refused since then.
+    refused_at: Option<Now>,
     searched_at: Now,
 }
 
@@ -54,7 +58,7 @@ pub(crate) struct ReachedBox {
 #[derive(Debug)]
 pub(crate) enum Sighting {
     Reached(ReachedBox),
-    /// The last one has only just been dialled.
+    /// The last one has only just been dialled, or seems to be restarting.
     Likely,
     Nothing,
 }
@@ -68,6 +72,7 @@ impl Sites {
     /// Takes in that the network has changed.
     pub fn wake(&mut self) {
         self.may_have_moved = true;
+        self.refused_at = None;
         self.doors.values_mut().flat_map(BTreeMap::values_mut).for_each(|door| door.tries = 0);
     }
 
@@ -96,6 +101,7 @@ impl Net<'_> {
     /// Gives one of these `sites` whose box is connected, or else dials those that are due. One `is_restarting` if it has just been lost.
     pub fn look_for_box<'s>(&mut self, sites: impl Iterator<Item = &'s Site>, is_restarting: bool) -> Sighting {
         let (now, last) = (self.clock.now, self.links.sites.last);
+        let is_refusing = |since: Option<Now>| since.is_some_and(|at| now < at + REFUSED_WAIT);
         let mut sites = Vec::from_iter(sites);
         sites.sort_by_key(|site| Some(site.device) != last);
         let (mut due, mut dialling, mut sighting) = (Vec::new(), Vec::new(), Sighting::Nothing);
@@ -117,6 +123,7 @@ impl Net<'_> {
                         let reached = ReachedBox { device: site.device, address: address.clone(), conn };
                         self.links.sites.last = Some(site.device);
                         self.links.sites.may_have_moved = false;
+                        self.links.sites.refused_at = None;
                         return Sighting::Reached(reached);
                     }
                     Some(_) => {
@@ -126,9 +133,12 @@ impl Net<'_> {
                         }
                     }
                     None => {
+                        if door.conn.take().is_some() && is_last && door.tries == 1 && now < door.dialled_at + HEAD_START {
+                            self.links.sites.refused_at.get_or_insert(now);
+                        }
                         let pause = match door.tries.checked_sub(1) {
                             None => Duration::ZERO,
-                            Some(_) if is_last && is_restarting => RESTART_PAUSE,
+                            Some(_) if is_last && (is_restarting || is_refusing(self.links.sites.refused_at)) => RESTART_PAUSE,
                             Some(pauses) => if is_last { LAST_SITE_PAUSES } else { PAUSES }.after(pauses),
                         };
                         if self.clock.due(door.dialled_at + pause) {
@@ -153,6 +163,9 @@ impl Net<'_> {
                 }
             }
         }
-        sighting
+        match self.links.sites.refused_at {
+            Some(at) if !self.clock.due(at + REFUSED_WAIT) => Sighting::Likely,
+            _ => sighting,
+        }
     }
 }

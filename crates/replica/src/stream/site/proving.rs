@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use instep_model::{Prefix, TypeName};
-use instep_wire::{Cursor, Cut, Seal, SignedCut, Stamp, ToDevice};
+use instep_wire::{Cursor, Cut, Seal, SignedCut, SiteSign, Stamp, ToDevice};
 
 use super::{AtSite, Due, Flaw, Proof};
 use crate::{
@@ -274,7 +274,13 @@ impl Stream {
                     following.take_signed_state(core, local.trees(), (&ty, &cut), drawn);
                 }
             }
-            (ToDevice::Feed { ty, .. }, _) => following.note_flowing(core, &ty),
+            (ToDevice::Feed { ty, .. }, _) => {
+                following.note_flowing(core, &ty);
+                // A slow device goes on applying long after the box's last frame.
+                if self.is_behind(core) {
+                    self.visits.choice.note(SiteSign::Work(0), core.clock.now);
+                }
+            }
             (_, Proof::Beat { cut, token }) => {
                 site.beat_token = site.beat_token.max(token);
                 if !site.have_all_reached(core, local, &cut) {
