@@ -133,12 +133,18 @@ impl Net<'_> {
                         }
                     }
                     None => {
-                        if door.conn.take().is_some() && is_last && door.tries == 1 && now < door.dialled_at + HEAD_START {
+                        if door.conn.take().is_some()
+                            && is_last
+                            && door.tries == 1
+                            && now < door.dialled_at + HEAD_START
+                        {
                             self.links.sites.refused_at.get_or_insert(now);
                         }
                         let pause = match door.tries.checked_sub(1) {
                             None => Duration::ZERO,
-                            Some(_) if is_last && (is_restarting || is_refusing(self.links.sites.refused_at)) => RESTART_PAUSE,
+                            Some(_) if is_last && (is_restarting || is_refusing(self.links.sites.refused_at)) => {
+                                RESTART_PAUSE
+                            }
                             Some(pauses) => if is_last { LAST_SITE_PAUSES } else { PAUSES }.after(pauses),
                         };
                         if self.clock.due(door.dialled_at + pause) {

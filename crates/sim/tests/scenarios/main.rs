@@ -3,6 +3,7 @@
 //! To watch one: `INSTEP_SIM_TRACE=1 cargo test -p instep-sim --test scenarios NAME -- --nocapture`.
 
 mod access;
+mod at_a_box;
 mod backups;
 mod batches;
 mod calls;

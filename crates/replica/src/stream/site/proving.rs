@@ -235,8 +235,12 @@ impl Stream {
         site.is_proving_next = !proves;
         let outcome = if proves { site.prove(core, local, &self.position)? } else { Ok(()) };
         site.release(inbox, core);
-        if let Err(flaw) = outcome {
-            self.reject(core, flaw);
+        let is_at_work = proves && !site.drafts.is_empty() || matches!(site.due.front(), Some(Due::Step { .. }));
+        match outcome {
+            Err(flaw) => self.reject(core, flaw),
+            // A slow device goes on long after the box's last frame.
+            Ok(()) if is_at_work && self.is_behind(core) => self.visits.choice.note(SiteSign::Work(0), core.clock.now),
+            Ok(()) => {}
         }
         Ok(proves)
     }
@@ -274,13 +278,7 @@ impl Stream {
                     following.take_signed_state(core, local.trees(), (&ty, &cut), drawn);
                 }
             }
-            (ToDevice::Feed { ty, .. }, _) => {
-                following.note_flowing(core, &ty);
-                // A slow device goes on applying long after the box's last frame.
-                if self.is_behind(core) {
-                    self.visits.choice.note(SiteSign::Work(0), core.clock.now);
-                }
-            }
+            (ToDevice::Feed { ty, .. }, _) => following.note_flowing(core, &ty),
             (_, Proof::Beat { cut, token }) => {
                 site.beat_token = site.beat_token.max(token);
                 if !site.have_all_reached(core, local, &cut) {
