@@ -2,10 +2,13 @@
 //!
 //! One [`Estimator`] has the link's round trip and its rate each way. Each connection over it has a [`Path`], which feeds the
 //! estimator and says what may be sent. `uplink` and `downlink` fit the windows to a link that the device has to itself, and
-//! `yielding` narrows them while a queue stands.
+//! `yielding` narrows them while `queues` finds that one stands.
 
 mod downlink;
 mod path;
+mod queues;
+#[cfg(test)]
+mod tests;
 mod uplink;
 mod yielding;
 
@@ -26,8 +29,8 @@ pub struct Estimator {
     uplink: Uplink,
     downlink: Downlink,
     round_trip: Duration,
-    /// The shortest that any dial or echo has shown.
-    quickest: Option<Duration>,
+    /// The round trip without any queue, as the last connection that was sure of it has found it.
+    base: Option<Duration>,
     /// How long a message from a node waits behind feed and content, as of the last review.
     queue: Duration,
 }
@@ -114,12 +117,5 @@ impl Estimator {
     /// When that last happened.
     pub fn sounded_at(&self) -> Now {
         self.downlink.sounded_at()
-    }
-
-    /// Takes in one round trip, and says by how much it was longer than the quickest.
-    fn note_round_trip(&mut self, time: Duration) -> Duration {
-        let quickest = self.quickest.map_or(time, |quickest| quickest.min(time));
-        self.quickest = Some(quickest);
-        time - quickest
     }
 }

@@ -3,27 +3,44 @@
 use std::time::Duration;
 
 use super::{
-    Estimator,
-    downlink::{BROAD_BYTES_PER_S, Credit},
-    uplink::{LEAST_FRAME_BYTES, Outflow, Purpose},
-    yielding::{Sample, Terms, Yielding},
+    Estimator, LONG_ROUND_TRIP,
+    downlink::Credit,
+    queues::{Queues, Reading},
+    uplink::{LEAST_FRAME_BYTES, Mark, Outflow, Purpose},
+    yielding::{Sample, Yielding},
 };
-use crate::{Channel, NodeClock, Now, PayloadMessage, ToDevice, ToNode, limits::LEAST_BYTES_PER_S};
+use crate::{Channel, NodeClock, Now, PayloadMessage, ToDevice, ToNode, limits::ARRIVING_EVERY};
 
-/// Off, since devices that come late to this design raise the queue step by step. See journal/yielding-to-delay.md.
-const YIELDS: bool = false;
 /// Yielding makes no frame shorter than this. Headers and marks add a twentieth on the way up, and on the way down a
 /// shorter one would have the node take the link for a thin one.
 const YIELDING_FRAME_BYTES_UP: usize = 4 << 10;
 const YIELDING_FRAME_BYTES_DOWN: usize = 16 << 10;
-/// A round trip that is longer than the quickest by this shows that others may be using the link. Uploads then begin with a
-/// few frames, since nothing that is in the socket can be taken back.
+/// Round trips that differ by this, or are longer than the link's base by this, show that others may be using the link.
 const STIR: Duration = Duration::from_millis(15);
+/// Bulk then begins with this many frames, since nothing that is in a socket can be taken back. It stays at that until the
+/// queue has been seen empty, or for this long.
 const FIRST_FRAMES: usize = 2;
-/// A device that gets a broad link's rate lets this much more wait, for when its node pauses. Nodes keep that in their sockets.
-const BROAD_LEEWAY_S: f64 = 1.1;
-/// A mark asks for the delay of the way down no more often than this.
+const PROBATION: Duration = Duration::from_secs(2);
+/// Until the link's base is known, a round trip of up to this has no queue in it that matters.
+const SHORT_ROUND_TRIP: Duration = Duration::from_millis(50);
+/// A device that has the way down to itself, or gets twice this rate, lets this much more wait for when its node pauses.
+const BROAD_BYTES_PER_S: f64 = 1e6;
+const LEEWAY_S: f64 = 1.1;
+/// It no longer has once bulk comes at less than this share of its best pace.
+const ALONE_SHARE: f64 = 0.6;
+/// A mark times the way down no more often than this.
 const SAMPLE_EVERY: Duration = Duration::from_millis(40);
+
+/// Whether the least round trip that a connection has seen can be taken for that of an empty link.
+#[derive(Debug, Clone, Copy, Default)]
+enum Trust {
+    #[default]
+    Unechoed,
+    Probation {
+        until: Now,
+    },
+    Sure,
+}
 
 /// Whether a node is sending more than the news.
 #[derive(Debug, Default)]
@@ -36,6 +53,22 @@ struct Bulk {
     is_unsampled: bool,
     /// The rate at which it has lately come, and when that was measured.
     pace: (f64, Now),
+    best_pace: f64,
+    /// The longest frame since the last echo that has come all at once, and whether the next is coming bit by bit.
+    whole_bytes: usize,
+    is_midway: bool,
+}
+
+impl Bulk {
+    /// How much longer than the target the queue may be, now that bulk has come at this `pace`.
+    fn leeway_s(&mut self, pace: f64, has_yielded: bool, now: Now) -> f64 {
+        let (before, at) = self.pace;
+        let pace = pace.max(before / (1.0 + now.saturating_sub(at).as_secs_f64()));
+        self.pace = (pace, now);
+        self.best_pace = self.best_pace.max(pace);
+        let is_alone = !has_yielded && pace >= ALONE_SHARE * self.best_pace;
+        LEEWAY_S * if is_alone { 1.0 } else { (pace / BROAD_BYTES_PER_S - 1.0).clamp(0.0, 1.0) }
+    }
 }
 
 /// One connection's way to its node and back.
@@ -45,6 +78,8 @@ struct Bulk {
 pub struct Path {
     outflow: Outflow,
     credit: Credit,
+    queues: Queues,
+    trust: Trust,
     up: Yielding,
     down: Yielding,
     bulk: Bulk,
@@ -60,7 +95,10 @@ impl Path {
         link.downlink.dialled(round_trip);
         link.uplink.first_bytes = link.uplink.first_bytes.max(link.downlink.first_window_bytes());
         let mut path = Self { outflow: Outflow::new(round_trip), ..Self::default() };
-        path.note_round_trip(link, round_trip);
+        path.bulk.has_come[0] = true;
+        if link.base.is_some_and(|base| round_trip > base + STIR) {
+            path.up.start_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_UP);
+        }
         path
     }
 
@@ -167,6 +205,9 @@ impl Path {
     /// Takes in `bytes` from the node: a frame that `is_whole`, or more of one that is not.
     pub fn note_arrival(&mut self, link: &mut Estimator, bytes: usize, is_whole: bool, now: Now) {
         let round_trip = self.round_trip();
+        if !std::mem::replace(&mut self.bulk.is_midway, !is_whole) && is_whole {
+            self.bulk.whole_bytes = self.bulk.whole_bytes.max(bytes);
+        }
         match is_whole {
             true => self.credit.received(&mut link.downlink, bytes, round_trip, now),
             false => self.credit.arriving(&mut link.downlink, bytes, round_trip, now),
@@ -202,49 +243,66 @@ impl Path {
     /// Takes in the [echo](ToDevice::Echo) of the oldest mark.
     pub fn note_echo(&mut self, link: &mut Estimator, at_us: u64, now: Now) {
         let (arrived_at, marked_bytes) = (Duration::from_micros(at_us), self.marked_bytes(link));
-        let confirmed = self.outflow.confirmed;
+        let (confirmed, guess) = (self.outflow.confirmed, self.round_trip());
         let Some(mark) = self.outflow.echoed(&mut link.uplink, arrived_at, (link.queue, marked_bytes), now) else {
             return;
         };
         let took = now.saturating_sub(mark.at);
-        if mark.purpose == Purpose::Probe {
-            self.note_round_trip(link, took);
-        }
-        let sample = |delay_s, flight_bytes: u64, new_bytes: u64| Sample {
+        let least_bytes = [
+            YIELDING_FRAME_BYTES_UP.min(link.uplink.frame_bytes()) as f64,
+            YIELDING_FRAME_BYTES_DOWN.min(link.downlink.frame_bytes()) as f64,
+        ];
+        let least_rate = std::mem::take(&mut self.bulk.whole_bytes) as f64 / ARRIVING_EVERY.as_secs_f64();
+        let rates = [link.uplink.bytes_per_s(), link.downlink.bytes_per_s().map(|rate| rate.max(least_rate))];
+        let new_bytes =
+            [(self.outflow.confirmed - confirmed) as f64, (self.credit.received - self.echoed_bytes) as f64];
+        let frames_s =
+            [0, 1].map(|way| (rates[way].map(|rate| least_bytes[way] / rate), new_bytes[way] / least_bytes[way]));
+        let [up, down] = self.queues.read(mark.at, arrived_at, now, frames_s);
+        self.review_trust(link, guess, took, up, now);
+        let sample = Sample {
             sent_at: mark.at,
             echoed_at: now,
-            delay_s,
-            flight_bytes: flight_bytes as f64,
-            new_bytes: new_bytes as f64,
-        };
-        let delay_s = arrived_at.as_secs_f64() - mark.at.as_secs_f64();
-        let up = sample(delay_s, mark.unconfirmed_bytes, self.outflow.confirmed - confirmed);
-        let terms = Terms {
-            least_bytes: YIELDING_FRAME_BYTES_UP.min(link.uplink.frame_bytes()) as f64,
-            bytes_per_s: link.uplink.bytes_per_s().unwrap_or(LEAST_BYTES_PER_S),
+            reading: up,
+            flight_bytes: mark.unconfirmed_bytes as f64,
+            new_bytes: (self.outflow.confirmed - confirmed) as f64,
+            least_bytes: least_bytes[0],
             leeway_s: 0.0,
+            has_bulk: matches!(mark.purpose, Purpose::Frame(_)) || self.outflow.awaits_frames(),
+            may_grow: matches!(self.trust, Trust::Sure),
         };
-        let has_bulk = matches!(mark.purpose, Purpose::Frame(_)) || self.outflow.awaits_frames();
-        self.up.take(up, terms, YIELDS && has_bulk);
-
-        let received = self.credit.received;
-        let new_bytes = received - std::mem::replace(&mut self.echoed_bytes, received);
-        let down = sample(took.as_secs_f64() - delay_s, received - mark.received_bytes, new_bytes);
-        let (before, at) = self.bulk.pace;
-        let pace = down.flight_bytes / took.max(SAMPLE_EVERY).as_secs_f64();
-        let pace = pace.max(before / (1.0 + now.saturating_sub(at).as_secs_f64()));
-        self.bulk.pace = (pace, now);
-        let terms = Terms {
-            least_bytes: YIELDING_FRAME_BYTES_DOWN.min(link.downlink.frame_bytes()) as f64,
-            bytes_per_s: link.downlink.assumed_bytes_per_s(),
-            leeway_s: BROAD_LEEWAY_S * (1.0 - BROAD_BYTES_PER_S / pace).max(0.0),
-        };
-        self.down.take(down, terms, YIELDS && self.has_bulk_down());
+        self.up.take(sample);
+        self.yield_down(mark, Sample { reading: down, least_bytes: least_bytes[1], ..sample });
     }
 
-    fn note_round_trip(&mut self, link: &mut Estimator, time: Duration) {
-        if link.note_round_trip(time) > STIR && YIELDS {
-            self.up.start_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_UP);
+    fn yield_down(&mut self, mark: Mark, sample: Sample) {
+        let (received, now) = (self.credit.received, sample.echoed_at);
+        let new_bytes = (received - std::mem::replace(&mut self.echoed_bytes, received)) as f64;
+        let flight_bytes = (received - mark.received_bytes) as f64;
+        let pace = flight_bytes / now.saturating_sub(mark.at).max(SAMPLE_EVERY).as_secs_f64();
+        let leeway_s = self.bulk.leeway_s(pace, self.down.limit_bytes().is_some(), now);
+        self.down.take(Sample { flight_bytes, new_bytes, leeway_s, has_bulk: self.has_bulk_down(), ..sample });
+    }
+
+    /// Takes in that an echo `took` so long, where the dial or earlier echoes had suggested the `guess`.
+    fn review_trust(&mut self, link: &mut Estimator, guess: Duration, took: Duration, reading: Reading, now: Now) {
+        if matches!(self.trust, Trust::Unechoed) {
+            // A busy node is slow over a handshake, so only an echo counts against the way down.
+            let is_late = took > link.base.unwrap_or(guess) + STIR;
+            if is_late || took.abs_diff(guess) > STIR {
+                self.up.start_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_UP);
+            }
+            if is_late {
+                self.down.start_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_DOWN);
+            }
+            // No crowd that yields keeps so long a queue so steady.
+            let is_long = took > LONG_ROUND_TRIP && took.abs_diff(guess) < took / 50;
+            self.trust = if is_long { Trust::Sure } else { Trust::Probation { until: now + PROBATION } };
+        }
+        let is_empty = took < link.base.unwrap_or(SHORT_ROUND_TRIP) + 2 * STIR;
+        if !matches!(self.trust, Trust::Probation { until } if now < until && !is_empty) {
+            self.trust = Trust::Sure;
+            link.base = Duration::try_from_secs_f64(reading.base_s).ok();
         }
     }
 
@@ -255,10 +313,7 @@ impl Path {
         let limit = limit.map(|bytes| (bytes, (bytes / 4).max(YIELDING_FRAME_BYTES_DOWN)));
         self.credit.renewal(&link.downlink, self.round_trip(), room_bytes, limit).or_else(|| {
             let is_due = self.next_wake().is_some_and(|at| at <= now)
-                || YIELDS
-                    && self.bulk.is_unsampled
-                    && self.outflow.is_all_echoed()
-                    && now >= self.marked_at + SAMPLE_EVERY;
+                || self.bulk.is_unsampled && now >= self.marked_at + SAMPLE_EVERY;
             is_due.then(|| {
                 self.mark(Purpose::Delay, now);
                 ToNode::Mark
