@@ -66,6 +66,8 @@ pub struct Status {
     pub by_type: Vec<(TypeName, Counts)>,
     /// Local changes not yet saved.
     pub unsaved: u64,
+    /// Their size, with their large payloads.
+    pub unsaved_bytes: u64,
     /// Local changes on the refused list.
     pub refused: u64,
     /// Those of them that were saved before a restore. The operator can still restore them from this folder.
@@ -116,6 +118,7 @@ impl Status {
             skipped: status.counts.skipped,
             by_type: status.by_type,
             unsaved: status.unsaved,
+            unsaved_bytes: status.unsaved_bytes,
             refused: status.refused,
             refused_after_restore: status.refused_after_restore,
             lost_objects: status.lost_objects,

@@ -571,6 +571,9 @@ pub struct Status {
     /// The box of the site at which the device is. Null if it has found none.
     #[uniffi(default = None)]
     pub site: Option<SiteStatus>,
+    /// The size of the unsaved changes, with their large payloads.
+    #[uniffi(default = 0)]
+    pub unsaved_bytes: u64,
 }
 
 impl From<device::Status> for Status {
@@ -589,6 +592,7 @@ impl From<device::Status> for Status {
             pending: status.pending,
             skipped: status.skipped,
             unsaved: status.unsaved,
+            unsaved_bytes: status.unsaved_bytes,
             refused: status.refused,
             refused_after_restore: status.refused_after_restore,
             lost_objects: status.lost_objects,

@@ -30,6 +30,10 @@ pub enum Problem {
         /// Whether less is left than before.
         is_gaining: bool,
     },
+    /// Others fill the link, so large transfers take turns with theirs.
+    SharedLink,
+    /// An owner has the device's changes wait in line, because all owners get more than they can save at once.
+    ClusterBusy,
     /// Changes have arrived faster than the device stores them.
     SlowDevice,
     /// The oldest unsaved change has not been saved for a while.
@@ -81,6 +85,8 @@ impl fmt::Display for Problem {
             Self::Gated => f.write_str("the site's box is out of use, so this device waits for its turn on the site's uplink"),
             Self::Paused => f.write_str("the device is paused, until its pace is set to live or thrifty"),
             Self::Thrifty => f.write_str("the pace is thrifty, so large payloads wait for a sync or a fetch"),
+            Self::SharedLink => f.write_str("the link is shared and full, so large transfers take turns with others'"),
+            Self::ClusterBusy => f.write_str("the cluster is busy, so this device's changes wait for their turn"),
             Self::SlowDevice => f.write_str("changes come faster than this device can store them"),
             Self::NotSaved => f.write_str("the cluster is not saving this device's changes, which are offered again"),
             Self::OwnerFull(address) => {

@@ -296,6 +296,8 @@ pub struct Status {
     pub by_type: Vec<(TypeName, Counts)>,
     /// Local changes that are not yet saved.
     pub unsaved: u64,
+    /// Their size, with their large payloads.
+    pub unsaved_bytes: u64,
     /// Local changes on the refused list.
     pub refused: u64,
     /// Those of them that were saved before a restore. The operator can still restore them from this folder.

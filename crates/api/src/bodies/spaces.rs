@@ -136,6 +136,10 @@ pub struct Status {
     pub by_type: BTreeMap<String, Counts>,
     /// Local changes not yet saved.
     pub unsaved: u64,
+    /// Their size, with their large payloads.
+    #[serde(default)]
+    #[schema(required)]
+    pub unsaved_bytes: u64,
     /// Local changes on the refused list.
     pub refused: u64,
     /// Those of them that were saved before a restore. The operator can still restore them from this folder.
@@ -213,6 +217,7 @@ impl Status {
             skipped: status.skipped,
             by_type: by_type.collect(),
             unsaved: status.unsaved,
+            unsaved_bytes: status.unsaved_bytes,
             refused: status.refused,
             refused_after_restore: status.refused_after_restore,
             lost_objects: status.lost_objects,

@@ -10,6 +10,7 @@ mod read;
 mod select;
 mod space;
 mod sync;
+mod sync_bar;
 mod tables;
 mod watch;
 mod write;

@@ -19,11 +19,11 @@ use instep_device::ChangeId;
 use instep_net::Stopwatch;
 use ureq::http::Method;
 
-use super::{Action, Space, select::warn_of_unknown_types, space::parse_timeout};
+use super::{Action, Space, sync_bar::SyncBar, select::warn_of_unknown_types, space::parse_timeout};
 use crate::{
     exit::{code_of, failure},
     link::Request,
-    output::{Format, count, note, object_bar, plain},
+    output::{Format, count, note, plain},
 };
 
 /// How long `status` gives a device that has only just been opened to reach the cluster.
@@ -208,18 +208,13 @@ pub fn wait_until_synced(space: &Space, before: &BTreeSet<ChangeId>, timeout: Op
     });
     let started = Stopwatch::start();
     let mut offline = Standstill::new();
-    let (mut told, mut told_held_up, mut most_left) = (false, false, 0);
-    let bar = object_bar("syncing", 0);
+    let (mut told, mut told_held_up, mut bar) = (false, false, SyncBar::new());
     let after = loop {
         if let Ok(synced) = outcome.recv_timeout(PROGRESS_INTERVAL) {
             break synced?;
         }
         let status = offline.look(space)?;
-        let left = status.pending + status.unsaved;
-        most_left = left.max(most_left);
-        bar.set_length(most_left);
-        bar.set_position(most_left - left);
-        bar.set_message(format!("({} in, {} out)", HumanBytes(status.bytes_received), HumanBytes(status.bytes_sent)));
+        bar.show(&status);
         if status.connected {
             offline = Standstill::new();
         }
@@ -232,10 +227,10 @@ pub fn wait_until_synced(space: &Space, before: &BTreeSet<ChangeId>, timeout: Op
             return Err(failure(Code::TimedOut, format!("gave up with {left}: {why}")));
         }
         if offline.seen > OFFLINE_NOTICE && !std::mem::replace(&mut told, true) {
-            bar.suspend(|| note(format_args!("{}; still trying", why_offline(&status))));
+            bar.note(format_args!("{}; still trying", why_offline(&status)));
         }
         if let Some(held_up) = held_up.filter(|_| !std::mem::replace(&mut told_held_up, true)) {
-            bar.suspend(|| note(held_up));
+            bar.note(held_up);
         }
     };
     drop(bar);

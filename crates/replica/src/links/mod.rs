@@ -247,6 +247,11 @@ impl Links {
         ]
     }
 
+    /// Whether bulk has had to rest for the sake of others `since` then.
+    pub fn is_shared(&self, since: Now) -> bool {
+        self.open.values().any(|link| link.path.gave_way_at() > since)
+    }
+
     /// The measured bytes per second down.
     pub fn bytes_per_s_down(&self) -> Option<f64> {
         self.feeding().bytes_per_s_down()

@@ -78,7 +78,7 @@ impl Outbox {
 
     /// Marks one change as saved, and says whether that is news.
     pub fn note_saved(&mut self, seq: Seq, now: Now) -> bool {
-        let is_news = self.unsaved.remove(&seq);
+        let is_news = self.take_from_unsaved(seq);
         if is_news {
             self.unstored.seqs.push(seq);
             self.notify(Notice::Saved { seq, at: now });

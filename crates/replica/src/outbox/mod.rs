@@ -128,6 +128,7 @@ pub(crate) struct Outbox {
     pub types: BTreeMap<TypeName, TypeOverlay>,
     /// The changes that no node has reported saved.
     pub unsaved: BTreeSet<Seq>,
+    unsaved_bytes: u64,
     /// How many of the others were fetched.
     fetched: usize,
     batches: Batches,
@@ -270,6 +271,7 @@ impl Outbox {
             trees,
             types,
             unsaved,
+            unsaved_bytes,
             payloads,
             names,
             children,
@@ -294,6 +296,7 @@ impl Outbox {
         self.changes.extend(changes);
         self.seqs.extend(seqs);
         self.unsaved.extend(unsaved);
+        self.unsaved_bytes += unsaved_bytes;
         self.payloads.extend(payloads);
         self.names.extend(names);
         self.children.extend(children);
@@ -349,6 +352,7 @@ impl Outbox {
             self.fetched += 1;
         } else {
             self.unsaved.insert(seq);
+            self.unsaved_bytes += queued.whole_bytes();
         }
         self.seqs.insert(queued.id, seq);
         self.names.insert((short(&queued.id.0), seq));
@@ -357,12 +361,13 @@ impl Outbox {
 
     /// Takes out a change that stands alone, and its record. See [`Local::unqueue`].
     fn remove(&mut self, store: &mut Store, space: SpaceId, seq: Seq) -> Result<()> {
+        let was_unsaved = self.take_from_unsaved(seq);
         let Some(queued) = self.changes.remove(&seq) else { return Ok(()) };
         self.claim.remove(queued.claim());
         Table::Outbox.remove(store, space, &seq.to_be_bytes())?;
         if queued.is_fetched {
             self.fetched -= 1;
-        } else if !self.unsaved.remove(&seq) {
+        } else if !was_unsaved {
             Table::Verdicts.remove(store, space, &seq.to_be_bytes())?;
         }
         self.seqs.remove(&queued.id);
@@ -380,6 +385,18 @@ impl Outbox {
             }
         }
         Ok(())
+    }
+
+    /// The size of the unsaved changes, with their large payloads.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.unsaved_bytes
+    }
+
+    /// Stops counting a change as unsaved, and says whether it was.
+    fn take_from_unsaved(&mut self, seq: Seq) -> bool {
+        let was_unsaved = self.unsaved.remove(&seq);
+        self.unsaved_bytes -= if was_unsaved { self.changes[&seq].whole_bytes() } else { 0 };
+        was_unsaved
     }
 
     /// The queued changes that directly follow a change.

@@ -37,6 +37,11 @@ pub(crate) struct Queued {
 }
 
 impl Queued {
+    /// The size of its record and its large payload.
+    pub fn whole_bytes(&self) -> u64 {
+        u64::from(self.bytes) + self.large.as_ref().map_or(0, |key| key.len)
+    }
+
     pub(super) fn new(space: SpaceId, record: &Record, bytes: usize, commit: u64) -> Self {
         let Record { change, .. } = record;
         let large = record.large_payload(space).map(Box::new);

@@ -106,11 +106,11 @@ impl Local {
     fn recall_verdict(&mut self, seq: Seq, id: ChangeId) -> bool {
         let is_queued = self.outbox.changes.get(&seq).is_some_and(|queued| queued.id == id && !queued.is_fetched);
         if is_queued {
-            self.outbox.unsaved.remove(&seq);
+            self.outbox.take_from_unsaved(seq);
             self.outbox.notify(Notice::SavedEarlier(seq));
             // A batch's verdict is known by its last change, so the others would never get one of their own.
             for mate in Vec::from_iter(self.outbox.members(seq)) {
-                if self.outbox.unsaved.remove(&mate) {
+                if self.outbox.take_from_unsaved(mate) {
                     self.outbox.notify(Notice::SavedEarlier(mate));
                     self.outbox.unstored.seqs.push(mate);
                 }

@@ -88,6 +88,12 @@ impl Replica {
                 space.monitor_mut().count_received(bytes);
                 space.take_gathered(&mut self.core, conn, batch, (changes, next_bytes));
             }
+            ToDevice::Wait { space, window_bytes } => {
+                let Some(space) = self.spaces.get_mut(&space) else { return };
+                self.agenda.stir(space.id());
+                space.monitor_mut().count_received(bytes);
+                space.take_wait(&mut self.core, conn, window_bytes);
+            }
             ToDevice::Recalled { space, request } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
                 space.monitor_mut().count_received(bytes);

@@ -201,6 +201,12 @@ impl Space {
         uploader.take_gathered(&mut io, outbox, conn, batch, reach);
     }
 
+    /// See [`Uploader::take_wait`].
+    pub fn take_wait(&mut self, core: &mut Core, conn: ConnId, window_bytes: u32) {
+        let (uploader, mut io, _) = self.uploading(core);
+        uploader.take_wait(&mut io, conn, window_bytes);
+    }
+
     /// See [`Uploader::take_recalled`].
     pub fn take_recalled(&mut self, request: RequestId, now: Now) {
         self.uploader.take_recalled(self.local.for_upload().0, request, now);

@@ -148,6 +148,9 @@ fn judge(core: &Core, before: Look, now: Look, is_backlogged: bool) -> Option<Pr
         let slow = Problem::SlowLink { is_upward, kbit_per_s, round_trip, is_gaining };
         (bytes_per_s < THIN_BYTES_PER_S || !is_gaining).then_some(slow)
     };
+    if core.links.is_shared(before.at) {
+        return Some(Problem::SharedLink);
+    }
     let [up, down] = core.links.rates_if_full();
     if before.unsaved > 0 && now.unsaved > 0 {
         match up {

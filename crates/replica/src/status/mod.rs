@@ -174,6 +174,7 @@ impl Monitor {
             on_demand: trees.on_demand().clone(),
             counts: total(&by_type),
             unsaved: local.outbox().unsaved.len() as u64,
+            unsaved_bytes: local.outbox().unsaved_bytes(),
             refused: local.refused().changes.len() as u64,
             refused_after_restore: local.report().refused_after_restore,
             lost_objects: trees.lost_count(),
@@ -280,6 +281,9 @@ impl Monitor {
             return Some(Problem::Gated);
         } else if stream.is_site_cut_off(core) {
             return Some(Problem::SiteCutOff);
+        }
+        if uploader.is_told_to_wait(core.clock.now) && !local.outbox().unsaved.is_empty() {
+            return Some(Problem::ClusterBusy);
         }
         if stream.connected(core).is_some() {
             if uploader.holds_payloads() || local.trees().downloads().holds_payloads() {

@@ -99,13 +99,17 @@ impl Uploader {
         let unfinished = || self.offers.unfinished().filter(|(_, sent)| !sent.is_upload());
         let unfinished_bytes: usize = unfinished().map(|(_, sent)| sent.size.bytes).sum();
         let unfinished = unfinished().count();
+        let told_bytes = self.waiting.window_bytes(round.conn, clock);
         while round.looks < LOOKS
             && self.offers.all_sent().len() < WINDOW_BATCHES
             && self.offers.sent_bytes() < self.window.bytes + unfinished_bytes
             && self.probing.admits(self.offers.small_batches() - unfinished, clock)
         {
             round.looks += 1;
-            let choice = self.next_in_turn(outbox, round, clock)?;
+            let choice = match told_bytes.is_some_and(|bytes| self.offers.sent_bytes() >= bytes) {
+                true => Choice { last: outbox.last_of(self.offers.next_of_members()?), turn: Some(TypeName::members()) },
+                false => self.next_in_turn(outbox, round, clock)?,
+            };
             if self.offers.is_unfinished(choice.last) {
                 if let Some(ty) = &choice.turn {
                     self.offers.share_turns(ty, choice.last);

@@ -136,6 +136,14 @@ impl Hedging {
         self.stalls = 0;
     }
 
+    /// Takes in that the node on `conn` is at work on its offers, which therefore do not go back to the owner of choice.
+    pub fn stay_with(&mut self, conn: ConnId, now: Now) {
+        if self.saver.is_none_or(|saver| saver == conn) {
+            self.note_answer(now);
+            self.hedged_at = now;
+        }
+    }
+
     pub fn note_gathered(&mut self, io: &impl Io, conn: ConnId, bytes: usize) {
         // A node gathers parts even if it cannot save, which must not bring back the offers that have left it.
         if self.saver != Some(conn) && self.hedges > 0 {
@@ -271,11 +279,11 @@ impl Uploader {
 
     fn take_back_forgotten(&mut self, io: &impl Io) {
         let (links, now) = (io.links(), io.now());
-        let patience = FORGOTTEN_AFTER + 4 * links.lag();
+        let (patience, waiting) = (FORGOTTEN_AFTER + 4 * links.lag(), self.waiting);
         self.take_back(io, |sent| {
             // A socket can take more of a payload than the link carries in that time.
             let uploaded = links.open.get(&sent.conn).filter(|_| sent.is_upload()).map(|link| link.uploaded);
-            let moving_at = sent.progress.moving_at.max(uploaded.unwrap_or_default());
+            let moving_at = sent.progress.moving_at.max(uploaded.unwrap_or_default()).max(waiting.excuses(sent.conn));
             sent.at.max(moving_at) + patience < now && !sent.is_on_its_way(links, now)
         });
         self.hedging.audited_at = now;
@@ -290,6 +298,7 @@ impl Uploader {
             hedging.progress_at = io.now();
         }
         let deadline = hedging.progress_at + hedging.patience(io.links(), HEDGE_AFTER, oldest);
+        let deadline = deadline.max(self.waiting.excuses(oldest.conn));
         let has_spoken = io.links().open.get(&oldest.conn).is_some_and(|link| link.heard >= deadline);
         let is_slow = io.clock().due(deadline) && (has_spoken || !hedging.has_keeper());
         if is_slow {
@@ -316,7 +325,7 @@ impl Uploader {
             self.hedging.answered.is_some_and(|(of, place)| of == conn && oldest.place < place + SHORT_BYTES);
         let since = oldest.at.max(link.heard).max(if is_short { Now::ZERO } else { link.due_at(oldest.place) });
         let deadline = since + self.hedging.patience(links, slack, oldest);
-        if io.clock().due(deadline) {
+        if io.clock().due(deadline.max(self.waiting.excuses(conn))) {
             let (links, uploads) = (io.links(), self.offers.places().uploads());
             self.hedging.stalls += 1;
             self.take_back(io, |sent| sent.conn == conn && (is_owed(sent, links) || sent.is_paused()));

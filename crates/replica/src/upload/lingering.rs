@@ -62,6 +62,7 @@ impl Uploader {
                 None => Some(link.uploaded),
             };
             let moving_at = sent.progress.moving_at.max(sent.at).max(moving_at.unwrap_or_default());
+            let moving_at = moving_at.max(self.waiting.excuses(sent.conn).min(now));
             // A silent node has rules of its own, since the link may be at fault.
             let is_heard = !link.is_quiet(now);
             let moves = self.offers.past(last).map_or(0, |past| past.moves);

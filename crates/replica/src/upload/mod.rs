@@ -24,6 +24,7 @@ mod tests;
 mod turns;
 mod verdicts;
 mod vouching;
+mod waiting;
 mod window;
 
 use std::time::Duration;
@@ -41,6 +42,7 @@ use self::{
     probing::Probing,
     releases::Releases,
     save_proofs::Proving,
+    waiting::Waiting,
     window::Window,
 };
 pub(crate) use self::{
@@ -81,6 +83,7 @@ pub(crate) struct Uploader {
     releases: Releases,
 
     window: Window,
+    waiting: Waiting,
     /// When its last frame left.
     offered_at: Now,
     /// No offer goes before this.

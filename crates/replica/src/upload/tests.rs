@@ -323,3 +323,43 @@ fn a_new_batch_shares_no_offer_with_one_that_is_brought_back() {
     });
     assert_eq!(Vec::from_iter(offers), [(true, 2), (false, 2)]);
 }
+
+impl Bench {
+    /// Has the first owner say "wait" for so many quarters of a second, and gives what is offered meanwhile.
+    fn told_to_wait(&mut self, window_bytes: u32, quarters: usize) -> Vec<(NodeIndex, Seq)> {
+        let conn = self.io.links.to(0).unwrap().0;
+        let quarter = |_| {
+            self.uploader.take_wait(&mut self.io, conn, window_bytes);
+            self.wait(Duration::from_millis(250));
+            self.offers()
+        };
+        (0..quarters).flat_map(quarter).collect()
+    }
+}
+
+#[test]
+fn what_an_owner_has_waiting_goes_nowhere_else_until_it_stops_saying_so() {
+    let mut bench = Bench::new();
+    let (note, photo) = (bench.note(None), bench.photo());
+    assert_eq!(bench.offers(), [(0, note), (0, photo)]);
+    assert_eq!(bench.told_to_wait(1 << 20, 400), []);
+    assert!(bench.uploader.is_told_to_wait(bench.io.clock.now));
+    bench.wait(Duration::from_secs(1));
+    assert!(!bench.uploader.is_told_to_wait(bench.io.clock.now));
+    assert_eq!(bench.offers(), [(1, note)]);
+}
+
+#[test]
+fn an_owner_without_memory_is_offered_only_the_members_until_it_has_some() {
+    let mut bench = Bench::new();
+    let first = bench.note(None);
+    assert_eq!(bench.offers(), [(0, first)]);
+    assert_eq!(bench.told_to_wait(0, 1), []);
+    assert_eq!(bench.answer(0, first, Verdict::Crowded), Outcome::Open);
+    let second = bench.note(None);
+    let members = instep_model::TypeName::members().to_string();
+    let edit = bench.write(&members, None, Payload::Inline(Bytes::new()), 1);
+    assert_eq!(bench.told_to_wait(0, 1), [(0, edit)]);
+    assert_eq!(bench.told_to_wait(0, 20), []);
+    assert_eq!(bench.told_to_wait(1 << 20, 1), [(0, first), (0, second)]);
+}

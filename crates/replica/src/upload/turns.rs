@@ -29,6 +29,11 @@ impl Turns {
         }
     }
 
+    /// The batches that have been added among those of `ty`, in order.
+    pub fn waiting(&self, ty: &TypeName) -> impl Iterator<Item = Seq> + use<'_> {
+        self.queues.get(ty).into_iter().flatten().copied()
+    }
+
     /// The batch whose turn it is and the type that it goes for, which is charged its `bytes`.
     pub fn next(&mut self, is_waiting: impl Fn(Seq) -> bool, bytes: impl Fn(Seq) -> usize) -> Option<(Seq, TypeName)> {
         while let Some((due, ty)) = self.order.pop_first() {

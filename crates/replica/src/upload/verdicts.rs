@@ -89,6 +89,13 @@ impl Uploader {
         if verdict == Verdict::Refused(Refusal::NotPermitted) && self.is_lost_edit_disowned(io, outbox, conn, last)? {
             return Ok(Outcome::Refused(vec![last], Reason::NotPermitted));
         }
+        // The owner has only had no memory for it, and tells when it has.
+        if verdict == Verdict::Crowded && self.waiting.window_bytes(conn, io.clock()) == Some(0) {
+            if self.offers.sent_on(last, conn).is_some() {
+                self.send_again(last);
+            }
+            return Ok(Outcome::Open);
+        }
         self.learn_from(conn, last, verdict, io.now());
         let sent = self.offers.sent_on(last, conn);
         // A late refusal from a node that was left must not cut short the patience with the next.

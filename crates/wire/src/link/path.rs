@@ -157,6 +157,11 @@ impl Path {
         self.down.rests_until().unwrap_or_default()
     }
 
+    /// When it last found the queue long although it had nothing in it.
+    pub fn gave_way_at(&self) -> Now {
+        self.up.gave_way_at.max(self.down.gave_way_at)
+    }
+
     /// Counts a frame that is sent, and says whether a [`ToNode::Mark`] has to follow it.
     pub fn note_sent(&mut self, link: &Estimator, bytes: usize, now: Now) -> bool {
         let needs_mark = self.outflow.send(bytes, self.marked_bytes(link), now);

@@ -74,6 +74,8 @@ pub(super) struct Yielding {
     echoed_at: Now,
     /// How many more rests have begun than ended.
     rests: u32,
+    /// When a rest was last prolonged.
+    pub gave_way_at: Now,
 }
 
 impl Yielding {
@@ -105,7 +107,10 @@ impl Yielding {
         let follows_lull = sample.sent_at > std::mem::replace(&mut self.echoed_at, sample.echoed_at) + STANDING;
         match self.state {
             State::Resting { until } if sample.sent_at < until => {}
-            State::Resting { .. } if queue_s > EMPTY_SHARE * room_s + noise_s => self.rest(sample),
+            State::Resting { .. } if queue_s > EMPTY_SHARE * room_s + noise_s => {
+ self.gave_way_at = sample.echoed_at;
+ self.rest(sample);
+}
             State::Resting { .. } => {
                 self.rests = self.rests.saturating_sub(1);
                 self.state = State::Growing;
