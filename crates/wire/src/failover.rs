@@ -7,11 +7,8 @@
 
 use std::time::Duration;
 
-use crate::{Backoff, Now, race::Race};
+use crate::{Backoff, Now, link::stream_patience, race::Race};
 
-/// Longer than TCP takes to send a lost packet again, unless it has to wait for its timer.
-const LEAST_PATIENCE: Duration = Duration::from_millis(250);
-const PATIENCE_ROUND_TRIPS: u32 = 4;
 /// By then the patience is that of [`crate::limits::node_silence`].
 const MOST_DOUBLINGS: u32 = 3;
 
@@ -56,6 +53,8 @@ pub enum Debt {
     Start,
     /// Its first round, which should fill the link.
     Round,
+    /// A later barrier, with nothing else on its way.
+    Barrier,
     /// Answers to fetches, or a later round.
     Answers,
 }
@@ -127,7 +126,7 @@ impl StallWatch {
 
     /// Call it as soon as the node owes something, and then again until it says to wait.
     pub fn remedy(&mut self, signs: Signs, now: Now) -> Remedy {
-        let patience = LEAST_PATIENCE.max(PATIENCE_ROUND_TRIPS * signs.round_trip);
+        let patience = stream_patience(signs.round_trip);
         let doubled = Backoff::doubling(patience, MOST_DOUBLINGS).after(self.moves);
         let silence_due = match self.judge_silence(&signs, doubled + signs.queue, now) {
             Remedy::Wait(due) => due,

@@ -42,12 +42,14 @@ pub const HUSHED_BEAT: Duration = Duration::from_secs(3);
 pub const HUSHED_HEARTBEAT: Duration = Duration::from_secs(5);
 /// A longer frame than this, either way, is more than a beat or an echo, and ends a hush.
 pub const HUSHED_FRAME_BYTES: usize = 24;
+/// The longest round trip that has to work.
+pub const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(5);
 /// A node gives up on a device from which no byte has come for this long: three of the longest round trips.
-pub const DEVICE_SILENCE: Duration = Duration::from_secs(15);
+pub const DEVICE_SILENCE: Duration = LONGEST_ROUND_TRIP.saturating_mul(3);
 /// For how long a [`Wait`](crate::ToDevice::Wait) holds, besides the link's lag. A node repeats it four times as often.
 pub const WAIT: Duration = Duration::from_secs(1);
 /// A dial may take this long: six of the longest round trips, for a name, a proxy, TCP, TLS and some loss.
-pub const LONGEST_DIAL: Duration = Duration::from_secs(30);
+pub const LONGEST_DIAL: Duration = LONGEST_ROUND_TRIP.saturating_mul(6);
 /// While a frame is not whole, the transport tells of its bytes at most this often.
 pub const ARRIVING_EVERY: Duration = Duration::from_millis(100);
 /// The most heads in a look-up, or in its answer.

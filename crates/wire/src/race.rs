@@ -123,7 +123,7 @@ impl Race {
             _ => (reading, None),
         };
         let span = match debt {
-            Debt::Start => patience,
+            Debt::Start | Debt::Barrier => patience,
             Debt::Round => 2 * patience,
             Debt::Answers => 3 * patience,
         };
@@ -158,7 +158,8 @@ impl Race {
     fn least_pace(&self, debt: Debt, signs: &Signs) -> f64 {
         let trickle = TRICKLE_BYTES_PER_S.min(TRICKLE_SHARE * signs.peak_bytes_per_s.unwrap_or(0.0));
         match debt {
-            Debt::Start if signs.is_thin => 0.0,
+            Debt::Start | Debt::Barrier if signs.is_thin => 0.0,
+            Debt::Barrier => TRICKLE_BYTES_PER_S,
             Debt::Start => f64::MAX,
             Debt::Round => trickle.max(ROUND_BYTES_PER_S.min(ROUND_SHARE * self.shown.pace)),
             Debt::Answers => trickle,

@@ -19,7 +19,7 @@ use instep_device::ChangeId;
 use instep_net::Stopwatch;
 use ureq::http::Method;
 
-use super::{Action, Space, sync_bar::SyncBar, select::warn_of_unknown_types, space::parse_timeout};
+use super::{Action, Space, select::warn_of_unknown_types, space::parse_timeout, sync_bar::SyncBar};
 use crate::{
     exit::{code_of, failure},
     link::Request,

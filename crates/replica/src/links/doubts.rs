@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use instep_model::NodeIndex;
-use instep_wire::{Approach, ConnId, Now, THIN_BYTES_PER_S, ToNode};
+use instep_wire::{Approach, Awaited, ConnId, Now, THIN_BYTES_PER_S, ToNode};
 
 use super::{Connection, Links, Net};
 
@@ -11,8 +11,6 @@ use super::{Connection, Links, Net};
 const WARY: Duration = Duration::from_secs(600);
 /// For this long a node that has not answered is tried after the others.
 const SUSPECT: Duration = Duration::from_secs(15);
-/// After a change of network, a node has this long to answer, beyond one and a half lags.
-const ANSWER_SLACK: Duration = Duration::from_millis(60);
 /// For this long after a connection has failed that test, no node is blamed for the end of one.
 const MOVING: Duration = Duration::from_millis(500);
 
@@ -86,10 +84,7 @@ impl Links {
     /// When a connection that has not answered since a change of network is given up.
     pub(super) fn answer_by(&self, link: &Connection) -> Option<Now> {
         let since = link.woken_at?.max(link.heard).max(link.due_at(link.place()));
-        // Feed ahead of the answer would be heard meanwhile, except on a thin link, where one packet takes long.
-        let way = self.estimators.of(link.is_site);
-        let lag = if way.is_thin() { way.lag() } else { way.doubtful_round_trip() };
-        Some(since + lag * 3 / 2 + ANSWER_SLACK)
+        Some(since + self.estimators.of(link.is_site).patience(Awaited::Echo))
     }
 }
 

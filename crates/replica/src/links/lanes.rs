@@ -6,16 +6,14 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use instep_wire::{ConnId, Now, PayloadMessage, RequestId, ToNode};
+use instep_wire::{Awaited, ConnId, Now, PayloadMessage, RequestId, ToNode};
 
 use super::{Connection, Links, Net};
 
 /// A smaller payload is across before the lanes would be dialled.
 const LEAST_PAYLOAD_BYTES: u64 = 512 << 10;
-/// Lanes cost the node as much as devices do, so they are closed soon.
+/// Lanes cost the node as much as devices do, so they are closed soon. Those that have failed are replaced no sooner.
 const UNUSED: Duration = Duration::from_secs(3);
-/// Those that have failed are replaced no more often than this.
-const DIAL_EVERY: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
 pub(super) struct Lane {
@@ -63,7 +61,7 @@ impl Net<'_> {
         let is_large = link.uploads.iter().any(|upload| upload.key.len >= LEAST_PAYLOAD_BYTES);
         if missing > 0 && is_large && !is_thin && now >= link.lanes_at {
             let node = link.node;
-            link.lanes_at = now + DIAL_EVERY;
+            link.lanes_at = now + UNUSED;
             for _ in 0..missing {
                 let Some(conn) = self.dial_another(node, self.links.approach(now)) else { return };
                 self.links.open.entry(conn).and_modify(|link| link.lane = Some(Lane { main, owed: VecDeque::new() }));
@@ -96,7 +94,7 @@ impl Net<'_> {
         };
         let is_idle = link.uploads.is_empty() && link.due_at(link.place()).is_zero();
         let is_over = !self.links.open.contains_key(&lane.main)
-            || self.clock.due(link.doubtful_at().max(link.heard + super::DIAL_PATIENCE))
+            || self.clock.due(link.doubtful_at().max(link.heard + self.links.estimator().patience(Awaited::LateDial)))
             || is_idle && self.clock.due(link.used.max(link.uploaded) + UNUSED)
             // A lane that is heard but gets nothing across would hold its chunks for long.
             || !is_idle && self.clock.due(link.due_at(link.place()).max(link.uploaded) + UNUSED);

@@ -21,8 +21,9 @@ use bytes::Bytes;
 use instep_model::{NodeIndex, NodeInfo, SpaceId};
 use instep_payload::Fetcher;
 use instep_wire::{
-    Approach, Beginnings, Channel, ConnId, Fragments, Now, Path, PayloadKey, PayloadPart, RequestId, Stamp, ToNode,
-    limits::{HEARTBEAT, LEAST_BYTES_PER_S, LONGEST_DIAL, node_silence},
+    Approach, Awaited, Beginnings, Channel, ConnId, Estimator, Fragments, Now, Path, PayloadKey, PayloadPart,
+    RequestId, Stamp, ToNode,
+    limits::{DEVICE_SILENCE, LEAST_BYTES_PER_S, LONGEST_DIAL, LONGEST_ROUND_TRIP},
 };
 
 pub use self::doors::SITE_NODE;
@@ -34,18 +35,12 @@ pub(crate) use self::{
 };
 use crate::{Config, Output, Pace, clock::Clock};
 
-/// A dial is passed over after this long, or after four round trips, so that a frozen node holds nothing up.
-const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
 /// A connection that no space has used for this long is closed.
 const UNUSED: Duration = Duration::from_secs(30);
-/// A dial is raced by one to the next owner once it has taken this long, and three round trips.
-const SLOW_DIAL: Duration = Duration::from_millis(300);
 /// A connection that lasts this long has had time to go on with the frames that earlier ones have begun.
 const LASTING: Duration = Duration::from_secs(300);
 /// An upload gets a frame at least this often, however many offers there are.
 const UPLOAD_TURN: Duration = Duration::from_secs(2);
-/// How late a heartbeat may be on a good link.
-const HEARTBEAT_SLACK: Duration = Duration::from_millis(300);
 
 /// A node's request for part of a payload, not yet answered in full.
 #[derive(Debug)]
@@ -73,6 +68,8 @@ pub(crate) struct Connection {
     pub heard: Now,
     /// For how long after that it is above doubt.
     trust: Duration,
+    /// When it is given up, however slow the dial was, unless its node has been heard.
+    first_byte_by: Option<Now>,
     dialled_at: Now,
     spoke: Now,
     used: Now,
@@ -106,13 +103,14 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    fn dialling(node: NodeIndex, round_trip: Duration, now: Now) -> Self {
+    fn dialling(node: NodeIndex, way: &Estimator, now: Now) -> Self {
         Self {
             node,
             up: false,
             is_site: false,
             heard: now,
-            trust: SLOW_DIAL.max(3 * round_trip),
+            trust: way.patience(Awaited::Dial),
+            first_byte_by: None,
             dialled_at: now,
             spoke: now,
             used: now,
@@ -195,6 +193,8 @@ pub(crate) struct Links {
     pub openings: Openings,
     pub sites: Sites,
     beginnings: Beginnings,
+    /// The last round trip to each node that has been connected.
+    distances: BTreeMap<NodeIndex, Duration>,
 }
 
 impl Links {
@@ -210,7 +210,7 @@ impl Links {
     pub fn open_at_once(&mut self, node: NodeIndex, now: Now) -> ConnId {
         self.last += 1;
         self.open
-            .insert(ConnId(self.last), Connection { up: true, ..Connection::dialling(node, self.round_trip(), now) });
+            .insert(ConnId(self.last), Connection { up: true, ..Connection::dialling(node, self.estimator(), now) });
         self.review(now);
         ConnId(self.last)
     }
@@ -260,6 +260,16 @@ impl Links {
     /// The network's round trip, going by the quickest connection. Any other may be waiting for its node.
     pub fn round_trip(&self) -> Duration {
         self.estimators.nodes.round_trip()
+    }
+
+    /// The round trip to `node`, if it has ever been measured.
+    pub fn distance(&self, node: NodeIndex) -> Option<Duration> {
+        self.distances.get(&node).copied()
+    }
+
+    /// That of the link to the nodes.
+    pub fn estimator(&self) -> &Estimator {
+        &self.estimators.nodes
     }
 
     /// How long the link now takes over a short message and its answer.
@@ -323,6 +333,7 @@ impl Links {
     fn hear(&mut self, conn: ConnId, bytes: usize, is_whole: bool, now: Now) -> bool {
         let Some(link) = self.open.get_mut(&conn).filter(|link| link.up) else { return false };
         link.heard = now;
+        link.first_byte_by = None;
         link.path.note_arrival(self.estimators.of_mut(link.is_site), bytes, is_whole, now);
         self.review(now);
         true
@@ -335,6 +346,7 @@ impl Links {
     pub fn echoed(&mut self, conn: ConnId, at_us: u64, now: Now) {
         if let Some(link) = self.open.get_mut(&conn) {
             link.path.note_echo(self.estimators.of_mut(link.is_site), at_us, now);
+            self.distances.insert(link.node, link.path.round_trip());
             link.woken_at.take_if(|at| link.path.called_at() < Some(*at));
             self.review(now);
         }
@@ -357,7 +369,7 @@ impl Links {
             let is_its = |link: &Connection| link.up && link.is_site == is_site;
             let way = self.estimators.of_mut(is_site);
             way.review(self.open.values().filter(|link| is_its(link)).map(|link| &link.path), now);
-            let trust = HEARTBEAT + HEARTBEAT_SLACK.max(way.lag() / 2 + way.queue() / 2);
+            let trust = way.patience(Awaited::Heartbeat);
             for link in self.open.values_mut().filter(|link| is_its(link)) {
                 link.trust = trust + link.hush();
                 link.bytes_per_s = way.bytes_per_s_up().unwrap_or(LEAST_BYTES_PER_S);
@@ -408,8 +420,8 @@ impl Net<'_> {
             return None;
         }
         self.links.last += 1;
-        let (conn, round_trip) = (ConnId(self.links.last), self.links.estimators.of(is_site).round_trip());
-        let link = Connection { is_site, ..Connection::dialling(node.index, round_trip, self.clock.now) };
+        let (conn, way) = (ConnId(self.links.last), self.links.estimators.of(is_site));
+        let link = Connection { is_site, ..Connection::dialling(node.index, way, self.clock.now) };
         self.links.open.insert(conn, link);
         self.outputs.push_back(Output::Dial { conn, node, approach });
         Some(conn)
@@ -428,7 +440,9 @@ impl Net<'_> {
         }
         let now = self.clock.now;
         let Some(link) = self.links.open.get_mut(&conn) else { return };
-        let took = now.saturating_sub(link.heard);
+        // A dial that an outage has held up says nothing of the link.
+        let took = now.saturating_sub(link.heard).min(LONGEST_ROUND_TRIP * 5 / 2);
+        link.first_byte_by = Some(now + DEVICE_SILENCE);
         link.up = true;
         link.heard = now + took;
         link.used = now;
@@ -572,13 +586,13 @@ impl Net<'_> {
             }
             let link = &self.links.open[&conn];
             let way = self.links.estimators.of(link.is_site);
-            let (dial_patience, silence) = (DIAL_PATIENCE.max(4 * way.round_trip()), node_silence(way.lag()));
+            let (dial_patience, silence) = (way.patience(Awaited::LateDial), way.patience(Awaited::AnyByte));
             let is_idle = way.queue().is_zero();
             if !link.up {
                 if link.lane.is_none() && self.clock.due(link.heard + dial_patience) {
                     self.pass_over(conn);
                 }
-            } else if self.clock.due(link.heard + silence + link.hush()) {
+            } else if self.clock.due((link.heard + silence + link.hush()).min(link.first_byte_by.unwrap_or(Now::MAX))) {
                 self.close_silent(conn);
             } else if self.links.answer_by(link).is_some_and(|at| self.clock.due(at)) {
                 self.links.doubts.note_move(now);

@@ -226,6 +226,11 @@ impl Following {
         self.beat.is_none_or(|beat| beat.covered < self.subscription.token()) || self.awaits_content()
     }
 
+    /// Whether it owes the beat for a barrier, and has begun to send nothing for that.
+    pub(super) fn awaits_only_barrier(&self) -> bool {
+        self.is_flowing() && !self.awaits_content() && !self.types.values().any(Followed::is_flowing)
+    }
+
     /// [`Requests::is_queued`].
     pub(super) fn is_queued(&self, now: Now) -> bool {
         self.requests.is_queued(now)

@@ -331,6 +331,7 @@ impl Stream {
         let debt = match self.following() {
             None => Debt::Start,
             Some(following) if following.beat().is_none() => Debt::Round,
+            Some(following) if following.awaits_only_barrier() => Debt::Barrier,
             Some(_) => Debt::Answers,
         };
         let is_queued = self.following().is_some_and(|following| following.is_queued(core.clock.now))

@@ -107,7 +107,9 @@ impl Uploader {
         {
             round.looks += 1;
             let choice = match told_bytes.is_some_and(|bytes| self.offers.sent_bytes() >= bytes) {
-                true => Choice { last: outbox.last_of(self.offers.next_of_members()?), turn: Some(TypeName::members()) },
+                true => {
+                    Choice { last: outbox.last_of(self.offers.next_of_members()?), turn: Some(TypeName::members()) }
+                }
                 false => self.next_in_turn(outbox, round, clock)?,
             };
             if self.offers.is_unfinished(choice.last) {

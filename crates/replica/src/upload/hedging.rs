@@ -5,26 +5,19 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use instep_model::{NodeIndex, OWNERS};
-use instep_wire::{ConnId, Now};
+use instep_wire::{Awaited, ConnId, Now, Usual};
 
 use super::{Io, Sent, Uploader, parts::Parts};
 use crate::{links::Links, outage::Outage};
 
-/// With no verdict for this long plus twice the usual wait, small changes go to the next owner too.
-const HEDGE_AFTER: Duration = Duration::from_millis(400);
-/// A longer wait counts as usual only for [`SLOW_CLUSTER_FOR`] after another owner has been no quicker. Otherwise a node that
-/// slows down by degrees would teach the device to wait for it.
-const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(300);
-const SLOW_CLUSTER_FOR: Duration = Duration::from_secs(30);
-/// As [`HEDGE_AFTER`], if the node has sent nothing else either. A killed process is silent until the system has freed its memory,
-/// and only then are its connections reset.
-const MUTE_AFTER: Duration = Duration::from_millis(150);
-/// So little is across any link within that time, and a lag.
+/// So little is across any link by the time that a node has to react.
 const SHORT_BYTES: u64 = 512;
 /// What each further change of a batch adds to those.
 const CHANGE_TIME: Duration = Duration::from_micros(50);
 /// A node asks for a payload up to this size at once. It may first have to check what it has of a larger one.
 const PROMPT_PAYLOAD_BYTES: u64 = 4 << 20;
+/// A lesser difference between two owners' round trips may be chance.
+const NEARER_BY: Duration = Duration::from_millis(10);
 /// The longest wait, beyond a few lags.
 const LONGEST_HEDGE: Duration = Duration::from_secs(10);
 /// Offers go back to the node that serves the space once it has been left alone for this long, and is heard.
@@ -50,16 +43,19 @@ pub(super) struct Hedging {
     conns: BTreeSet<ConnId>,
     /// The connection that offers go to.
     saver: Option<ConnId>,
-    /// How many owners past the route's own that one is.
+    /// How many owners past the owner of choice that one is.
     hedges: usize,
     hedged_at: Now,
     /// Hedges since the last answer.
     stalls: u32,
     /// The last answer, or the first offer after a lull.
     progress_at: Now,
-    usual_wait: Duration,
-    /// Until when all owners are taken to be slow.
-    slow_until: Now,
+    usual: Usual,
+    /// The connection that offers were first taken from since the last answer, and when.
+    left: Option<(ConnId, Now)>,
+    /// How many owners past the route's own the owner of choice is, and whether the others have been dialled to find out.
+    nearest: usize,
+    has_surveyed: bool,
     /// The connection of the last verdict, and how much had been sent on it up to the offer.
     answered: Option<(ConnId, u64)>,
     /// How long a node last took to ask for a payload.
@@ -97,6 +93,7 @@ impl Sent {
 impl Hedging {
     pub fn restart(&mut self) {
         self.hedges = 0;
+        self.nearest = 0;
         self.saver = None;
         self.stalls = 0;
         self.redial = Outage::default();
@@ -129,9 +126,7 @@ impl Hedging {
     }
 
     pub fn note_answer(&mut self, now: Now) {
-        if self.stalls > 0 && now > self.progress_at + LONGEST_USUAL_WAIT {
-            self.slow_until = now + SLOW_CLUSTER_FOR;
-        }
+        self.left = None;
         self.progress_at = now;
         self.stalls = 0;
     }
@@ -152,7 +147,8 @@ impl Hedging {
         self.note_answer(io.now());
         self.redial = Outage::default();
         let frame_bytes = io.links().frame_bytes();
-        let is_slow = frame_bytes < THIN_FRAME_BYTES || io.links().round_trip() > HEDGE_AFTER;
+        let is_slow = frame_bytes < THIN_FRAME_BYTES
+            || io.links().round_trip() > io.links().estimator().patience(Awaited::Verdict);
         let is_worth_it = bytes > KEPT_FRAMES * frame_bytes || is_slow || self.has_keeper();
         if let Some(link) = io.links().open.get(&conn).filter(|_| is_worth_it) {
             self.keep_to(link.node);
@@ -165,7 +161,45 @@ impl Hedging {
         if sent.is_upload() {
             self.has_moved_uploads &= !is_saved;
         } else {
-            self.usual_wait = (7 * self.usual_wait + now.saturating_sub(sent.at.max(self.progress_at))) / 8;
+            self.usual.note_alone(now.saturating_sub(sent.at.max(self.progress_at)));
+        }
+    }
+
+    /// Learns from a save by the node on `conn`, if that has been left and no other has answered since.
+    pub fn note_late_save(&mut self, conn: ConnId, now: Now) {
+        if let Some((_, at)) = self.left.take_if(|(left, _)| *left == conn) {
+            self.usual.note_raced(now.saturating_sub(at));
+        }
+    }
+
+    fn note_stall(&mut self, conn: ConnId, now: Now) {
+        self.stalls += 1;
+        self.left.get_or_insert((conn, now));
+    }
+
+    /// The owner of choice, or the one `ahead` of it.
+    fn owner(&self, io: &impl Io, ahead: usize) -> NodeIndex {
+        io.owner(self.nearest + ahead)
+    }
+
+    /// Chooses the route's owner, unless another is much nearer. Only owners that are far apart are worth a dial to find out.
+    fn choose_owner(&mut self, io: &mut impl Io) {
+        if self.usual.is_well_over(io.links().estimator()) && !std::mem::replace(&mut self.has_surveyed, true) {
+            for node in (0..OWNERS).map(|ahead| io.owner(ahead)).collect::<Vec<_>>() {
+                if io.links().distance(node).is_none() {
+                    io.dial(node);
+                }
+            }
+        }
+        let (links, now) = (io.links(), io.now());
+        let distance =
+            |ahead| links.distance(io.owner(ahead)).filter(|_| !links.doubts.is_suspect(io.owner(ahead), now));
+        let others = (1..OWNERS).filter_map(|ahead| Some((distance(ahead)?, ahead))).min();
+        let is_much_nearer = |time: Duration| distance(0).is_some_and(|own| own > time * 5 / 4 + NEARER_BY);
+        let nearest =
+            others.filter(|(time, _)| self.has_surveyed && is_much_nearer(*time)).map_or(0, |(_, ahead)| ahead);
+        if std::mem::replace(&mut self.nearest, nearest) != nearest {
+            self.saver = None;
         }
     }
 
@@ -213,8 +247,7 @@ impl Hedging {
     /// How long to wait for the answer to what was `sent`, if a node is allowed `slack`.
     fn patience(&self, links: &Links, slack: Duration, sent: &Sent) -> Duration {
         let (lag, logging) = (links.lag(), CHANGE_TIME * (sent.size.changes as u32 - 1));
-        let longest = if sent.at < self.slow_until { Duration::MAX } else { LONGEST_USUAL_WAIT };
-        ((slack + logging + 2 * self.usual_wait.min(longest).max(lag)) * (1 << self.stalls.min(5)))
+        ((slack + logging + self.usual.allowance(links.estimator())) * (1 << self.stalls.min(5)))
             .min(LONGEST_HEDGE + 4 * lag)
     }
 
@@ -297,12 +330,13 @@ impl Uploader {
         if oldest.is_on_its_way(io.links(), io.now()) {
             hedging.progress_at = io.now();
         }
-        let deadline = hedging.progress_at + hedging.patience(io.links(), HEDGE_AFTER, oldest);
+        let deadline = hedging.progress_at
+            + hedging.patience(io.links(), io.links().estimator().patience(Awaited::Verdict), oldest);
         let deadline = deadline.max(self.waiting.excuses(oldest.conn));
         let has_spoken = io.links().open.get(&oldest.conn).is_some_and(|link| link.heard >= deadline);
         let is_slow = io.clock().due(deadline) && (has_spoken || !hedging.has_keeper());
         if is_slow {
-            hedging.stalls += 1;
+            hedging.note_stall(oldest.conn, io.now());
             hedging.keeper = None;
             hedging.hedge(io);
             self.take_back(io, |sent| !sent.is_upload());
@@ -319,15 +353,16 @@ impl Uploader {
         };
         let Some(oldest) = self.offers.oldest_sent(|sent| is_owed(sent, links)) else { return };
         let Some(link) = links.open.get(&oldest.conn) else { return };
-        let (conn, takes_new_offers) = (oldest.conn, link.node == io.owner(self.hedging.hedges));
-        let slack = MUTE_AFTER + if oldest.is_upload() { self.hedging.asking_wait } else { Duration::ZERO };
+        let (conn, takes_new_offers) = (oldest.conn, link.node == self.hedging.owner(io, self.hedging.hedges));
+        let slack = links.estimator().patience(Awaited::Reaction)
+            + if oldest.is_upload() { self.hedging.asking_wait } else { Duration::ZERO };
         let is_short =
             self.hedging.answered.is_some_and(|(of, place)| of == conn && oldest.place < place + SHORT_BYTES);
         let since = oldest.at.max(link.heard).max(if is_short { Now::ZERO } else { link.due_at(oldest.place) });
         let deadline = since + self.hedging.patience(links, slack, oldest);
         if io.clock().due(deadline.max(self.waiting.excuses(conn))) {
             let (links, uploads) = (io.links(), self.offers.places().uploads());
-            self.hedging.stalls += 1;
+            self.hedging.note_stall(conn, io.now());
             self.take_back(io, |sent| sent.conn == conn && (is_owed(sent, links) || sent.is_paused()));
             self.hedging.has_moved_uploads |= self.offers.places().uploads() < uploads;
             if takes_new_offers {
@@ -363,7 +398,10 @@ impl Uploader {
         if let Some(keeper) = &hedging.keeper {
             return io.links().heard_from(keeper.node, now);
         }
-        let home_is_heard = io.links().heard_from(io.owner(0), now).is_some();
+        if hedging.hedges == 0 && self.offers.all_sent().len() == 0 {
+            hedging.choose_owner(io);
+        }
+        let home_is_heard = io.links().heard_from(hedging.owner(io, 0), now).is_some();
         // Probes are further apart than that, and would all go to the same node.
         let may_return = home_is_heard && !self.probing.is_on();
         if hedging.hedges > 0 && may_return && hedging.stalls == 0 && now > hedging.hedged_at + HEDGE_LINGER {
@@ -384,7 +422,7 @@ impl Uploader {
             hedging.hedge(io);
         }
         if hedging.saver.is_none() && io.clock().due(hedging.redial.until) {
-            hedging.saver = io.dial(io.owner(hedging.hedges));
+            hedging.saver = io.dial(hedging.owner(io, hedging.hedges));
         }
         let conn = hedging.saver?;
         let is_up = io.using(conn)?;

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use instep_wire::{ConnId, Now, PayloadKey};
+use instep_wire::{Awaited, ConnId, Estimator, Now, PayloadKey, Usual};
 
 use super::{Io, Sent, Uploader};
 use crate::{
@@ -13,9 +13,6 @@ use crate::{
     outbox::{Outbox, Seq},
 };
 
-/// What a node gets for its own fsyncs and the second copy, beside twice the usual wait. It fsyncs a long payload as that
-/// comes, so length adds nothing.
-const PATIENCE: Duration = Duration::from_secs(1);
 /// Enough for owners that all have to check what they have of the longest payload, at 20 MB/s.
 const MOST_DOUBLINGS: u32 = 9;
 
@@ -32,26 +29,25 @@ pub(super) struct Progress {
 
 #[derive(Debug, Default)]
 pub(super) struct Lingering {
-    /// Only a batch that has been moved can raise it, or one slow node would teach the device to wait for it.
-    usual_wait: Duration,
+    usual: Usual,
 }
 
 impl Lingering {
     /// Learns from how long the owner that it was last `sent` to has had it, whichever has given the verdict.
     pub fn note_saved(&mut self, sent: &Sent, has_moved: bool, now: Now) {
         let wait = now.saturating_sub(sent.at.max(sent.progress.moving_at));
-        let lowered = self.usual_wait.min((7 * self.usual_wait + wait) / 8);
-        self.usual_wait = if has_moved { wait } else { lowered };
+        if has_moved { self.usual.note_raced(wait) } else { self.usual.note_alone(wait) }
     }
 
-    fn patience(&self, moves: u32, lag: Duration) -> Duration {
-        (PATIENCE + 2 * self.usual_wait.max(lag)) * (1 << moves.min(MOST_DOUBLINGS))
+    /// A node fsyncs a long payload as that comes, so length adds nothing.
+    fn patience(&self, moves: u32, link: &Estimator) -> Duration {
+        (link.patience(Awaited::PayloadVerdict) + self.usual.allowance(link)) * (1 << moves.min(MOST_DOUBLINGS))
     }
 }
 
 impl Uploader {
     pub(super) fn take_back_lingering(&mut self, io: &mut impl Io) {
-        let (now, lag, mut overdue) = (io.now(), io.links().lag(), Vec::new());
+        let (now, mut overdue) = (io.now(), Vec::new());
         for last in Vec::from_iter(self.offers.places().placed()) {
             let links = io.links();
             let Some(sent) = self.offers.sent(last) else { continue };
@@ -66,7 +62,8 @@ impl Uploader {
             // A silent node has rules of its own, since the link may be at fault.
             let is_heard = !link.is_quiet(now);
             let moves = self.offers.past(last).map_or(0, |past| past.moves);
-            if io.clock().due(moving_at + self.lingering.patience(moves, lag)) && is_heard {
+            let patience = self.lingering.patience(moves, links.estimator());
+            if io.clock().due(moving_at + patience) && is_heard {
                 overdue.push((last, sent.conn));
             }
             if let Some(progress) = self.offers.progress_mut(last) {

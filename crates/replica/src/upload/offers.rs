@@ -288,7 +288,8 @@ impl Offers {
 
     /// Takes out the next batch that waits for a turn of the members.
     pub fn next_of_members(&mut self) -> Option<Seq> {
-        let last = self.turns.waiting(&TypeName::members()).find(|last| self.state(*last) == Some(&OfferState::InTurn))?;
+        let last =
+            self.turns.waiting(&TypeName::members()).find(|last| self.state(*last) == Some(&OfferState::InTurn))?;
         self.take(last);
         Some(last)
     }

@@ -446,3 +446,18 @@ fn a_home_that_is_cut_off_from_its_co_owners_costs_a_return_little_more_than_a_d
     });
     assert!(cut_off < dead + ms(400), "{cut_off:?}, not {dead:?}");
 }
+
+/// The trap: a dial's time shows the link's round trip.
+#[test]
+fn a_connection_that_dies_at_once_is_given_up_soon_although_an_outage_has_held_up_its_dial() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let tablet = world.join(space, &["order"]);
+    world.set_link(tablet, link(20.0, 60));
+    world.sync(tablet);
+    world.stall(tablet, secs(20), ms(0));
+    world.drop_connections(tablet, None);
+    world.run_for(secs(20) + ms(70));
+    world.change_address(tablet);
+    assert!(!world.status(tablet).in_step);
+    world.wait_until("it is in step", secs(17), |world| world.status(tablet).in_step);
+}

@@ -91,3 +91,32 @@ fn a_save_that_waits_behind_bulk_fails_the_check() {
     let passes = |save| std::panic::catch_unwind(|| watched(save).check_nobody_was_held_up(&watched(ms(50)))).is_ok();
     assert!(passes(ms(700)) && !passes(ms(701)));
 }
+
+/// The tablets come one by one, so each finds the queue that the others have made.
+#[test]
+fn a_crowds_photos_fill_a_bloated_uplink_and_hold_up_nobody() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let site = world.add_site(Uplink::new(20.0, 5.0, secs(2)));
+    let tablets = [(); 26].map(|()| world.join(space, &["order"]));
+    for tablet in tablets {
+        world.move_to(tablet, Some(site));
+        world.call(tablet, |replica, now| replica.wake(now));
+        world.sync(tablet);
+    }
+    let (bystanders, crowd) = tablets.split_at(2);
+    for tablet in crowd {
+        world.select_with_on_demand(*tablet, &["order"], &["photo"]);
+        world.give_backlog(*tablet, Backlog { objects: 3, bytes: 300_000, ..PHOTOS });
+    }
+    let (began, before, mut longest) = (world.now(), world.carried_up(site).bytes, Duration::ZERO);
+    for tablet in crowd {
+        world.set_pace(*tablet, instep_replica::Pace::Live).unwrap();
+        longest = longest.max(world.watch(bystanders, "order", ms(600), |_| false).longest_save());
+    }
+    let watched = world.bring_backlogs(crowd, bystanders, "order", secs(120));
+    let (took, bytes) = (world.now() - began, world.carried_up(site).bytes - before);
+    // The photos are 21.6 MB, or 35.8 s of the link with their packets' headers.
+    let figures = format!("{took:?}, {bytes} bytes, saves of {longest:?} and {:?}", watched.longest_save());
+    println!("{figures}");
+    assert!(took < secs(45) && bytes < 27_000_000 && longest.max(watched.longest_save()) < ms(550), "{figures}");
+}

@@ -483,3 +483,48 @@ fn a_tablet_whose_disk_hangs_in_a_catch_up_does_not_take_its_node_for_slow() {
         world.settle();
     }
 }
+
+/// A writer 20 ms from one owner, which is `apart_ms` from the other two. Its stream stays where it began.
+fn writer_in_a_region(near: usize, apart_ms: u64) -> (World, Tablet) {
+    let (mut world, space, owners) = cluster(Options::large(1));
+    for (at, node) in owners.into_iter().enumerate() {
+        world.set_link(node, link(1000.0, if at == near { 0 } else { apart_ms }));
+    }
+    let writer = world.join(space, &["order"]);
+    world.set_link(writer, link(50.0, 20));
+    world.drop_connections(writer, None);
+    world.sync(writer);
+    (world, writer)
+}
+
+#[test]
+fn saves_go_to_the_nearest_owner_and_to_no_other_however_far_apart_the_owners_are() {
+    for (near, apart_ms) in [0, 1, 2].into_iter().flat_map(|near| [(near, 80), (near, 300)]) {
+        let (mut world, writer) = writer_in_a_region(near, apart_ms);
+        let save = |world: &mut World| {
+            let (change, sent) = (world.create(writer, "order").change, world.status(writer).bytes_sent);
+            let took = world.wait_until("it is saved", secs(5), |world| world.status(writer).unsaved == 0);
+            assert!(world.is_saved(change));
+            world.run_for(ms(300));
+            (took, world.status(writer).bytes_sent - sent)
+        };
+        let saves = Vec::from_iter((0..20).map(|_| save(&mut world)));
+        let one_offer = saves.iter().map(|(_, bytes)| *bytes).min().unwrap();
+        let is_direct = |(took, bytes): &(Duration, u64)| *took < ms(2 * apart_ms + 50) && *bytes < one_offer * 3 / 2;
+        assert!(saves[10..].iter().all(is_direct), "owner {near}, {apart_ms} ms: {saves:?}");
+    }
+}
+
+#[test]
+fn a_sync_leaves_a_node_that_is_heard_but_cut_off_from_its_peers() {
+    let (mut world, space, owners) = cluster(Options::large(1));
+    let reader = world.join(space, &["order"]);
+    world.set_link(reader, link(50.0, 40));
+    world.drop_connections(reader, None);
+    world.sync(reader);
+    let Link::Connected(node) = world.status(reader).link else { panic!("not connected") };
+    let grey = world.nodes()[usize::from(node)];
+    world.separate(grey, &Vec::from_iter(owners.into_iter().filter(|owner| *owner != grey)));
+    let took = world.sync(reader);
+    assert!(took < ms(1500), "{took:?}");
+}

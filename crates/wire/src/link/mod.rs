@@ -2,10 +2,11 @@
 //!
 //! One [`Estimator`] has the link's round trip and its rate each way. Each connection over it has a [`Path`], which feeds the
 //! estimator and says what may be sent. `uplink` and `downlink` fit the windows to a link that the device has to itself, and
-//! `yielding` narrows them while `queues` finds that one stands.
+//! `yielding` narrows them while `queues` finds that one stands. `patience` has the time-outs that follow from it.
 
 mod downlink;
 mod path;
+mod patience;
 mod queues;
 #[cfg(test)]
 mod tests;
@@ -14,8 +15,12 @@ mod yielding;
 
 use std::time::Duration;
 
-pub use self::path::Path;
+pub(crate) use self::patience::stream_patience;
 use self::{downlink::Downlink, uplink::Uplink};
+pub use self::{
+    path::Path,
+    patience::{Awaited, Usual},
+};
 use crate::{Now, limits::PACKET_BYTES};
 
 /// A link is thin below 2 Mbit/s,

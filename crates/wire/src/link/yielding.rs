@@ -108,9 +108,9 @@ impl Yielding {
         match self.state {
             State::Resting { until } if sample.sent_at < until => {}
             State::Resting { .. } if queue_s > EMPTY_SHARE * room_s + noise_s => {
- self.gave_way_at = sample.echoed_at;
- self.rest(sample);
-}
+                self.gave_way_at = sample.echoed_at;
+                self.rest(sample);
+            }
             State::Resting { .. } => {
                 self.rests = self.rests.saturating_sub(1);
                 self.state = State::Growing;
