@@ -82,6 +82,8 @@ pub struct Signs {
     pub sounded_at: Now,
     /// Whether the link is now thin or long. Silence then says little.
     pub is_thin: bool,
+    /// See [`Path::is_yielding`](crate::Path::is_yielding).
+    pub is_yielding: bool,
 }
 
 /// Watches over a space's catch-ups, whichever nodes serve them.

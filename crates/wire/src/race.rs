@@ -17,6 +17,8 @@ const TRICKLE_SHARE: f64 = 0.125;
 const TRICKLE_BYTES_PER_S: f64 = 300e3;
 /// The second node wins if both together bring this many times the pace of the first.
 const LEAST_GAIN: f64 = 1.4;
+/// A stream that yields leaves room on the link, which a sounding takes without yielding. Its pace counts for this many times as much.
+const YIELDED_PACE: f64 = 3.0;
 /// Each race doubles the time until the next, so that a crowd does not keep asking nodes that are all busy.
 const MOST_DOUBLINGS: u32 = 6;
 
@@ -144,6 +146,7 @@ impl Race {
                 // A race that is lost then takes the link no longer than the patience.
                 let sounding_bytes =
                     ((pace * patience.as_secs_f64()) as u32).clamp(*SOUNDING_BYTES.start(), *SOUNDING_BYTES.end());
+                let pace = if signs.is_yielding { YIELDED_PACE * pace } else { pace };
                 self.stage = Some((debt, Stage::Running(Heat { since: reading, sounding_bytes, pace, least_pace })));
                 Remedy::Race { sounding_bytes }
             }

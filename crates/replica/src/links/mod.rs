@@ -193,6 +193,8 @@ pub(crate) struct Links {
     pub openings: Openings,
     pub sites: Sites,
     beginnings: Beginnings,
+    /// The connection of the last sounding.
+    sounder: Option<ConnId>,
     /// The last round trip to each node that has been connected.
     distances: BTreeMap<NodeIndex, Duration>,
 }
@@ -339,7 +341,8 @@ impl Links {
         true
     }
 
-    pub fn sounded(&mut self, now: Now) {
+    pub fn sounded(&mut self, conn: ConnId, now: Now) {
+        self.sounder = Some(conn);
         self.estimators.nodes.sounded(now);
     }
 

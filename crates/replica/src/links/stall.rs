@@ -48,6 +48,7 @@ impl Net<'_> {
                 peak_bytes_per_s: estimator.peak_bytes_per_s(),
                 is_rival_up: rival.is_some(),
                 sounded_at: estimator.sounded_at(),
+                is_yielding: self.links.open[&conn].path.is_yielding(now),
                 is_thin: estimator.is_thin(),
             };
             let asked_at = watch.asked_at().unwrap_or_default();
@@ -78,7 +79,8 @@ impl Net<'_> {
                     }
                 }
                 Remedy::Switch => {
-                    if let Some((_, winner)) = rival {
+                    // The sounding of an earlier race may have been that long on a link that has become thin.
+                    if let Some((_, winner)) = rival.filter(|(conn, _)| self.links.sounder == Some(*conn)) {
                         return Stall::Switch(winner);
                     }
                 }

@@ -80,7 +80,7 @@ impl Replica {
                 space.take_verdicts(&mut self.core, conn, &verdicts, &signatures, backups);
             }
             ToDevice::Sounding(_) => {
-                self.core.links.sounded(now);
+                self.core.links.sounded(conn, now);
                 self.agenda.stir_all();
             }
             ToDevice::Gathered { space, batch, changes, bytes: next_bytes } => {

@@ -51,7 +51,7 @@ pub(super) struct Hedging {
     /// The last answer, or the first offer after a lull.
     progress_at: Now,
     usual: Usual,
-    /// The connection that offers were first taken from since the last answer, and when.
+    /// The connection that offers were first taken from since the last answer, and since when they had waited there.
     left: Option<(ConnId, Now)>,
     /// How many owners past the route's own the owner of choice is, and whether the others have been dialled to find out.
     nearest: usize,
@@ -126,6 +126,9 @@ impl Hedging {
     }
 
     pub fn note_answer(&mut self, now: Now) {
+        if self.stalls > 0 {
+            self.usual.note_raced(now.saturating_sub(self.progress_at), now);
+        }
         self.left = None;
         self.progress_at = now;
         self.stalls = 0;
@@ -161,20 +164,20 @@ impl Hedging {
         if sent.is_upload() {
             self.has_moved_uploads &= !is_saved;
         } else {
-            self.usual.note_alone(now.saturating_sub(sent.at.max(self.progress_at)));
+            self.usual.note(now.saturating_sub(sent.at.max(self.progress_at)));
         }
     }
 
     /// Learns from a save by the node on `conn`, if that has been left and no other has answered since.
     pub fn note_late_save(&mut self, conn: ConnId, now: Now) {
         if let Some((_, at)) = self.left.take_if(|(left, _)| *left == conn) {
-            self.usual.note_raced(now.saturating_sub(at));
+            self.usual.note_misfire(now.saturating_sub(at));
         }
     }
 
-    fn note_stall(&mut self, conn: ConnId, now: Now) {
+    fn note_stall(&mut self, conn: ConnId) {
         self.stalls += 1;
-        self.left.get_or_insert((conn, now));
+        self.left.get_or_insert((conn, self.progress_at));
     }
 
     /// The owner of choice, or the one `ahead` of it.
@@ -247,7 +250,7 @@ impl Hedging {
     /// How long to wait for the answer to what was `sent`, if a node is allowed `slack`.
     fn patience(&self, links: &Links, slack: Duration, sent: &Sent) -> Duration {
         let (lag, logging) = (links.lag(), CHANGE_TIME * (sent.size.changes as u32 - 1));
-        ((slack + logging + self.usual.allowance(links.estimator())) * (1 << self.stalls.min(5)))
+        ((slack + logging + self.usual.allowance(links.estimator(), sent.at)) * (1 << self.stalls.min(5)))
             .min(LONGEST_HEDGE + 4 * lag)
     }
 
@@ -336,7 +339,7 @@ impl Uploader {
         let has_spoken = io.links().open.get(&oldest.conn).is_some_and(|link| link.heard >= deadline);
         let is_slow = io.clock().due(deadline) && (has_spoken || !hedging.has_keeper());
         if is_slow {
-            hedging.note_stall(oldest.conn, io.now());
+            hedging.note_stall(oldest.conn);
             hedging.keeper = None;
             hedging.hedge(io);
             self.take_back(io, |sent| !sent.is_upload());
@@ -362,7 +365,7 @@ impl Uploader {
         let deadline = since + self.hedging.patience(links, slack, oldest);
         if io.clock().due(deadline.max(self.waiting.excuses(conn))) {
             let (links, uploads) = (io.links(), self.offers.places().uploads());
-            self.hedging.note_stall(conn, io.now());
+            self.hedging.note_stall(conn);
             self.take_back(io, |sent| sent.conn == conn && (is_owed(sent, links) || sent.is_paused()));
             self.hedging.has_moved_uploads |= self.offers.places().uploads() < uploads;
             if takes_new_offers {

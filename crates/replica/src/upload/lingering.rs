@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use instep_wire::{Awaited, ConnId, Estimator, Now, PayloadKey, Usual};
+use instep_wire::{Awaited, ConnId, Estimator, Now, PayloadKey};
 
 use super::{Io, Sent, Uploader};
 use crate::{
@@ -29,19 +29,22 @@ pub(super) struct Progress {
 
 #[derive(Debug, Default)]
 pub(super) struct Lingering {
-    usual: Usual,
+    /// Only a batch that has been moved can raise it, or one slow node would teach the device to wait for it.
+    usual_wait: Duration,
 }
 
 impl Lingering {
     /// Learns from how long the owner that it was last `sent` to has had it, whichever has given the verdict.
     pub fn note_saved(&mut self, sent: &Sent, has_moved: bool, now: Now) {
         let wait = now.saturating_sub(sent.at.max(sent.progress.moving_at));
-        if has_moved { self.usual.note_raced(wait) } else { self.usual.note_alone(wait) }
+        let lowered = self.usual_wait.min((7 * self.usual_wait + wait) / 8);
+        self.usual_wait = if has_moved { wait } else { lowered };
     }
 
     /// A node fsyncs a long payload as that comes, so length adds nothing.
     fn patience(&self, moves: u32, link: &Estimator) -> Duration {
-        (link.patience(Awaited::PayloadVerdict) + self.usual.allowance(link)) * (1 << moves.min(MOST_DOUBLINGS))
+        (link.patience(Awaited::PayloadVerdict) + 2 * self.usual_wait.max(link.lag()))
+            * (1 << moves.min(MOST_DOUBLINGS))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use instep_model::{Change, ChangeId, Heads, Kind, NodeIndex, Payload, Root, SecretKey, SpaceId, TreeId};
+use instep_model::{Change, ChangeId, Heads, Kind, NodeIndex, Payload, Root, SecretKey, SpaceId, TreeId, TypeName};
 use instep_wire::{ConnId, Now, Offered, Record, Refusal, Standing, ToNode, Verdict};
 
 use super::{Facts, Io, OfferState, Outcome, Uploader};
@@ -108,7 +108,12 @@ impl Bench {
     /// Queues a change in `commit`: of a new object, or else `after` an earlier one.
     fn write(&mut self, ty: &str, after: Option<Seq>, payload: Payload, commit: u64) -> Seq {
         let (key, number) = (SecretKey::from_seed([1; 32]), self.io.records.len() as u128);
-        let root = Root { space: SPACE, ty: ty.parse().unwrap(), author: key.id(), nonce: number.to_le_bytes() };
+        let root = Root {
+            space: SPACE,
+            ty: ty.parse().unwrap_or(TypeName::members()),
+            author: key.id(),
+            nonce: number.to_le_bytes(),
+        };
         let parent = after.map(|seq| &self.outbox.changes[&seq]);
         let (tree, parent): (TreeId, ChangeId) =
             parent.map_or((root.id(), root.id().as_change()), |it| (it.tree, it.id));
@@ -357,8 +362,7 @@ fn an_owner_without_memory_is_offered_only_the_members_until_it_has_some() {
     assert_eq!(bench.told_to_wait(0, 1), []);
     assert_eq!(bench.answer(0, first, Verdict::Crowded), Outcome::Open);
     let second = bench.note(None);
-    let members = instep_model::TypeName::members().to_string();
-    let edit = bench.write(&members, None, Payload::Inline(Bytes::new()), 1);
+    let edit = bench.write("$members", None, Payload::Inline(Bytes::new()), 1);
     assert_eq!(bench.told_to_wait(0, 1), [(0, edit)]);
     assert_eq!(bench.told_to_wait(0, 20), []);
     assert_eq!(bench.told_to_wait(1 << 20, 1), [(0, first), (0, second)]);

@@ -187,7 +187,9 @@ impl Uploader {
     /// Fits the waits, the window and the probes to a verdict.
     fn learn_from(&mut self, conn: ConnId, last: Seq, verdict: Verdict, now: Now) {
         let sent = self.offers.sent_on(last, conn);
-        if sent.is_none() && verdict == Verdict::Saved {
+        if verdict == Verdict::Saved
+            && self.offers.sent(last).is_some_and(|sent| sent.conn != conn && !sent.is_upload())
+        {
             self.hedging.note_late_save(conn, now);
         }
         if let Some(sent) = sent {

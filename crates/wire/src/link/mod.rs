@@ -36,6 +36,8 @@ pub struct Estimator {
     round_trip: Duration,
     /// The round trip without any queue, as the last connection that was sure of it has found it.
     base: Option<Duration>,
+    /// Whether the way up is too thin for yielding.
+    is_narrow: bool,
     /// How long a message from a node waits behind feed and content, as of the last review.
     queue: Duration,
 }

@@ -7,10 +7,15 @@ use super::{
     downlink::Credit,
     queues::{Queues, Reading},
     uplink::{LEAST_FRAME_BYTES, Mark, Outflow, Purpose},
-    yielding::{Sample, Yielding},
+    yielding::{Sample, Target, Yielding},
 };
 use crate::{Channel, NodeClock, Now, PayloadMessage, ToDevice, ToNode, limits::ARRIVING_EVERY};
 
+/// On the way down, each beat brings a burst for all devices that are in step, which must not pass for a standing queue.
+const TARGET_UP: Target = Target { queue_s: 0.08, standing: Duration::from_millis(200) };
+const TARGET_DOWN: Target = Target { queue_s: 0.1, standing: Duration::from_millis(400) };
+/// A round of the feed is bulk once it has taken this long, and so is the one after it.
+const LONG_ROUND: Duration = Duration::from_secs(2);
 /// Yielding makes no frame shorter than this. Headers and marks add a twentieth on the way up, and on the way down a
 /// shorter one would have the node take the link for a thin one.
 const YIELDING_FRAME_BYTES_UP: usize = 4 << 10;
@@ -21,13 +26,17 @@ const STIR: Duration = Duration::from_millis(15);
 /// queue has been seen empty, or for this long.
 const FIRST_FRAMES: usize = 2;
 const PROBATION: Duration = Duration::from_secs(2);
-/// Until the link's base is known, a round trip of up to this has no queue in it that matters.
-const SHORT_ROUND_TRIP: Duration = Duration::from_millis(50);
+/// The base that is expected of a link that has not been used yet.
+const SHORT_ROUND_TRIP: Duration = Duration::from_millis(40);
 /// A device that has the way down to itself, or gets twice this rate, lets this much more wait for when its node pauses.
 const BROAD_BYTES_PER_S: f64 = 1e6;
 const LEEWAY_S: f64 = 1.1;
 /// It no longer has once bulk comes at less than this share of its best pace.
 const ALONE_SHARE: f64 = 0.6;
+/// Below this rate, one frame is as long as the queue should be, and uploads do not yield.
+const NARROW_BYTES_PER_S: f64 = 32e3;
+/// An upload counts as bulk once this much has gone without a lull.
+const BULK_BYTES: u64 = 32 << 10;
 /// A mark times the way down no more often than this.
 const SAMPLE_EVERY: Duration = Duration::from_millis(40);
 
@@ -42,11 +51,20 @@ enum Trust {
     Sure,
 }
 
+/// A round of the feed that may be long.
+#[derive(Debug, Clone, Copy)]
+struct Round {
+    channel: Channel,
+    began_at: Now,
+    /// Whether it is the first, or follows a long one.
+    is_behind: bool,
+}
+
 /// Whether a node is sending more than the news.
 #[derive(Debug, Default)]
 struct Bulk {
-    /// The subscription that is in a long round.
-    channel: Option<Channel>,
+    round: Option<Round>,
+    arrived_at: Now,
     /// Whether any has come since the last beat, and between the two before.
     has_come: [bool; 2],
     /// Whether any has come since the last mark left.
@@ -80,10 +98,20 @@ pub struct Path {
     credit: Credit,
     queues: Queues,
     trust: Trust,
+    /// A longer round trip than this has a queue in it, unless the path has changed.
+    empty_round_trip: Duration,
+    least_base_s: f64,
     up: Yielding,
     down: Yielding,
     bulk: Bulk,
     marked_at: Now,
+    /// What had been sent before the last lull.
+    lull_place: u64,
+    /// When the last frame that has an echo left and arrived, and whether any has followed another as on a wider link.
+    last_frame: Option<(Now, Duration)>,
+    has_been_quick: bool,
+    /// The length of a recent frame that was longer than it should be, since it held a whole record.
+    indivisible_bytes: usize,
     /// What had arrived at the last echo.
     echoed_bytes: u64,
 }
@@ -96,7 +124,9 @@ impl Path {
         link.uplink.first_bytes = link.uplink.first_bytes.max(link.downlink.first_window_bytes());
         let mut path = Self { outflow: Outflow::new(round_trip), ..Self::default() };
         path.bulk.has_come[0] = true;
-        if link.base.is_some_and(|base| round_trip > base + STIR) {
+        path.empty_round_trip = link.base.unwrap_or(SHORT_ROUND_TRIP) + 2 * STIR;
+        path.least_base_s = f64::INFINITY;
+        if link.base.is_some_and(|base| round_trip > base + STIR) && !link.is_narrow {
             path.up.start_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_UP);
         }
         path
@@ -157,6 +187,11 @@ impl Path {
         self.down.rests_until().unwrap_or_default()
     }
 
+    /// Whether it has lately given less credit than the link would take.
+    pub fn is_yielding(&self, now: Now) -> bool {
+        self.down.has_yielded(now.saturating_sub(LONG_ROUND))
+    }
+
     /// When it last found the queue long although it had nothing in it.
     pub fn gave_way_at(&self) -> Now {
         self.up.gave_way_at.max(self.down.gave_way_at)
@@ -164,8 +199,13 @@ impl Path {
 
     /// Counts a frame that is sent, and says whether a [`ToNode::Mark`] has to follow it.
     pub fn note_sent(&mut self, link: &Estimator, bytes: usize, now: Now) -> bool {
+        if self.outflow.is_idle_since(now.saturating_sub(TARGET_UP.standing)) {
+            self.lull_place = self.place();
+        }
         let needs_mark = self.outflow.send(bytes, self.marked_bytes(link), now);
         if needs_mark {
+            self.indivisible_bytes =
+                if bytes > self.frame_bytes(link) * 3 / 2 { bytes } else { self.indivisible_bytes / 2 };
             self.mark(Purpose::Frame(bytes), now);
         }
         needs_mark
@@ -213,6 +253,7 @@ impl Path {
         if !std::mem::replace(&mut self.bulk.is_midway, !is_whole) && is_whole {
             self.bulk.whole_bytes = self.bulk.whole_bytes.max(bytes);
         }
+        self.bulk.arrived_at = now;
         match is_whole {
             true => self.credit.received(&mut link.downlink, bytes, round_trip, now),
             false => self.credit.arriving(&mut link.downlink, bytes, round_trip, now),
@@ -221,18 +262,27 @@ impl Path {
 
     /// Takes in what a frame has held. Only bulk yields, so a device that is in step stays so.
     pub fn note_message(&mut self, message: &ToDevice) {
-        let bulk = &mut self.bulk;
-        let is_bulk = match message {
-            ToDevice::Started { channel, .. } | ToDevice::Goal { channel, .. } => {
-                bulk.channel = Some(*channel);
+        let (now, bulk) = (self.bulk.arrived_at, &mut self.bulk);
+        let is_long = |round: Round| now >= round.began_at + LONG_ROUND;
+        let is_bulk = match *message {
+            ToDevice::Started { channel, .. } => {
+                bulk.round = Some(Round { channel, began_at: now, is_behind: true });
+                false
+            }
+            ToDevice::Goal { channel, .. } => {
+                bulk.round.get_or_insert(Round { channel, began_at: now, is_behind: false });
                 false
             }
             ToDevice::Beat { channel, .. } => {
-                bulk.channel.take_if(|long| long == channel);
+                if bulk.round.take_if(|round| round.channel == channel).is_some_and(is_long) {
+                    bulk.round = Some(Round { channel, began_at: now, is_behind: true });
+                }
                 bulk.has_come = [false, bulk.has_come[0]];
                 false
             }
-            ToDevice::Feed { channel, behind, .. } => bulk.channel == Some(*channel) && *behind > 0,
+            ToDevice::Feed { channel, behind: 1.., .. } => {
+                bulk.round.is_some_and(|round| round.channel == channel && (round.is_behind || is_long(round)))
+            }
             ToDevice::Page { .. } | ToDevice::Pulled { .. } | ToDevice::Compared { .. } => true,
             ToDevice::Payload(PayloadMessage::Piece { .. } | PayloadMessage::Part { .. }) => true,
             _ => false,
@@ -265,19 +315,39 @@ impl Path {
             [0, 1].map(|way| (rates[way].map(|rate| least_bytes[way] / rate), new_bytes[way] / least_bytes[way]));
         let [up, down] = self.queues.read(mark.at, arrived_at, now, frames_s);
         self.review_trust(link, guess, took, up, now);
+        let frame_bytes = least_bytes[0].max(self.indivisible_bytes as f64);
         let sample = Sample {
             sent_at: mark.at,
             echoed_at: now,
-            reading: up,
+            reading: Reading { frame_s: up.frame_s * frame_bytes / least_bytes[0], ..up },
+            target: TARGET_UP,
+            doubts_base: up.base_s > self.empty_round_trip.as_secs_f64(),
             flight_bytes: mark.unconfirmed_bytes as f64,
             new_bytes: (self.outflow.confirmed - confirmed) as f64,
-            least_bytes: least_bytes[0],
+            least_bytes: frame_bytes,
             leeway_s: 0.0,
-            has_bulk: matches!(mark.purpose, Purpose::Frame(_)) || self.outflow.awaits_frames(),
+            has_bulk: (matches!(mark.purpose, Purpose::Frame(_)) || self.outflow.awaits_frames())
+                && (self.place() > self.lull_place + BULK_BYTES || self.up.limit_bytes().is_some()),
             may_grow: matches!(self.trust, Trust::Sure),
         };
         self.up.take(sample);
-        self.yield_down(mark, Sample { reading: down, least_bytes: least_bytes[1], ..sample });
+        self.time_pair(link, mark, arrived_at, sample.new_bytes);
+        if link.is_narrow {
+            self.up = Yielding::default();
+        }
+        self.yield_down(mark, Sample { reading: down, target: TARGET_DOWN, least_bytes: least_bytes[1], ..sample });
+    }
+
+    /// Judges the way up by frames that have left together. A crowd delays those, but does not come between them.
+    fn time_pair(&mut self, link: &mut Estimator, mark: Mark, arrived_at: Duration, bytes: f64) {
+        let last = matches!(mark.purpose, Purpose::Frame(_)).then_some((mark.at, arrived_at));
+        let Some((_, before)) =
+            std::mem::replace(&mut self.last_frame, last).filter(|(at, _)| last.is_some() && mark.at < *at + STIR)
+        else {
+            return;
+        };
+        self.has_been_quick |= bytes > NARROW_BYTES_PER_S * arrived_at.saturating_sub(before).as_secs_f64();
+        link.is_narrow = !self.has_been_quick;
     }
 
     fn yield_down(&mut self, mark: Mark, sample: Sample) {
@@ -294,20 +364,26 @@ impl Path {
         if matches!(self.trust, Trust::Unechoed) {
             // A busy node is slow over a handshake, so only an echo counts against the way down.
             let is_late = took > link.base.unwrap_or(guess) + STIR;
-            if is_late || took.abs_diff(guess) > STIR {
+            // A queue seldom stands as still as that, and no crowd that yields keeps a long one.
+            let is_steady = took > SHORT_ROUND_TRIP * 2 && took.abs_diff(guess) < took / 50;
+            if is_steady && took > LONG_ROUND_TRIP {
+                self.up = Yielding::default();
+            } else if is_steady && is_late {
+                self.up = Yielding::default();
+                self.up.start_from(BULK_BYTES as usize);
+            } else if is_late || took.abs_diff(guess) > STIR {
                 self.up.start_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_UP);
+                if is_late {
+                    self.down.start_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_DOWN);
+                }
             }
-            if is_late {
-                self.down.start_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_DOWN);
-            }
-            // No crowd that yields keeps so long a queue so steady.
-            let is_long = took > LONG_ROUND_TRIP && took.abs_diff(guess) < took / 50;
-            self.trust = if is_long { Trust::Sure } else { Trust::Probation { until: now + PROBATION } };
+            self.trust = if is_steady { Trust::Sure } else { Trust::Probation { until: now + PROBATION } };
         }
-        let is_empty = took < link.base.unwrap_or(SHORT_ROUND_TRIP) + 2 * STIR;
+        let is_empty = took < self.empty_round_trip;
         if !matches!(self.trust, Trust::Probation { until } if now < until && !is_empty) {
             self.trust = Trust::Sure;
-            link.base = Duration::try_from_secs_f64(reading.base_s).ok();
+            self.least_base_s = self.least_base_s.min(reading.base_s);
+            link.base = Duration::try_from_secs_f64(self.least_base_s).ok();
         }
     }
 

@@ -3,10 +3,15 @@
 use std::time::Duration;
 
 use super::Estimator;
-use crate::limits::{HEARTBEAT, node_silence};
+use crate::{
+    Now,
+    limits::{HEARTBEAT, node_silence},
+};
 
 /// What a sound node needs for anything that takes no fsync, even if it is busy. All allowances are multiples of it.
 const STEP: Duration = Duration::from_millis(50);
+/// See [`Usual`].
+const SLOW_CLUSTER_FOR: Duration = Duration::from_secs(30);
 
 /// What a device waits for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -34,7 +39,7 @@ pub enum Awaited {
 }
 
 impl Estimator {
-    /// How long to wait for that. For the last three, add [`Usual::allowance`].
+    /// How long to wait for that. For the last three, add twice what the owners [usually](Usual) take.
     pub fn patience(&self, awaited: Awaited) -> Duration {
         let round_trip = self.round_trip;
         match awaited {
@@ -57,43 +62,55 @@ pub(crate) fn stream_patience(round_trip: Duration) -> Duration {
     (5 * STEP).max(4 * round_trip)
 }
 
-/// How long a space's owners usually take to answer one kind of offer.
+/// How long a space's owners usually take to save small changes.
 ///
-/// A long wait counts as usual only if a second owner has been no quicker. Otherwise a node that slows down by degrees
-/// would teach the device to wait for it.
+/// A long wait counts as usual only for a while after a second owner has been no quicker. Otherwise a node that slows down by
+/// degrees would teach the device to wait for it.
 #[derive(Debug, Clone, Copy, Default)]
-pub struct Usual(Duration);
+pub struct Usual {
+    wait: Duration,
+    /// Until when all owners are taken to be slow.
+    slow_until: Now,
+}
 
 impl Usual {
-    /// Takes in the wait for an offer that only one owner has had.
-    pub fn note_alone(&mut self, wait: Duration) {
-        self.0 = ((7 * self.0 + wait) / 8).min(self.0.max(6 * STEP));
+    const LONGEST: Duration = STEP.saturating_mul(6);
+
+    /// Takes in the wait for one verdict.
+    pub fn note(&mut self, wait: Duration) {
+        self.wait = (7 * self.wait + wait) / 8;
     }
 
-    /// Takes in that a second owner has had one for so long when the answer came.
-    pub fn note_raced(&mut self, wait: Duration) {
-        self.0 = self.0.max(wait);
+    /// Takes in that an owner was the first to answer although it had been left, after this `wait`.
+    pub fn note_misfire(&mut self, wait: Duration) {
+        self.note(wait);
+        self.wait = self.wait.max(wait.min(Self::LONGEST));
+    }
+
+    /// Takes in that a second owner has had an offer for so long when the answer came.
+    pub fn note_raced(&mut self, wait: Duration, now: Now) {
+        if wait > Self::LONGEST {
+            self.slow_until = now + SLOW_CLUSTER_FOR;
+        }
     }
 
     /// Whether the owners take much longer than the link, as they do if they are far apart.
     pub fn is_well_over(self, link: &Estimator) -> bool {
-        self.0 > link.lag() + STEP
+        self.wait > link.lag() + STEP
     }
 
-    /// What to allow for it.
-    pub fn allowance(self, link: &Estimator) -> Duration {
-        2 * self.0.max(link.lag())
+    /// What to allow for it, for an offer that has left at `sent_at`.
+    pub fn allowance(self, link: &Estimator, sent_at: Now) -> Duration {
+        let wait = if sent_at < self.slow_until { self.wait } else { self.wait.min(Self::LONGEST) };
+        2 * wait.max(link.lag())
     }
 }
 
 #[test]
-fn one_slow_owner_teaches_no_patience_and_two_do_until_they_are_quick_again() {
+fn one_slow_owner_teaches_little_patience_and_two_teach_more_for_a_while() {
     let (mut usual, link, ms) = (Usual::default(), Estimator::default(), Duration::from_millis);
-    (0..100).for_each(|_| usual.note_alone(ms(2000)));
-    assert_eq!(usual.allowance(&link), ms(600));
-    usual.note_raced(ms(1000));
-    (0..100).for_each(|_| usual.note_alone(ms(2000)));
-    assert_eq!(usual.allowance(&link), ms(2000));
-    (0..30).for_each(|_| usual.note_alone(ms(10)));
-    assert!(usual.allowance(&link) < ms(60));
+    usual.note_misfire(ms(8000));
+    assert_eq!(usual.allowance(&link, ms(0)), ms(600));
+    usual.note_raced(ms(1000), ms(0));
+    assert_eq!([0, 30_000].map(|at| usual.allowance(&link, ms(at))), [ms(2000), ms(600)]);
 }

@@ -157,6 +157,11 @@ impl Outflow {
         self.oldest().is_some()
     }
 
+    /// Whether no marked frame has been on its way since then.
+    pub fn is_idle_since(&self, since: Now) -> bool {
+        !self.awaits_frames() && self.echoed_at.max(self.sent_at) <= since
+    }
+
     pub fn is_all_echoed(&self) -> bool {
         self.marks.is_empty()
     }

@@ -5,7 +5,7 @@
 //! the queue for a part of the path, finds out.
 //!
 //! The least limits of a large crowd would fill the queue by themselves. So a device whose limit would fall below one frame
-//! draws lots, and if it loses, it rests until a probe finds the queue nearly empty. The others keep the link full.
+//! draws lots, and if it loses, it rests until a probe finds the queue short. The others keep the link full.
 //!
 //! A queue that never empties is somebody else's, and giving way to it helps nobody. It soon counts as a part of the path.
 //! journal/yielding-to-delay.md has the other designs.
@@ -15,26 +15,30 @@ use std::time::Duration;
 use super::queues::Reading;
 use crate::{Backoff, Now};
 
-/// The queue that bulk may cause, or this share of the round trip if that is more. A foreign TCP flow swings by less.
-const TARGET_S: f64 = 0.1;
+/// The queue that bulk may cause is this share of the round trip, if that is more than the [`Target`]. A foreign TCP flow
+/// swings by less.
 const TARGET_SHARE: f64 = 0.5;
 /// So many times the mean leap of the delay comes on top, up to a bound.
 const JITTERS: f64 = 12.0;
 const MOST_JITTER_S: f64 = 1.0;
-/// A longer queue has to stand for this long. A lost packet causes a shorter delay.
-const STANDING: Duration = Duration::from_millis(200);
 /// A cut leaves this share of what the path holds without a queue.
 const DRAINED_SHARE: f64 = 0.95;
-/// A device that moves fewer of the shortest frames than this may be one of a crowd. It leaves less, since some of the
-/// others may not know how little the path holds.
+/// A device that moves fewer of the shortest frames than this may be one of a crowd. If it doubts its base, it leaves less.
 const CROWDED_FRAMES_PER_S: f64 = 40.0;
-const CROWDED_SHARE: f64 = 0.6;
+const CROWDED_SHARE: f64 = 0.5;
 /// The least by which a limit grows in a round trip, so that it soon meets the target and the queue is emptied again.
 const LEAST_GAIN: f64 = 0.1;
 /// The mean time of a rest,
 const REST: Backoff = Backoff::doubling(Duration::from_millis(125), 4);
-/// which ends if the queue is within this share of the target.
+/// which ends if the queue is within the target, or this share of that for a device that doubts its base.
 const EMPTY_SHARE: f64 = 0.4;
+
+/// How long a queue may be, and for how long a longer one has to stand. A lost packet causes a shorter delay.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Target {
+    pub queue_s: f64,
+    pub standing: Duration,
+}
 
 /// One mark and its echo, as they bear on one direction.
 #[derive(Debug, Clone, Copy)]
@@ -42,6 +46,7 @@ pub(super) struct Sample {
     pub sent_at: Now,
     pub echoed_at: Now,
     pub reading: Reading,
+    pub target: Target,
     /// What the connection has carried during this round trip, and since the echo before.
     pub flight_bytes: f64,
     pub new_bytes: f64,
@@ -52,6 +57,8 @@ pub(super) struct Sample {
     /// Whether the connection has bulk for this direction, and whether the base is known well enough to send more.
     pub has_bulk: bool,
     pub may_grow: bool,
+    /// Whether the base is longer than the link has led it to expect, and so may have a queue in it.
+    pub doubts_base: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -60,7 +67,7 @@ enum State {
     Growing,
     /// The queue has been too long since then, so no more than `bytes` may be on their way. The share `kept` of them would empty it.
     Holding { since: Now, bytes: f64, kept: f64 },
-    /// Nothing is sent until a mark that has left after that time finds the queue empty.
+    /// Nothing is sent until a mark that has left after that time finds the queue short.
     Resting { until: Now },
 }
 
@@ -93,6 +100,11 @@ impl Yielding {
         if let State::Resting { until } = self.state { Some(until) } else { None }
     }
 
+    /// Whether it has been cut since then, or rests.
+    pub fn has_yielded(&self, since: Now) -> bool {
+        self.cut_at > since || self.rests_until().is_some()
+    }
+
     /// Begins with so many `bytes`, unless there is a limit already.
     pub fn start_from(&mut self, bytes: usize) {
         self.limit_bytes.get_or_insert(bytes as f64);
@@ -101,13 +113,16 @@ impl Yielding {
     pub fn take(&mut self, sample: Sample) {
         let Reading { queue_s, base_s, jitter_s, frame_s } = sample.reading;
         let took_s = sample.echoed_at.saturating_sub(sample.sent_at).as_secs_f64().max(queue_s).max(1e-6);
-        let (room_s, noise_s) = (TARGET_S.max(TARGET_SHARE * base_s), (JITTERS * jitter_s).min(MOST_JITTER_S));
-        // On a thin link, the two frames that keep it busy are a queue themselves.
+        let (room_s, noise_s) =
+            (sample.target.queue_s.max(TARGET_SHARE * base_s), (JITTERS * jitter_s).min(MOST_JITTER_S));
+        // On a thin link, the two frames that keep it busy are a queue themselves. It is neither emptied nor left to rest.
         let target_s = room_s.max(2.0 * frame_s) + noise_s + sample.leeway_s;
-        let follows_lull = sample.sent_at > std::mem::replace(&mut self.echoed_at, sample.echoed_at) + STANDING;
+        let empty_s = if sample.doubts_base { EMPTY_SHARE * room_s + noise_s } else { target_s };
+        let follows_lull =
+            sample.sent_at > std::mem::replace(&mut self.echoed_at, sample.echoed_at) + sample.target.standing;
         match self.state {
             State::Resting { until } if sample.sent_at < until => {}
-            State::Resting { .. } if queue_s > EMPTY_SHARE * room_s + noise_s => {
+            State::Resting { .. } if queue_s > empty_s => {
                 self.gave_way_at = sample.echoed_at;
                 self.rest(sample);
             }
@@ -116,7 +131,7 @@ impl Yielding {
                 self.state = State::Growing;
             }
             _ if sample.sent_at < self.cut_at => {}
-            _ if !sample.has_bulk => self.state = State::Growing,
+            _ if !sample.has_bulk && queue_s > target_s => self.state = State::Growing,
             State::Holding { bytes, .. } if queue_s <= target_s && !follows_lull => {
                 self.limit_bytes = Some(bytes);
                 self.state = State::Growing;
@@ -125,10 +140,13 @@ impl Yielding {
             State::Holding { since, bytes, kept } if !follows_lull => {
                 let kept = kept.max(1.0 - queue_s / took_s);
                 self.state = State::Holding { since, bytes, kept };
-                if sample.sent_at >= since && sample.echoed_at >= since + STANDING {
-                    let frames_per_s = bytes / sample.least_bytes / took_s;
-                    let is_crowded = frames_per_s < CROWDED_FRAMES_PER_S && frame_s < room_s;
-                    self.cut(sample, bytes * kept * if is_crowded { CROWDED_SHARE } else { DRAINED_SHARE });
+                if sample.sent_at >= since && sample.echoed_at >= since + sample.target.standing {
+                    let is_crowded = sample.doubts_base && bytes / took_s < CROWDED_FRAMES_PER_S * sample.least_bytes;
+                    let bytes = match frame_s < room_s {
+                        true => bytes * kept * if is_crowded { CROWDED_SHARE } else { DRAINED_SHARE },
+                        false => bytes * kept + sample.least_bytes,
+                    };
+                    self.cut(sample, bytes);
                 }
             }
             State::Growing | State::Holding { .. } => {

@@ -334,6 +334,7 @@ impl Lines {
             is_rival_up: self.spare.as_ref().is_some_and(|line| is_up(line) && Some(line.node) == self.rival()),
             sounded_at: self.sounded_at,
             is_thin: self.is_thin(),
+            is_yielding: false,
         };
         match self.stall.remedy(signs, now - epoch) {
             Remedy::Wait(until) => return until.map(|at| epoch + at),
