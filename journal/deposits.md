@@ -28,7 +28,7 @@ A deposit is a record as far as payloads go, so the arguments for receipts and f
 - **Who is told.** Only a partner and a new owner, since everybody else reads the taker itself. Telling all peers would let a stale deposit outlive its payload on a node without room.
 - **Ending.** Each `Pong` has the time of the oldest request on which its sender may still log. That is one number however many batches wait, and needs no question and no timer.
 - **A deposit outlasts its record's arrival** while the payload is missing. A wait covers the log up to a mark, and a record that comes after the mark would otherwise take the payload out of the wait.
-- **Albums.** Making a deposit of each payload as it arrives would bring back the half album that keeps its room. So an album asks twice, at the cost of a round trip for each 256 payloads.
+- **Albums.** Making a deposit of each payload as it arrives would bring back the half album that keeps its room. So an album asks twice. The second time begins when the taker has the last payload, and so overlaps that one's second copy. Only each further 256 payloads cost a round trip.
 - **Two-owner mode.** Both partners can restart without the third, so the deposit has to be durable before the answer. The usual write of the ledger holds all outputs, which would have slowed every space. This one holds only the `Held`, and begins when the request arrives, beside the fetch.
   A start drops such an entry if the file is not there.
 - **Old disks.** They can bring a record back after its deposit has rightly ended. That is what lapsing is for, and the node is refilling anyway.
@@ -45,7 +45,20 @@ It found two things that I had not thought of:
 
 It leaves out restarts during the fence, a second change of map, and batches. The seeds play those.
 
+With deposits switched off, 9 of the first 61 seeds that have a payload episode fail: five show a change with one copy of its payload, and in four a record lapses.
+
 ## What it costs
+
+The median of 41 saves in the simulator's virtual time, with round trips of 4 ms, fsyncs of 5 ms and payloads of 50 kB:
+
+| save | without deposits | asking again after the last copy | asking again after the last upload |
+|---|---|---|---|
+| one photo | 45.9 ms | 45.4 ms | 45.4 ms |
+| one photo, in two-owner mode | 46.7 ms | 47.2 ms | 47.2 ms |
+| ten photos | 57.3 ms | 61.1 ms | 56.7 ms |
+| ten photos, in two-owner mode | 57.4 ms | 68.6 ms | 58.1 ms |
+
+The last column is what stands. Real disks were not measured: two-owner mode makes up to one more fsync for each photo, beside the payload's own.
 
 - A batch that an owner was about to log when it went away keeps its room until that owner is back or replaced. Logged a millisecond later, it would have kept it for good.
 - A `Pong` is about 20 bytes longer, and a deposit takes about 130 bytes of the ledger, mostly for one round trip.
@@ -54,4 +67,5 @@ It leaves out restarts during the fence, a second change of map, and batches. Th
 ## What is left
 
 - A node of 0.10.0 makes no deposits and takes none over. So the three older rules for payloads in two-owner mode stay. Some of them may be needless once that release is gone, which the first model would have to show.
+- A node that has missed stages of the map can have a record lapse whose second holder ran 0.10.0. That costs it a refill.
 - A node that has slept while its space moved away and back names its doubtful records only until it restarts, and a follower objects only while it hears from the third owner. Otherwise the record is taken with one copy, which is fetched at once.

@@ -31,6 +31,11 @@ impl Intake {
         self.uploads.has(key)
     }
 
+    /// Call it before [`Intake::fetched`], when a fetch has ended.
+    pub fn note_arrival(&mut self, payloads: &mut Payloads, key: &PayloadKey) {
+        self.uploads.note_arrival(payloads, key);
+    }
+
     /// Nothing more is logged on the deposits that were asked for before this.
     pub fn deposits_open_from(&self, now: Now) -> Now {
         self.uploads.first_deposit().unwrap_or(now)

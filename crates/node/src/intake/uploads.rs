@@ -1,7 +1,7 @@
 //! Batches that wait until two owners hold each of their large payloads. Nothing else waits for them.
 //!
 //! A batch is logged only on deposits, which co-owners keep for as long as this node is out of their reach. Half an album should not
-//! keep its room like that. So a batch with several payloads first gets all its second copies, and then asks for each again.
+//! keep its room like that. So a batch with several payloads asks for plain copies until all are here, and then for each again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,7 +27,7 @@ const CONN_BYTES: usize = 128 << 20;
 /// Slow links hold their places for long. So half of both is kept for connections that have no batch waiting, and each of
 /// those is asked for this many payloads at a time.
 const PAYLOADS_IN_A_CROWD: usize = 2;
-/// How many deposits a batch asks for at a time, once its payloads have their second copies.
+/// How many deposits a batch asks for at a time, once all its payloads are here.
 const DEPOSITS: usize = 256;
 
 /// A batch's connection, and its last change.
@@ -58,6 +58,11 @@ pub(super) struct Parked {
 }
 
 impl Parked {
+    fn wish_deposits(&mut self) {
+        self.wish = Wish::Deposits(None);
+        self.unasked.extend(std::mem::take(&mut self.held).into_values().flatten());
+    }
+
     fn deposits_asked(&self) -> Option<Now> {
         if let Wish::Deposits(since) = self.wish { since } else { None }
     }
@@ -233,6 +238,23 @@ impl Uploads {
         self.parked.get_mut(&name)
     }
 
+    /// Takes a payload that has come. The batches that now have all of theirs go on to ask for deposits.
+    pub fn note_arrival(&mut self, store: &mut Payloads, key: &PayloadKey) {
+        for name in self.payloads.get(key).map(|upload| upload.batches.clone()).unwrap_or_default() {
+            let is_open = |it: &&Parked| it.wish == Wish::Copies && it.unasked.is_empty();
+            let Some(batch) = self.parked.get(&name).filter(is_open) else { continue };
+            let others = || batch.awaited.iter().filter(|other| *other != key);
+            if others().all(|other| self.is_here(other)) {
+                // Each is then reported as fetched, and so is asked of the co-owners again.
+                for other in others() {
+                    store.fetcher.want(other, batch.conn, false);
+                }
+                self.parked.entry(name).and_modify(Parked::wish_deposits);
+                self.ask_for_more(store, name);
+            }
+        }
+    }
+
     /// Notes that the co-owners are being asked to hold a payload, and gives the batches that wait for it.
     pub fn note_asked(&mut self, key: &PayloadKey, now: Now) -> Vec<Name> {
         let Some(upload) = self.payloads.get_mut(key) else { return Vec::new() };
@@ -298,8 +320,7 @@ impl Uploads {
             batch.held.entry(link).or_default().push(key.clone());
             batch.unasked.extend(batch.held.extract_if(.., |link, _| !is_current(*link)).flat_map(|(_, keys)| keys));
             if batch.wish == Wish::Copies && batch.unheld().next().is_none() {
-                batch.wish = Wish::Deposits(None);
-                batch.unasked = std::mem::take(&mut batch.held).into_values().flatten().collect();
+                batch.wish_deposits();
             }
             match batch.unasked.is_empty() && batch.awaited.is_empty() {
                 true => ready.extend(self.remove(name)),

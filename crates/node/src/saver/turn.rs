@@ -342,6 +342,7 @@ impl Saver {
                         payloads.note_dead_arrival();
                     }
                     payloads.fetched(ledger, ready, replication, &key);
+                    intake.note_arrival(payloads, &key);
                     intake.fetched(ledger, ready, replication, &key, now);
                 }
                 Fetch::Setback(key, setback) => {

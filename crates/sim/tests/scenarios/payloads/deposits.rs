@@ -27,13 +27,17 @@ fn wait_pledged(world: &mut World, camera: Tablet, pair: [Host; 2]) {
     world.note_recovery();
 }
 
-/// The camera's photo is logged by the `taker` alone, which is then cut off. The camera is gone for good.
-fn leave_on_one(world: &mut World, camera: Tablet, [taker, second, third]: [Host; 3]) -> ChangeId {
+/// The `taker` logs some photos without the `third` owner, and is cut off in that instant. The camera is gone for good.
+fn log_alone(world: &mut World, camera: Tablet, [taker, third]: [Host; 2], count: usize, bytes: usize) -> ChangeId {
     world.separate(taker, &[third]);
     world.drop_connections(taker, Some(third));
-    let change = strand(world, camera, [taker, second]);
+    world.reach_only(camera, taker);
+    let last = album(world, camera, count, bytes);
+    assert!(world.run_until_logged(taker));
+    world.isolate(taker);
+    world.drop_connections(taker, None);
     world.destroy(camera.host);
-    change
+    last
 }
 
 /// The `taker` ships the record, and loses its disk before it has given anybody the payload.
@@ -111,7 +115,7 @@ fn so_it_does_if_the_second_holder_loses_power_as_it_answers() {
 #[test]
 fn a_photo_outlives_its_second_holders_disk_and_then_that_of_its_absent_taker() {
     let (mut world, camera, owners @ [a, b, c]) = quick_to_pledge(5);
-    leave_on_one(&mut world, camera, owners);
+    log_alone(&mut world, camera, [a, c], 1, 100_000);
     wait_pledged(&mut world, camera, [b, c]);
     world.wipe(b);
     world.start(b);
@@ -125,12 +129,12 @@ fn its_second_copy_does_not_give_way_while_the_taker_is_absent() {
     let (mut world, camera, owners @ [a, b, c]) = quick_to_pledge(6);
     let other = world.join(camera.space, &["photo"]);
     world.settle();
-    leave_on_one(&mut world, camera, owners);
-    for node in [b, c] {
-        world.set_free_bytes(node, Some(MB as u64));
+    log_alone(&mut world, camera, [a, c], 1, 10 * MB);
+    for (node, free) in [(b, 10 * MB), (c, 20 * MB)] {
+        world.set_free_bytes(node, Some(free as u64));
     }
     world.separate(other, &[a]);
-    photo(&mut world, other, 2 * MB);
+    photo(&mut world, other, 10 * MB);
     world.run_for(secs(400));
     world.destroy(other.host);
     for node in [b, c] {
@@ -143,14 +147,7 @@ fn its_second_copy_does_not_give_way_while_the_taker_is_absent() {
 #[test]
 fn an_album_outlives_those_two_disks_as_well() {
     let (mut world, camera, owners @ [a, b, c]) = quick_to_pledge(7);
-    world.separate(a, &[c]);
-    world.reach_only(camera, a);
-    world.run_for(secs(5));
-    album(&mut world, camera, 300, 17_000);
-    assert!(world.run_until_logged(a));
-    world.isolate(a);
-    world.drop_connections(a, None);
-    world.destroy(camera.host);
+    log_alone(&mut world, camera, [a, c], 300, 17_000);
     wait_pledged(&mut world, camera, [b, c]);
     world.wipe(b);
     world.start(b);
@@ -164,7 +161,7 @@ fn a_photo_outlives_its_second_holders_leaving_and_then_the_disk_of_its_absent_t
     let (mut world, space, [a, b, c]) = spread_cluster(1);
     let camera = world.join(space, &["photo"]);
     world.sync(camera);
-    leave_on_one(&mut world, camera, [b, a, c]);
+    log_alone(&mut world, camera, [b, c], 1, 100_000);
     let d = world.change_map(true, Some(a)).unwrap();
     world.separate(b, &[d]);
     world.wait_until("the second copy's node has left", secs(120), |world| world.node(a).status().removed);
@@ -180,7 +177,7 @@ fn a_photo_outlives_its_second_holders_leaving_and_then_the_disk_of_its_absent_t
 #[test]
 fn a_photo_that_an_old_disk_brings_back_lapses_once_the_owners_have_gone_on_without_it() {
     let (mut world, camera, owners @ [a, b, c]) = quick_to_pledge(8);
-    let change = leave_on_one(&mut world, camera, owners);
+    let change = log_alone(&mut world, camera, [a, c], 1, 100_000);
     world.run_for(ms(500));
     assert!(world.is_durable_on(change, a));
     let with_the_photo = world.disk(a).snapshot();
@@ -202,13 +199,7 @@ fn a_second_copy_gives_way_once_all_three_owners_lack_its_record() {
     let (mut world, camera, owners @ [a, b, c]) = quick_to_pledge(9);
     let other = world.join(camera.space, &["photo"]);
     world.settle();
-    world.separate(a, &[c]);
-    world.reach_only(camera, a);
-    photo(&mut world, camera, 10 * MB);
-    assert!(world.run_until_logged(a));
-    world.isolate(a);
-    world.drop_connections(a, None);
-    world.destroy(camera.host);
+    log_alone(&mut world, camera, [a, c], 1, 10 * MB);
     wait_pledged(&mut world, camera, [b, c]);
     world.wipe(a);
     world.heal();
@@ -249,12 +240,10 @@ fn time_to_save(is_pledged: bool, photos: usize) -> Duration {
 }
 
 #[test]
-fn storing_a_deposit_in_two_owner_mode_adds_no_fsync_to_a_save() {
-    for photos in [1, 10] {
-        println!(
-            "{photos} photos, with three owners and with two: {:?}",
-            [false, true].map(|it| time_to_save(it, photos))
-        );
-    }
-    assert!(time_to_save(true, 1) < time_to_save(false, 1) + ms(3));
+fn deposits_add_no_round_trip_to_an_album_and_no_fsync_in_two_owner_mode() {
+    let times @ [[photo, pledged_photo], [album, pledged_album]] =
+        [1, 2].map(|photos| [false, true].map(|it| time_to_save(it, photos)));
+    assert!(pledged_photo < photo + ms(3) && pledged_album < album + ms(3), "{times:?}");
+    // An album first asks whether it fits, which takes one round trip.
+    assert!(album < photo + ms(7), "{times:?}");
 }
