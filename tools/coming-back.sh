@@ -46,5 +46,5 @@ status=0
   --summary "${@:3}" >"$scratch/$row.log" 2>&1 || status=$?
 grep -E '^(error|VIOLATION)' "$scratch/$row.log" | head -3 | cut -c-200 || true
 tac "$scratch/$row.log" | sed '/^$/q' | tac |
-  grep -E 'fetch_ms|type_|join_ms|^(crowd|return|join|widening) of|^  |^uplink|backlog_ms|^(save_ms|nodes|runner):|^saved' || true
+  grep -E 'fetch_ms|site_step|type_|join_ms|^(crowd|return|join|widening) of|^  |^uplink|backlog_ms|^(save_ms|nodes|runner):|^saved' || true
 exit $status

@@ -68,6 +68,8 @@ pub struct Merged {
     pub(super) activities: HashMap<Actor, Vec<(Range<Time>, Activity)>>,
     /// For each light device, the phases that it finished.
     pub(super) reached: Vec<Vec<(Time, Phase)>>,
+    /// For each device, when it came to a box whose uplink was cut, and since when that was so.
+    pub(super) strandings: Vec<Vec<(Time, Time)>>,
     /// What the box of each site used.
     pub(super) box_usage: BTreeMap<usize, Usage>,
     /// The devices that said at the end that they were not in step.
@@ -133,6 +135,7 @@ impl Merged {
             radios: vec![Vec::new(); plan.sites.len()],
             activities: HashMap::default(),
             reached: vec![Vec::new(); plan.devices.len()],
+            strandings: vec![Vec::new(); plan.devices.len()],
             box_usage: BTreeMap::new(),
             behind: BTreeSet::new(),
             first_ended: Time::MAX,
@@ -212,6 +215,7 @@ impl Merged {
             }
             Entry::Radios { site, during, busy } => self.radios[site].push((during, busy)),
             Entry::Reached { device, at, phase } => self.reached[device].push((at, phase)),
+            Entry::Stranded { device, at, cut_at } => self.strandings[device].push((at, cut_at)),
             Entry::BoxUsage { site, usage } => drop(self.box_usage.insert(site, usage)),
             Entry::End { at } => {
                 self.first_ended = self.first_ended.min(at);
@@ -243,6 +247,7 @@ impl Merged {
             | Entry::Fetched { device, .. }
             | Entry::Behind { device }
             | Entry::Reached { device, .. }
+            | Entry::Stranded { device, .. }
             | Entry::Trace { device, .. } => *device < devices,
             Entry::Uplink { site, .. } | Entry::Radios { site, .. } => *site < self.plan.sites.len(),
             Entry::Sighting { device, sighting, .. } => *device < devices && seen(sighting),

@@ -127,6 +127,10 @@ pub(super) fn follow(
             lags: Vec::new(),
             late: Vec::new(),
             arrivals,
+            stranded: run.strandings[device.index]
+                .iter()
+                .map(|&(at, cut_at)| Stranded { at, cut_at, done: at })
+                .collect(),
         };
         for (at, sighting) in &run.sightings[device.index] {
             follower.see(*at, sighting, findings);
@@ -162,6 +166,15 @@ struct Follower<'l, 'a> {
     lags: Vec<(Measure, Time, Duration)>,
     late: Vec<Late>,
     arrivals: Arrivals,
+    stranded: Vec<Stranded>,
+}
+
+/// A device's wait for what a box has, which it came to while the uplink was cut.
+struct Stranded {
+    at: Time,
+    cut_at: Time,
+    /// When it showed the last of that.
+    done: Time,
 }
 
 impl Follower<'_, '_> {
@@ -217,10 +230,17 @@ impl Follower<'_, '_> {
 
     /// Tells the device's waits that it has shown the head or the content of another's change.
     fn arrive(&mut self, measure: Measure, change: &Change, shown: Time) {
-        match change.saved.filter(|_| change.wrote.device != self.device.index) {
-            Some(saved) if measure == Measure::ContentLag => self.arrivals.note(change.wrote.kind, Some(saved), shown),
-            Some(saved) => self.arrivals.note_head(saved, shown),
-            None => {}
+        let Some(saved) = change.saved.filter(|_| change.wrote.device != self.device.index) else { return };
+        if measure == Measure::ContentLag {
+            self.arrivals.note(change.wrote.kind, Some(saved), shown);
+        } else {
+            self.arrivals.note_head(saved, shown);
+        }
+        for wait in self.stranded.iter_mut().filter(|wait| saved + LIVE_WITHIN < wait.cut_at) {
+            // Content that a later widening brings was not owed.
+            if measure == Measure::StubLag || self.life.types_at(wait.at).has(change.wrote.kind) {
+                wait.done = wait.done.max(shown);
+            }
         }
     }
 
@@ -256,6 +276,7 @@ impl Follower<'_, '_> {
         }
         let lives = live::waits(self.run, self.device, self.life, self.late);
         self.lags.extend(lives.into_iter().map(|(back, waited)| (Measure::Live, back, waited)));
+        self.lags.extend(self.stranded.iter().map(|wait| (Measure::SiteStep, wait.at, wait.done - wait.at)));
         (self.lags, self.arrivals)
     }
 }

@@ -139,6 +139,12 @@ impl Station {
         let has_link = |condition: Condition| condition.is_alive() && condition.is_linked();
         let has_new_link = has_link(after) && (is_move || !has_link(before));
         duties.wake = has_new_link && self.stage.plan.group_of(self.device.index).wake;
+        if let Some(site) = after.place.site().filter(|site| has_new_link && self.stage.plan.has_box(*site))
+            && let Some(cut_for) = self.stage.sites.get(site).and_then(|site| site.uplink.cut_for())
+        {
+            let (device, cut_at) = (self.device.index, now.saturating_sub(cut_for));
+            self.stage.recorder.note(&Entry::Stranded { device, at: now, cut_at });
+        }
         let widened = after.types.without(before.types).iter(self.stage.plan.types.len()).next().is_some();
         let came_back = !before.is_online() && after.is_online();
         if duties.die {

@@ -146,6 +146,8 @@ pub enum Entry {
     Reached { device: usize, at: Time, phase: Phase },
     /// What the processes of a site's box used during play and settle.
     BoxUsage { site: usize, usage: Usage },
+    /// A device came to a site with a box `at` this time, whose uplink had been cut since `cut_at`.
+    Stranded { device: usize, at: Time, cut_at: Time },
 }
 
 /// Something that has threads of its own.

@@ -138,6 +138,8 @@ pub struct Measures {
     pub content_step_ms: Distribution,
     #[serde(default)]
     pub live_ms: Distribution,
+    #[serde(default)]
+    pub site_step_ms: Distribution,
     pub join_ms: Distribution,
     pub widen_ms: Distribution,
     pub save_ms: Distribution,
@@ -345,6 +347,7 @@ impl fmt::Display for Report {
             ("step_ms", all.step_ms),
             ("content_step_ms", all.content_step_ms),
             ("live_ms", all.live_ms),
+            ("site_step_ms", all.site_step_ms),
             ("join_ms", all.join_ms),
             ("widen_ms", all.widen_ms),
             ("save_ms", all.save_ms),

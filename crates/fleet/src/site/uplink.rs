@@ -36,6 +36,8 @@ pub struct Uplink(Arc<Mutex<State>>);
 struct State {
     lanes: BothWays<Lane>,
     cuts: u32,
+    /// When the first of those began.
+    cut_at: Instant,
     /// What can silence each connection of a device, by its port at the site.
     gates: HashMap<u16, Weak<[Arc<Gate>]>>,
 }
@@ -51,7 +53,7 @@ impl Uplink {
         let now = Instant::now();
         let lanes =
             BothWays { down: Lane::new(settings.down, rngs.down, now), up: Lane::new(settings.up, rngs.up, now) };
-        let state = Arc::new(Mutex::new(State { lanes, cuts: 0, gates: HashMap::default() }));
+        let state = Arc::new(Mutex::new(State { lanes, cuts: 0, cut_at: now, gates: HashMap::default() }));
         let weak = Arc::downgrade(&state);
         std::thread::Builder::new().name("fleet-uplink".into()).spawn(move || carry(&weak, &outside, &inside))?;
         Ok(Self(state))
@@ -67,6 +69,9 @@ impl Uplink {
     /// Adds one cut.
     pub fn cut(&self) {
         let (mut state, now) = (lock(&self.0), Instant::now());
+        if state.cuts == 0 {
+            state.cut_at = now;
+        }
         state.cuts += 1;
         state.lanes.down.cut(now);
         state.lanes.up.cut(now);
@@ -75,6 +80,12 @@ impl Uplink {
     /// Takes one cut away.
     pub fn mend(&self) {
         lock(&self.0).cuts -= 1;
+    }
+
+    /// For how long it has been cut, if it is.
+    pub fn cut_for(&self) -> Option<Duration> {
+        let state = lock(&self.0);
+        (state.cuts > 0).then(|| state.cut_at.elapsed())
     }
 
     /// What it has done since the last call.

@@ -143,6 +143,17 @@ fn a_crowds_account_has_its_phases_its_limit_and_what_it_waited_for() {
 }
 
 #[test]
+fn a_device_at_a_box_that_is_cut_off_waits_only_for_what_was_saved_well_before_the_cut() {
+    let waited_ms = |cut_ms| {
+        let mut story = Story::honest();
+        story.entries.push(Entry::Stranded { device: CREW, at: at(1_200), cut_at: at(cut_ms) });
+        story.report().measures.site_step_ms.max
+    };
+    // The crew shows the changes of 1 s and 3 s at 1.5 s and 5.2 s.
+    assert_eq!([2_000, 4_000, 5_500].map(waited_ms), [0.0, 300.0, 4_000.0]);
+}
+
+#[test]
 fn a_phase_that_a_device_never_finished_has_no_time() {
     let mut story = at_a_site();
     story.entries.retain(|entry| !matches!(entry, Entry::Turn(turn) if turn.what == Happening::InStep));
