@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use instep_wire::{Estimator, Now, THIN_BYTES_PER_S};
+use instep_wire::{Awaited, Estimator, Now, THIN_BYTES_PER_S};
 use tokio::time::Instant;
 
 use crate::link::{Link, Shape};
@@ -52,6 +52,11 @@ impl Gauge {
     /// How long a short message and its answer now take.
     pub fn lag(&self) -> Duration {
         self.nodes().lag()
+    }
+
+    /// How long to wait for a node.
+    pub fn patience(&self, awaited: Awaited) -> Duration {
+        self.nodes().patience(awaited)
     }
 
     pub fn is_thin(&self) -> bool {

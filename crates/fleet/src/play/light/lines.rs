@@ -5,16 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use instep_model::{NodeIndex, SpaceId};
-use instep_wire::{Debt, Opening, Remedy, Signs, StallWatch, ToDevice, ToNode};
+use instep_wire::{Awaited, Debt, Opening, Remedy, Signs, StallWatch, ToDevice, ToNode};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::connections::{Closed, Connections, Handle, Interest, is_recent};
 use super::route::Route;
 
-/// A dial is raced by one to the next node once it has taken this long, and three round trips.
-const SLOW_DIAL: Duration = Duration::from_millis(300);
-/// A dial is passed over after this long, and four round trips.
-pub const DIAL_PATIENCE: Duration = Duration::from_millis(1500);
 /// A node that has not begun the stream after this long, and two round trips, is left.
 const START_PATIENCE: Duration = Duration::from_secs(8);
 /// A stream that lasts this long has worked, whatever ends it.
@@ -296,8 +292,8 @@ impl Lines {
 
     fn tend_dial(&mut self, now: Instant) -> Option<Instant> {
         let since = self.serving.as_ref()?.since;
-        let slow_at = since + SLOW_DIAL.max(3 * self.round_trip());
-        let overdue_at = since + DIAL_PATIENCE.max(4 * self.round_trip());
+        let slow_at = since + self.connections.gauge().patience(Awaited::Dial);
+        let overdue_at = since + self.connections.gauge().patience(Awaited::LateDial);
         if now < slow_at {
             return Some(slow_at);
         } else if now >= overdue_at {
@@ -334,7 +330,7 @@ impl Lines {
             is_rival_up: self.spare.as_ref().is_some_and(|line| is_up(line) && Some(line.node) == self.rival()),
             sounded_at: self.sounded_at,
             is_thin: self.is_thin(),
-            is_yielding: false,
+            is_yielding: line.connection.on_wire(|wire| wire.is_yielding()),
         };
         match self.stall.remedy(signs, now - epoch) {
             Remedy::Wait(until) => return until.map(|at| epoch + at),

@@ -10,13 +10,13 @@ use std::time::Duration;
 use instep_model::{DeviceId, Digest, OWNERS, Site, SpaceId};
 use instep_wire::limits::DEFAULT_BEAT;
 use instep_wire::{
-    Backoff, Challenge, Channel, CutUpdate, Departure, End, Now, Position, RequestId, Seal, SiteChoice, SiteSign,
-    ToDevice, ToNode,
+    Awaited, Backoff, Challenge, Channel, CutUpdate, Departure, End, Now, Position, RequestId, Seal, SiteChoice,
+    SiteSign, ToDevice, ToNode,
 };
 use tokio::time::Instant;
 
 use super::connections::{Closed, Connections, Handle, Interest, is_recent};
-use super::lines::{DIAL_PATIENCE, Leeway, News};
+use super::lines::{Leeway, News};
 use crate::play::downloads::until;
 
 /// The pauses between the dials of one address, as on a real device: of any, of the last site, and of a box that is restarting.
@@ -258,7 +258,8 @@ impl Visits {
             return Leeway::Nothing;
         }
         let is_likely = Some(key.0) == last && tries == 1 && !self.is_due(dialled_at + HEAD_START);
-        if self.is_due(dialled_at + DIAL_PATIENCE) {
+        let patience = self.connections.gauge().estimator(true).0.patience(Awaited::LateDial);
+        if self.is_due(dialled_at + patience) {
             self.due_at = Some(now);
         } else {
             self.dial = Some((key, connection));
@@ -297,7 +298,8 @@ impl Visits {
             }
             return;
         }
-        stay.failed_probes += usize::from(stay.probe.take_if(|(_, at)| now >= *at + DIAL_PATIENCE).is_some());
+        let patience = self.connections.gauge().patience(Awaited::LateDial);
+        stay.failed_probes += usize::from(stay.probe.take_if(|(_, at)| now >= *at + patience).is_some());
         if stay.probe.is_none() {
             let owner = self.connections.map().owners(&self.space)[stay.failed_probes % OWNERS];
             stay.probe = self.connections.to(owner, Interest::Stream).map(|probe| (probe, now));

@@ -4,8 +4,8 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use instep_net::{Link, LinkEvent};
-use instep_wire::limits::{HEARTBEAT, node_silence};
-use instep_wire::{Estimator, Fragments, Now, Path, ToDevice, ToNode, encode};
+use instep_wire::limits::HEARTBEAT;
+use instep_wire::{Awaited, Estimator, Fragments, Now, Path, ToDevice, ToNode, encode};
 use tokio::time::Instant;
 
 use super::connections::{Closed, lock};
@@ -57,6 +57,10 @@ impl Wire {
     /// The size of the next piece of a payload, and whether there is room for it now.
     pub fn room_for_bulk(&mut self) -> (usize, bool) {
         self.measure(|path, link, _| (path.frame_bytes(link), path.has_room_for_bulk(link)))
+    }
+
+    pub fn is_yielding(&mut self) -> bool {
+        self.measure(|path, _, now| path.is_yielding(now))
     }
 
     pub fn holds_bulk(&self) -> bool {
@@ -148,7 +152,7 @@ impl Wire {
         if self.spoke.elapsed() >= HEARTBEAT {
             self.put(Bytes::new());
         }
-        if self.alive_at().elapsed() > self.measure(|_, link, _| node_silence(link.lag())) {
+        if self.alive_at().elapsed() > self.measure(|_, link, _| link.patience(Awaited::AnyByte)) {
             Err(Closed)
         } else {
             Ok(())
