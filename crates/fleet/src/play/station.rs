@@ -114,6 +114,8 @@ impl Station {
             }
             Cue::Halt => {
                 self.way.gate.cut();
+                // The bytes of a wait that never ends count too.
+                self.turn(now, Happening::PlayEnded);
                 Duties::default()
             }
         }

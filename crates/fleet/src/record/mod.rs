@@ -305,7 +305,7 @@ pub enum Happening {
     ContentCurrent,
     /// It claims to be in step, likewise.
     InStep,
-    /// Play ended, which ends the counting of bytes in step.
+    /// Play ended, which ends the counting of bytes in step. It comes again if the run gives up waiting.
     PlayEnded,
     /// It claims that the backlog which it had when it last came back is saved. Being in step does not include that.
     BacklogSaved,
