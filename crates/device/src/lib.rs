@@ -47,6 +47,8 @@ mod views;
 pub use derived::Derived;
 pub use device::{Device, Observer, Options, repair, verify};
 #[doc(hidden)]
+pub use driver::fair_lock::FairLock;
+#[doc(hidden)]
 pub use instep_calls::Identity;
 pub use instep_calls::{
     ChangedPage, ChangedQuery, Content, Edits, Error, Event, EventCursor, HeldValue, Progress, PutRow, Result, SyncId,

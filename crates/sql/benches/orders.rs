@@ -29,7 +29,7 @@ fn main() -> Result<()> {
         let id = cluster.create_space("north");
         cluster.grant(id, &[Device::init(&folder, cluster.folder().cluster_file())?], Role::Writer);
         let device = Device::open(&folder)?;
-        let space = device.join_with_on_demand(id, types(["work_order"])?, &["photo"])?;
+        let space = device.join_with_on_demand(id, types(["work_order", "note"])?, &["photo"])?;
         let (crews, ty) = (count / PER_CREW, "work_order".parse::<instep_device::TypeName>()?);
         let order = |n: usize| {
             let title = format!("Replace rail clip c{n} at km {}", n % 977);
@@ -50,6 +50,27 @@ fn main() -> Result<()> {
             ensure!(space.query("SELECT id FROM work_order_search(?)", &[format!("c{n}").into()])?.rows.len() == 1);
             Ok(())
         })?;
+        space.keep_table("note", &Table::default())?;
+        space.create("note", Content::json(&json!({})))?;
+        for (what, is_writing) in [("count notes", false), ("add and count notes", true)] {
+            let (with_index, mut slowest) = (table.clone().index(["title"]), Duration::ZERO);
+            space.sync(Duration::from_secs(600))?;
+            mine(0)?;
+            std::thread::scope(|scope| {
+                let adding =
+                    scope.spawn(|| time("adding an index", 1, |_| Ok(space.keep_table("work_order", &with_index)?)));
+                while !adding.is_finished() {
+                    is_writing.then(|| space.create("note", Content::json(&json!({})))).transpose()?;
+                    let began = Instant::now();
+                    space.query("SELECT count(*) FROM note", &[])?;
+                    slowest = slowest.max(began.elapsed());
+                    std::thread::sleep(Duration::from_millis(20));
+                }
+                adding.join().expect("it does not panic")
+            })?;
+            println!("    meanwhile, to {what}: slowest {slowest:.2?}");
+            time("dropping it", 1, |_| Ok(space.keep_table("work_order", &table)?))?;
+        }
         time("conflicts by SQL", 10, |_| {
             Ok(space.query("SELECT id FROM work_order WHERE conflicted", &[]).map(drop)?)
         })?;

@@ -70,3 +70,7 @@ impl From<Failure> for Error {
         }
     }
 }
+
+pub(crate) fn damaged(cause: impl std::error::Error + Send + Sync + 'static) -> Failure {
+    Failure::Damaged(rusqlite::Error::FromSqlConversionFailure(0, rusqlite::types::Type::Text, cause.into()))
+}

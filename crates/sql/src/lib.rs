@@ -21,8 +21,10 @@ mod database;
 mod definitions;
 mod error;
 mod reader;
+mod rows;
 mod schema;
 mod shortage;
+mod state;
 mod writer;
 
 use std::time::{Duration, Instant};
@@ -30,7 +32,7 @@ use std::time::{Duration, Instant};
 use instep_device::{Error, Result, Space};
 use serde_json::Value;
 
-use crate::database::Database;
+use crate::database::{Database, Watch};
 pub use crate::{
     definitions::Table,
     reader::{QUERY_TIME, RESULT_BYTES, Rows},
@@ -44,7 +46,7 @@ const USUAL_CATCH_UP: Duration = Duration::from_secs(1);
 /// Tables and queries. All of it works offline.
 pub trait Sql {
     /// Keeps a table `ty(id, name, value, held_heads, conflicted, unsaved)` of the type's live objects, and returns once it is
-    /// filled. It lasts until it is dropped. Asking again for the same table costs nothing, so an app can do so at each start.
+    /// filled. It lasts until it is dropped, and other queries go on while it is made or changed. Asking again for the same table costs nothing, so an app can do so at each start.
     fn keep_table(&self, ty: &str, table: &Table) -> Result<()>;
 
     /// Drops a type's table, if there is one. The objects stay.
@@ -71,22 +73,30 @@ impl Sql for Space {
     }
 
     fn query(&self, sql: &str, params: &[Value]) -> Result<Rows> {
-        with_database(self, |database| database.query(self, sql, params)).map(|(rows, _)| rows)
+        with_database(self, |database| database.query(self, sql, params))
     }
 
     fn query_after(&self, sql: &str, params: &[Value], after: &str, timeout: Duration) -> Result<Rows> {
         let started = Instant::now();
         let left = || timeout.saturating_sub(started.elapsed());
+        let (mut watch, mut is_first) = (Watch::default(), true);
         loop {
             let cursor = self.event_cursor();
             let run_started = Instant::now();
-            let (rows, statement_took) = with_database(self, |database| database.query(self, sql, params))?;
-            let run_took = run_started.elapsed().min(statement_took + USUAL_CATCH_UP);
-            let rested_at = Instant::now() + REST_RATIO * run_took;
-            if rows.next != after || left().is_zero() {
-                return Ok(rows);
+            // After a time-out it runs once more, since a result can depend on the clock.
+            let is_last = left().is_zero();
+            if is_last {
+                watch = Watch::default();
             }
-            // After a time-out it runs once more too, since a result can depend on the clock.
+            let statement_took =
+                match with_database(self, |database| database.query_again(self, (sql, params), &mut watch))? {
+                    Some((rows, _)) if rows.next != after || is_last => return Ok(rows),
+                    answer => answer.map(|(_, took)| took).unwrap_or_default(),
+                };
+            let run_took = run_started.elapsed().min(statement_took + USUAL_CATCH_UP);
+            // The first run has only confirmed what the app has.
+            let rested_at =
+                Instant::now() + if std::mem::take(&mut is_first) { Duration::ZERO } else { REST_RATIO * run_took };
             match self.events(cursor, left()) {
                 Ok(_) | Err(Error::EventsMissed) => {}
                 Err(error) => return Err(error),
@@ -101,5 +111,32 @@ fn with_database<T>(space: &Space, work: impl FnOnce(&Database) -> Result<T>) ->
     match work(&*space.derived(Database::new)?) {
         Err(Error::Closed) => space.derived(Database::new).and(Err(Error::NotJoined(space.id()))),
         outcome => outcome,
+    }
+}
+
+#[test]
+fn a_waiting_query_runs_again_only_for_the_tables_that_it_reads() {
+    use instep_device::{Content, Device, Role, Selection};
+    let (cluster, folder) = (instep_server::testing::TestCluster::start(3), tempfile::tempdir().unwrap());
+    let id = cluster.create_space("north");
+    cluster.grant(id, &[Device::init(&folder, cluster.folder().cluster_file()).unwrap()], Role::Writer);
+    let device = Device::open(&folder).unwrap();
+    let space = device.join(id, Selection::All).unwrap();
+    let save = |ty| {
+        space.create(ty, Content::json(&serde_json::json!({"title": "clip"}))).unwrap();
+        space.sync(Duration::from_secs(120)).unwrap();
+    };
+    for ty in ["order", "note"] {
+        save(ty);
+        space.keep_table(ty, &Table::default().search(["title"])).unwrap();
+    }
+    for sql in [r#"SELECT count(*) FROM "order""#, "SELECT count(*) FROM order_search('clip')"] {
+        let mut watch = Watch::default();
+        let mut runs = || with_database(&space, |it| it.query_again(&space, (sql, &[]), &mut watch)).unwrap().is_some();
+        assert!(runs());
+        save("note");
+        assert!(!runs());
+        save("order");
+        assert!(runs() && !runs());
     }
 }

@@ -13,7 +13,7 @@ use std::{
 
 use instep_device::Error;
 use rusqlite::{
-    Connection, ErrorCode, OpenFlags,
+    Connection, ErrorCode, OpenFlags, Statement,
     config::DbConfig,
     hooks::{AuthAction, AuthContext, Authorization},
     limits::Limit,
@@ -27,6 +27,7 @@ use crate::{
     connection,
     error::{Failure, Result},
     schema::quoted,
+    state::Names,
     writer::STEPS_PER_LOOK,
 };
 
@@ -109,15 +110,21 @@ impl Reader {
         read(self)
     }
 
-    /// Call this [on a snapshot](Self::on_snapshot). `incomplete` names the tables that lack objects.
-    pub fn query(&self, sql: &str, params: &[Value], incomplete: &[String]) -> Result<Rows> {
+    pub fn connection(&self) -> &Connection {
+        &self.connection
+    }
+
+    fn prepare(&self, sql: &str) -> Result<Statement<'_>> {
         if sql.contains('\0') {
             return Err(Error::Invalid("SQL cannot have a NUL character: pass such text as a parameter".into()).into());
         }
-        let mut statement = self.connection.prepare(sql).map_err(explain)?;
-        if !statement.readonly() || statement.column_count() == 0 {
-            return Err(not_a_read());
-        }
+        let statement = self.connection.prepare(sql).map_err(explain)?;
+        if !statement.readonly() || statement.column_count() == 0 { Err(not_a_read()) } else { Ok(statement) }
+    }
+
+    /// Call this [on a snapshot](Self::on_snapshot). `complete` goes into the result.
+    pub fn query(&self, sql: &str, params: &[Value], complete: bool) -> Result<Rows> {
+        let mut statement = self.prepare(sql)?;
         let columns = Vec::from_iter(statement.column_names().map(String::from));
         let mut found = statement.query(params_from_iter(params.iter().map(cell_of))).map_err(explain)?;
         let mut rows = Vec::new();
@@ -135,31 +142,29 @@ impl Reader {
             }
             rows.push(row);
         }
-        drop(found);
-        let complete = incomplete.is_empty() || statement.is_explain() != 0 || !self.reads_any(sql, incomplete)?;
         let next = fingerprint(&(&columns, &rows, complete))?;
         Ok(Rows { columns, rows, complete, next })
     }
 
-    /// Goes by the query's program, since an authorizer is not told of a table that is only joined by `USING` or `NATURAL`.
-    fn reads_any(&self, sql: &str, tables: &[String]) -> Result<bool> {
-        let mut schema =
-            self.connection.prepare("SELECT tbl_name, rootpage FROM sqlite_schema WHERE type IN ('table', 'index')")?;
-        let mut parts = schema.raw_query();
+    /// The tables that a query reads. It goes by the program, since an authorizer is not told of one that is only joined by `USING` or `NATURAL`.
+    pub fn tables_read(&self, sql: &str) -> Result<Names> {
+        let mut names = Names::new();
+        if self.prepare(sql)?.is_explain() != 0 {
+            return Ok(names);
+        }
         let read = self.sources_of(sql.trim_start_matches([';', ' ', '\n']))?;
+        let parts = "SELECT tbl_name, rootpage FROM sqlite_schema WHERE type IN ('table', 'index')";
+        let mut parts = self.connection.prepare_cached(parts)?;
+        let mut parts = parts.raw_query();
         while let Some(part) = parts.next()? {
             let table: String = part.get(0)?;
-            if tables.contains(&table) {
-                let sources = match part.get(1)? {
-                    0 => self.sources_of(&format!("SELECT 1 FROM {}", quoted(&table)))?,
-                    page => [Source::Tree(page)].into(),
-                };
-                if !sources.is_disjoint(&read) {
-                    return Ok(true);
-                }
-            }
+            let is_read = match part.get(1)? {
+                0 => !self.sources_of(&format!("SELECT 1 FROM {}", quoted(&table)))?.is_disjoint(&read),
+                page => read.contains(&Source::Tree(page)),
+            };
+            names.extend(is_read.then_some(table));
         }
-        Ok(false)
+        Ok(names)
     }
 
     fn sources_of(&self, sql: &str) -> Result<BTreeSet<Source>> {

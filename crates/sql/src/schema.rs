@@ -1,5 +1,7 @@
 //! The statements that make and drop a type's table. Names of types and fields enter SQL only through this file's quoting.
 
+use std::collections::BTreeMap;
+
 use instep_device::{Error, Result};
 use instep_model::TypeName;
 
@@ -11,7 +13,7 @@ use crate::{
 /// The most indexes of a table, and the most fields of an index or a search.
 const MOST: usize = 16;
 /// It changes with these statements, and with what counts as a conflict, so that the tables of another release are made afresh.
-pub(crate) const VERSION: u32 = 7;
+pub(crate) const VERSION: u32 = 8;
 
 pub(crate) fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
@@ -27,7 +29,7 @@ pub(crate) fn search_table(ty: &TypeName) -> String {
 
 /// The name of an index or a trigger. No type's name begins with `$`.
 fn part_name(ty: &TypeName, part: &str) -> String {
-    quoted(&format!("${part}:{}", ty.as_str()))
+    format!("${part}:{}", ty.as_str())
 }
 
 /// A field's JSON path, as a person would write it.
@@ -69,9 +71,8 @@ pub(crate) fn create_table(ty: &TypeName) -> String {
     )
 }
 
-/// Indexes a table that is already filled, which is several times quicker than filling an indexed one.
-pub(crate) fn create_indexes(ty: &TypeName, definition: &Table) -> Vec<String> {
-    let table = quoted(ty.as_str());
+/// The statement that makes each of a table's indexes, by its name. That follows from what it covers.
+pub(crate) fn indexes(ty: &TypeName, definition: &Table) -> BTreeMap<String, String> {
     let mut indexes = vec![
         "(name) WHERE name IS NOT NULL".to_owned(),
         "(id) WHERE unsaved".to_owned(),
@@ -80,18 +81,16 @@ pub(crate) fn create_indexes(ty: &TypeName, definition: &Table) -> Vec<String> {
     for fields in &definition.indexes {
         let fields = Vec::from_iter(fields.iter().map(|field| spellings(field)));
         for way in 0..fields[0].len() {
-            let index = format!("({})", Vec::from_iter(fields.iter().map(|it| it[way].as_str())).join(", "));
-            if !indexes.contains(&index) {
-                indexes.push(index);
-            }
+            indexes.push(format!("({})", Vec::from_iter(fields.iter().map(|it| it[way].as_str())).join(", ")));
         }
     }
-    let create = |(at, index)| format!("CREATE INDEX {} ON {table} {index}", part_name(ty, &format!("index{at}")));
-    let mut statements = Vec::from_iter(indexes.iter().enumerate().map(create));
-    if !definition.search.is_empty() {
-        statements.extend(create_search(ty, &definition.search));
-    }
-    statements
+    let named = indexes.into_iter().map(|index| {
+        // SQLite's names ignore case, and those of fields do not.
+        let name = part_name(ty, &format!("index{}", &blake3::hash(index.as_bytes()).to_hex()[..16]));
+        let create = format!("CREATE INDEX {} ON {} {index}", quoted(&name), quoted(ty.as_str()));
+        (name, create)
+    });
+    named.collect()
 }
 
 /// A list or an object is searched by what it holds. Its JSON text has escapes, and the names of its fields.
@@ -99,25 +98,66 @@ fn searched_text(row: &str, field: &str) -> String {
     format!("{SEARCHED}({row}.value->{})", path(field))
 }
 
-fn create_search(ty: &TypeName, fields: &[String]) -> [String; 5] {
-    let (table, search) = (quoted(ty.as_str()), quoted(&search_table(ty)));
-    let columns = Vec::from_iter(fields.iter().map(|field| quoted(field))).join(", ");
-    let values = |row: &str| Vec::from_iter(fields.iter().map(|field| searched_text(row, field))).join(", ");
-    let (old, new) = (values("old"), values("new"));
-    let insert = format!("INSERT INTO {search} (rowid, id, {columns}) SELECT new.rowid, new.id, {new}");
-    let delete = format!("DELETE FROM {search} WHERE rowid = old.rowid");
+fn searched_columns(definition: &Table) -> String {
+    Vec::from_iter(definition.search.iter().map(|field| quoted(field))).join(", ")
+}
+
+fn searched_values(row: &str, definition: &Table) -> String {
+    Vec::from_iter(definition.search.iter().map(|field| searched_text(row, field))).join(", ")
+}
+
+/// Makes the table for searching, empty, if there is to be one.
+pub(crate) fn create_search(ty: &TypeName, definition: &Table) -> Option<String> {
+    let (search, columns) = (quoted(&search_table(ty)), searched_columns(definition));
     let tokenize = literal(&TOKENIZER.to_string_lossy());
-    let trigger = |event: &str| format!("CREATE TRIGGER {} AFTER {event} ON {table}", part_name(ty, event));
-    [
-        format!("CREATE VIRTUAL TABLE {search} USING fts5 (id UNINDEXED, {columns}, tokenize = {tokenize})"),
-        format!("{insert} FROM {table} AS new"),
-        format!("{} BEGIN {insert}; END", trigger("INSERT")),
-        format!("{} BEGIN {delete}; END", trigger("DELETE")),
-        format!("{} WHEN ({old}) IS NOT ({new}) BEGIN {delete}; {insert}; END", trigger("UPDATE OF value")),
-    ]
+    let create = format!("CREATE VIRTUAL TABLE {search} USING fts5 (id UNINDEXED, {columns}, tokenize = {tokenize})");
+    (!definition.search.is_empty()).then_some(create)
+}
+
+fn insert_searched(ty: &TypeName, definition: &Table) -> String {
+    let (search, columns) = (quoted(&search_table(ty)), searched_columns(definition));
+    format!(
+        "INSERT INTO {search} (rowid, id, {columns}) SELECT new.rowid, new.id, {}",
+        searched_values("new", definition)
+    )
+}
+
+/// Makes the rows after one `rowid` and up to another searchable, unless a trigger has.
+pub(crate) fn fill_search(ty: &TypeName, definition: &Table) -> String {
+    let (table, search) = (quoted(ty.as_str()), quoted(&search_table(ty)));
+    let range = "rowid > ?1 AND rowid <= ?2";
+    let insert = insert_searched(ty, definition);
+    format!("{insert} FROM {table} AS new WHERE {range} AND rowid NOT IN (SELECT rowid FROM {search} WHERE {range})")
+}
+
+const EVENTS: [&str; 3] = ["INSERT", "DELETE", "UPDATE OF value"];
+
+/// Has the table for searching follow the rows, unless it does.
+pub(crate) fn create_triggers(ty: &TypeName, definition: &Table) -> Vec<String> {
+    if definition.search.is_empty() {
+        return Vec::new();
+    }
+    let (old, new) = (searched_values("old", definition), searched_values("new", definition));
+    let insert = insert_searched(ty, definition);
+    let delete = format!("DELETE FROM {} WHERE rowid = old.rowid", quoted(&search_table(ty)));
+    let actions = [
+        format!("BEGIN {insert}; END"),
+        format!("BEGIN {delete}; END"),
+        format!("WHEN ({old}) IS NOT ({new}) BEGIN {delete}; {insert}; END"),
+    ];
+    let create = |(event, action)| {
+        let (name, table) = (quoted(&part_name(ty, event)), quoted(ty.as_str()));
+        format!("CREATE TRIGGER IF NOT EXISTS {name} AFTER {event} ON {table} {action}")
+    };
+    EVENTS.into_iter().zip(actions).map(create).collect()
+}
+
+pub(crate) fn drop_search(ty: &TypeName, definition: &Table) -> Vec<String> {
+    let triggers = EVENTS.map(|event| format!("DROP TRIGGER IF EXISTS {}", quoted(&part_name(ty, event))));
+    let statements = triggers.into_iter().chain([format!("DROP TABLE {}", quoted(&search_table(ty)))]);
+    statements.filter(|_| !definition.search.is_empty()).collect()
 }
 
 pub(crate) fn drop_table(ty: &TypeName, definition: &Table) -> Vec<String> {
-    let search = Some(search_table(ty)).filter(|_| !definition.search.is_empty());
-    [ty.as_str()].into_iter().chain(search.as_deref()).map(|name| format!("DROP TABLE {}", quoted(name))).collect()
+    [format!("DROP TABLE {}", quoted(ty.as_str()))].into_iter().chain(drop_search(ty, definition)).collect()
 }

@@ -48,7 +48,7 @@ impl Tablet {
     fn replayed(&self) -> Vec<Value> {
         let space = &self.space;
         let unsaved = space.unsaved(None, 10_000).unwrap().items;
-        let entries = space.list(&Query { ty: "order".parse().ok(), ..Query::default() }).unwrap().items;
+        let entries = space.list(&Query { ty: "order".parse().ok(), limit: 10_000, ..Query::default() }).unwrap().items;
         let held = entries.iter().filter(|it| it.state != State::Skipped && !it.held_heads.is_empty());
         let live = held.map(|entry| space.get(entry.id).unwrap()).filter(|object| !object.deleted);
         Vec::from_iter(live.map(|object| {
@@ -192,6 +192,68 @@ fn a_table_that_is_made_afresh_after_many_changes_keeps_its_search_and_its_neigh
     assert_ne!(version(), before);
     tablet.space.change(written[0].id, order("clip")).unwrap();
     assert_eq!(tablet.rows("SELECT id FROM order_search('clip')"), json!([[written[0].id]]));
+}
+
+#[test]
+fn indexes_and_searches_come_and_go_without_the_rows_being_written_again() {
+    let (_cluster, tablet) = start();
+    let written = tablet.space.batch((0..200).map(|n| Write::create("order".parse().unwrap(), order(n)))).unwrap();
+    tablet.check();
+    // A row that comes later gets the last rowid, where a table that is made afresh has them in the order of the ids.
+    for n in 0..20 {
+        tablet.space.create("order", order(format!("late {n}"))).unwrap();
+        tablet.rows("SELECT 1");
+    }
+    let places = || tablet.rows(r#"SELECT id FROM "order" ORDER BY rowid"#);
+    let plan =
+        |field: &str| tablet.rows(&format!(r#"EXPLAIN QUERY PLAN SELECT id FROM "order" WHERE value->>'{field}' = 1"#));
+    let is_indexed = |field| plan(field).to_string().contains("USING INDEX");
+    let before = places();
+    tablet.space.keep_table("order", &Table::default().index(["title"]).index(["Title"]).search(["crew"])).unwrap();
+    assert_eq!(["title", "Title", "crew"].map(is_indexed), [true, true, false]);
+    assert_eq!(tablet.rows("SELECT count(*) FROM order_search('7')"), json!([[220]]));
+    tablet.space.keep_table("order", &Table::default()).unwrap();
+    assert!(!is_indexed("title") && tablet.space.query("SELECT * FROM order_search", &[]).is_err());
+    tablet.space.change(written[0].id, order("clip")).unwrap();
+    tablet.space.keep_table("order", &Table::default().search(["title"])).unwrap();
+    assert_eq!((tablet.check().len(), places()), (220, before));
+}
+
+#[test]
+fn queries_go_on_while_a_table_is_made_and_it_goes_on_after_a_kill() {
+    let (_cluster, mut tablet) = start();
+    tablet.space.drop_table("order").unwrap();
+    tablet.space.keep_table("note", &Table::default()).unwrap();
+    let written = tablet.space.batch((0..9000).map(|n| Write::create("order".parse().unwrap(), order(n)))).unwrap();
+    tablet.space.sync(PATIENCE).unwrap();
+    let table = Table::default().index(["crew"]).search(["title"]);
+    let progress = |tablet: &Tablet| {
+        let stage = tablet.rows(r#"SELECT tables->'$.order.stage' FROM "$state""#)[0][0].take();
+        let stage: Value = serde_json::from_str(stage.as_str().unwrap_or("null")).unwrap();
+        (stage == "Done", stage == "Indexes", stage["Search"].as_i64(), stage["Rows"].as_str().map(String::from))
+    };
+    // Each run is killed once a query has seen it get further.
+    let (mut reached, mut edited) = (progress(&tablet), written.iter().enumerate());
+    while !reached.0 {
+        let (earlier, object) = edited.next().unwrap();
+        std::thread::scope(|scope| {
+            let making = scope.spawn(|| tablet.space.keep_table("order", &table));
+            let before = reached.clone();
+            while reached == before {
+                let (is_over, now) = (making.is_finished(), progress(&tablet));
+                assert!(now >= reached && (now.0 || !is_over), "it has gone from {reached:?} to {now:?}");
+                reached = now;
+            }
+            tablet.space.change(object.id, order("edited")).unwrap();
+            tablet.space.create("note", order(earlier)).unwrap();
+            assert_eq!(tablet.rows("SELECT count(*) FROM note"), json!([[earlier + 1]]));
+            tablet.device.abort();
+        });
+        tablet.restart();
+    }
+    let joined = r#"SELECT o.*, s.title FROM "order" o JOIN order_search s ON s.rowid = o.rowid ORDER BY o.id"#;
+    assert_eq!(tablet.rows(joined), json!(tablet.replayed()));
+    assert_eq!(tablet.rows("SELECT count(*) FROM order_search"), json!([[9000]]));
 }
 
 #[test]

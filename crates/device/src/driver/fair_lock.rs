@@ -15,7 +15,9 @@ fn try_locked<T>(mutex: &Mutex<T>) -> Option<MutexGuard<'_, T>> {
     }
 }
 
-pub(super) struct FairLock<T> {
+/// A value behind such a lock.
+#[derive(Default)]
+pub struct FairLock<T> {
     /// Held by the thread that is next, while it waits.
     turnstile: Mutex<()>,
     value: Mutex<T>,
@@ -26,13 +28,14 @@ impl<T> FairLock<T> {
         Self { turnstile: Mutex::new(()), value: Mutex::new(value) }
     }
 
-    pub(super) fn lock(&self) -> MutexGuard<'_, T> {
+    /// Waits for its turn.
+    pub fn lock(&self) -> MutexGuard<'_, T> {
         let _next = locked(&self.turnstile);
         locked(&self.value)
     }
 
     /// `None` if it is held, or another thread is next.
-    pub(super) fn try_lock(&self) -> Option<MutexGuard<'_, T>> {
+    pub fn try_lock(&self) -> Option<MutexGuard<'_, T>> {
         let _next = try_locked(&self.turnstile)?;
         try_locked(&self.value)
     }

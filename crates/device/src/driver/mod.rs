@@ -7,7 +7,7 @@
 mod blocking;
 mod cluster_file;
 mod core;
-mod fair_lock;
+pub(crate) mod fair_lock;
 mod handle;
 mod host;
 mod jobs;

@@ -1,25 +1,27 @@
 //! One space's database: its writer, its idle readers, and starting afresh when it is damaged.
 
+mod querying;
+
 use std::{
+    collections::BTreeSet,
     fs, io,
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
 };
 
-use instep_device::{Derived, Error, Space};
+use instep_device::{Derived, Error, FairLock, Space};
 use instep_disk::durable;
 use instep_model::TypeName;
-use serde_json::Value;
 
+pub(crate) use self::querying::Watch;
 use crate::{
-    Rows, Table,
+    Table,
     connection::working_in,
     error::{Failure, Result},
-    reader::{Reader, with_stack_for},
+    reader::Reader,
     shortage::Shortage,
     writer::Writer,
 };
@@ -32,8 +34,6 @@ const LOG: &str = "rows.sqlite-wal";
 const LOG_BYTES: u64 = 8 << 20;
 /// It takes the place of the database, after an erasure.
 const COPY: &str = "rows.copy";
-/// Each holds up to 2 MB of pages.
-const IDLE_READERS: usize = 2;
 
 pub(crate) fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
@@ -45,83 +45,64 @@ pub(crate) struct Database {
     /// Calls share it. Closing, and removing the files, take it alone.
     connections: RwLock<Connections>,
     shortage: Mutex<Option<Shortage>>,
+    /// Each call that defines a table holds a clone.
+    definers: Arc<()>,
 }
 
 #[derive(Default)]
 struct Connections {
     readers: Mutex<Vec<Reader>>,
     /// It closes last, and so empties the log.
-    writer: Mutex<Option<Writer>>,
+    writer: FairLock<Option<Writer>>,
 }
 
 impl Database {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, is_closed: Arc::default(), connections: RwLock::default(), shortage: Mutex::default() }
+        let (is_closed, connections, shortage, definers) = Default::default();
+        Self { folder, is_closed, connections, shortage, definers }
     }
 
+    /// Makes, changes or drops a table. If that fails, the definition is as it was.
     pub fn define(&self, space: &Space, ty: &TypeName, table: Option<&Table>) -> instep_device::Result<()> {
-        let outcome = self.mending(|connections| self.write(connections, |writer| writer.define(space, ty, table)));
-        match outcome {
+        let _defining = self.definers.clone();
+        let before = self.write(|writer| Ok(writer.wanted(ty).cloned()))?;
+        let define =
+            |table| self.write(|writer| writer.want(ty, table)).and_then(|()| self.finish(space, &[ty.clone()].into()));
+        let outcome = define(table);
+        match &outcome {
             // Dropping a table takes room, and removing the database does not.
             Err(Failure::NoRoom) if table.is_none() => {
                 self.discard()?;
-                return Ok(self.mending(|connections| self.write(connections, |writer| writer.forget(ty)))?);
+                return Ok(self.write(|writer| writer.want(ty, None))?);
             }
-            Err(Failure::NoRoom) => self.remove_log()?,
-            _ => self.limit_log()?,
+            Err(Failure::NoRoom) => {
+                self.remove_log()?;
+                if let Err(Failure::NoRoom | Failure::Other(Error::StorageFull)) = define(before.as_ref()) {
+                    self.discard()?;
+                    self.write(|writer| writer.want(ty, before.as_ref()))?;
+                }
+                self.remove_log()?;
+            }
+            Err(_) => self.write(|writer| writer.want(ty, before.as_ref()))?,
+            Ok(()) => self.limit_log()?,
         }
         Ok(outcome?)
     }
 
-    /// The result, and how long the statement itself has taken.
-    pub fn query(&self, space: &Space, sql: &str, params: &[Value]) -> instep_device::Result<(Rows, Duration)> {
-        let is_short = locked(&self.shortage).as_ref().is_some_and(|shortage| shortage.lasts(self.parent()));
-        if is_short && !self.folder.join(FILE).exists() {
-            return Err(Error::StorageFull);
-        }
-        self.limit_log()?;
-        // Changing rows takes room beside the old ones. A new database does not, so it may fit where that has not.
-        for _ in 0..2 {
-            match self.mending(|connections| self.query_on(connections, space, sql, params)) {
-                Err(Failure::NoRoom) => self.discard()?,
-                outcome => {
-                    *locked(&self.shortage) = None;
-                    return Ok(outcome?);
-                }
-            }
-        }
-        let mut shortage = locked(&self.shortage);
-        *shortage = Some(Shortage::following(shortage.take(), self.parent()));
-        Err(Error::StorageFull)
+    /// Whether a call is making or changing a table.
+    fn is_defining(&self) -> bool {
+        Arc::strong_count(&self.definers) > 1
+    }
+
+    /// Takes all steps for these types' tables, with other calls' turns between them.
+    fn finish(&self, space: &Space, types: &BTreeSet<TypeName>) -> Result<()> {
+        while self.write(|writer| writer.step(space, types))? {}
+        Ok(())
     }
 
     /// Unlike the space's folder, this outlasts leaving.
     fn parent(&self) -> &Path {
         durable::parent_of(&self.folder)
-    }
-
-    fn query_on(
-        &self,
-        connections: &Connections,
-        space: &Space,
-        sql: &str,
-        params: &[Value],
-    ) -> Result<(Rows, Duration)> {
-        let mut guard = locked(&connections.writer);
-        let incomplete = self.writer(&mut guard)?.catch_up(space)?;
-        let idle = locked(&connections.readers).pop();
-        let mut reader = idle.map_or_else(|| Reader::open(&self.folder.join(FILE), self.is_closed.clone()), Ok)?;
-        let began = Instant::now();
-        // Another call's commits can have half of a batch, so the reader takes its snapshot before there is one.
-        let rows = reader.on_snapshot(|reader| {
-            drop(guard);
-            with_stack_for(sql, || reader.query(sql, params, &incomplete))
-        });
-        let mut readers = locked(&connections.readers);
-        if readers.len() < IDLE_READERS {
-            readers.push(reader);
-        }
-        Ok((rows?, began.elapsed()))
     }
 
     /// SQLite starts its log afresh only at a moment when nobody reads, which overlapping queries never give it.
@@ -136,8 +117,8 @@ impl Database {
         if self.folder.join(LOG).exists() { self.remove_files(&FILES) } else { Ok(()) }
     }
 
-    fn write<T>(&self, connections: &Connections, work: impl FnOnce(&mut Writer) -> Result<T>) -> Result<T> {
-        work(self.writer(&mut locked(&connections.writer))?)
+    fn write<T>(&self, work: impl Fn(&mut Writer) -> Result<T>) -> Result<T> {
+        self.mending(|connections| work(self.writer(&mut connections.writer.lock())?))
     }
 
     fn writer<'a>(&self, slot: &'a mut Option<Writer>) -> Result<&'a mut Writer> {
@@ -176,7 +157,7 @@ impl Database {
 
     fn replace_with_live_rows(&self, space: &Space) -> instep_device::Result<()> {
         let copy = self.folder.join(COPY);
-        self.mending(|connections| self.write(connections, |writer| writer.copy_live_rows(space, &copy)))?;
+        self.write(|writer| writer.copy_live_rows(space, &copy))?;
         let _alone = self.disconnect()?;
         self.remove_files(&FILES[1..])?;
         Ok(fs::rename(copy, self.folder.join(FILE))?)
