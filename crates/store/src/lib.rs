@@ -60,8 +60,8 @@ pub use folder::{Config, FORMAT_PATH, Layout, STORE_DIR, stored_layout};
 pub use harm::{Half, Harm};
 pub use history::StoredChange;
 pub use index::{
-    Candidates, FSYNC_JOB, Foreseen, HeadsRun, HeadsWriter, LookAhead, Prior, RootRange, RootSeeker, Shard, StubRange,
-    Summary, TreesAhead, is_of_commit_log, read_unchecked_meta,
+    Candidates, FSYNC_JOB, Foreseen, HeadsRun, HeadsWriter, LookAhead, NewTree, Prior, RootRange, RootSeeker, Shard,
+    StubRange, Summary, TreesAhead, TreesWriter, is_of_commit_log, read_unchecked_meta,
 };
 pub use lacking::Lacking;
 pub use log::Contents as PackContents;

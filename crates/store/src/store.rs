@@ -128,9 +128,9 @@ impl<S: Side> StoreOf<S> {
         self.index.flush_next();
     }
 
-    /// While `put_off`, starts no merge for the next few flushes, unless it would mend damage.
-    pub fn put_off_merges(&mut self, put_off: bool) {
-        self.index.put_off_merges(put_off);
+    /// During a catch-up, jobs work out the digests' terms, and no merge starts for a few flushes unless it would mend damage.
+    pub fn set_catching_up(&mut self, is_catching_up: bool) {
+        self.index.set_catching_up(is_catching_up);
     }
 
     /// Runs jobs on this thread until there are none.

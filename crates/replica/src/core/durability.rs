@@ -92,7 +92,7 @@ impl Core {
     /// Takes in the store's finished jobs, hands out new ones, and tells what has become durable.
     pub fn collect_store_jobs(&mut self) {
         self.flush_for_room();
-        self.store.put_off_merges(!self.clock.due(self.catching_up_until));
+        self.store.set_catching_up(!self.clock.due(self.catching_up_until));
         while let Some(job) = self.store.next_job() {
             self.outputs.push_back(Output::Job(job));
         }

@@ -8,11 +8,12 @@ use instep_store::{Foreseen, HeadsRun};
 use instep_wire::{ToDevice, Told, TreeRef};
 
 use super::{
-    Following, Phase, Position, Stream, brief,
+    Following, Phase, Position, Stream,
     cover::Cover,
     doubts::{Next, Setback, goes_back},
     following::{Fault, Trouble},
     inbox::{Arrival, SIGNATURE_COST, Use},
+    new_trees::one_by_one,
     phase::Subscription,
     resolve,
     site::Proof,
@@ -235,8 +236,7 @@ fn apply(
             if batch.install_heads(core, &run)? {
                 slice.spent += run.trees().len() / HEADS_INSTALLED_PER_COST;
             } else {
-                let one_by_one = run.trees().iter().map(|(tree, head)| brief::step(tree.prefix(), *head));
-                *steps = Vec::from_iter(one_by_one).into_iter();
+                *steps = one_by_one(&run).into_iter();
                 *foreseen = Default::default();
             }
             continue;

@@ -16,6 +16,7 @@ use instep_wire::{Codebook, Now, ToDevice, limits::FRAME_BYTES};
 use super::{
     brief::{self, Aim, Search},
     doubts::Places,
+    new_trees::NewTrees,
     resolve::RecentIds,
     signatures::{FEW_CHANGES, JointCheck},
     site::{Draft, Proof},
@@ -231,6 +232,7 @@ impl Inbox {
     ) -> Result<bool> {
         let Arrival { steps, message, .. } = &mut self.arrivals[place];
         let Steps::Read(read) = steps else { return Ok(true) };
+        let is_feed = matches!(message, ToDevice::Feed { .. });
         while let Some(step) = read.steps.get_mut(read.next) {
             if let Step::Unresolved(item) = step
                 && item.own_change().is_none()
@@ -246,19 +248,21 @@ impl Inbox {
                 self.recent.resolve(step, if let Some(Found::One(stub)) = &found { Some(stub) } else { None });
                 slice.spent += LOOK_UP_COST;
             }
-            let is_feed = matches!(message, ToDevice::Feed { .. });
             if let Some(change) = step.change().filter(|_| is_feed) {
                 self.recent.note(change);
             }
             read.next += 1;
         }
         let Steps::Read(mut read) = std::mem::take(steps) else { return Ok(true) };
+        let is_bulk = is_feed && matches!(purpose, Use::Apply(is_bulk) if is_bulk(&read.ty));
+        if is_bulk && let Some(trees) = NewTrees::of(core, space, &read) {
+            *steps = Steps::Checking(core.spawn(HEADS_JOB, move || trees.write(read)));
+            return Ok(true);
+        }
         let search = read.brief.as_ref().map(|brief| Search {
             aim: match purpose {
                 Use::Prove(_) => Aim::Sum(core.store.summary(space, &read.ty).trees),
-                Use::Apply(is_bulk) if matches!(message, ToDevice::Feed { .. }) && is_bulk(&read.ty) => {
-                    core.store.heads_writer().map_or(Aim::Steps, Aim::Run)
-                }
+                Use::Apply(_) if is_bulk => core.store.heads_writer().map_or(Aim::Steps, Aim::Run),
                 Use::Apply(_) => Aim::Steps,
             },
             own: core.store.stub_range(space, &read.ty, brief::range(brief, &read.steps)),

@@ -30,6 +30,7 @@ mod fill;
 mod following;
 mod inbox;
 mod lacking;
+mod new_trees;
 mod phase;
 mod position;
 mod recheck;

@@ -12,6 +12,7 @@ use instep_wire::{BatchReader, BriefStubs, Codebook, Item, Malformed, Told, Tree
 use super::{
     brief::{Search, Summed},
     cover::Cover,
+    new_trees::lists_trees,
     resolve::RecentIds,
     signatures::Share,
     site::ProvenBatch,
@@ -92,7 +93,7 @@ pub(super) struct Read {
     /// Whether they have been checked before.
     pub is_signed: bool,
     /// What the disk has for each step. It is larger than a step, so it stays where the look-up left it.
-    foreseen: Vec<Option<Foreseen>>,
+    pub foreseen: Vec<Option<Foreseen>>,
 }
 
 #[derive(Debug, Default)]
@@ -178,7 +179,7 @@ impl Steps {
     }
 
     /// Fetches the steps' stubs from the disk, and hashes the changes that those suffice for. It goes on to check their
-    /// signatures, unless something is left to look up, or they are in the `feed`, whose later frames need their ids.
+    /// signatures, unless something is left to look up or to write, or they are in the `feed`, whose later frames need their ids.
     pub fn prepared(self, index: Option<LookAhead>, is_feed: bool) -> Self {
         let Self::Read(mut read) = self else { return self };
         // The search for brief names finds the other stubs too.
@@ -194,6 +195,10 @@ impl Steps {
         }
         let is_open = |step: &Step| matches!(step, Step::Unresolved(_)) || is_feed && step.change().is_some();
         let is_open = |step| !read.is_signed && is_open(step);
-        if read.brief.is_some() || read.steps.iter().any(is_open) { Self::Read(read) } else { read.checked(None) }
+        if read.brief.is_some() || read.steps.iter().any(is_open) || lists_trees(&read) {
+            Self::Read(read)
+        } else {
+            read.checked(None)
+        }
     }
 }

@@ -22,7 +22,7 @@ pub(crate) enum Move<'a> {
         found: &'a Foreseen,
         heads: &'a Heads,
     },
-    /// Heads that a job has written as a run. It is not made if any of their trees has changed since.
+    /// Heads or new trees that a job has written as a run. It is not made if any of their trees has changed since.
     Run(&'a HeadsRun),
     Remove(TreeId),
 }
@@ -43,9 +43,7 @@ impl Trees {
         match step {
             Move::Insert { stub, root } => {
                 core.store.insert_hashed(stub.id, root, stub.known.clone())?;
-                self.note_found(core, ty, stub.id)?;
-                let own_root = (root.author == core.config.key.id()).then(|| Box::new(root.clone()));
-                self.gains.push_back(Gain::Tree { tree: stub.id, own_root, head: stub.known.first().copied() });
+                self.note_new(core, ty, stub, root)?;
                 self.note_entry(core, ty, stub)?;
             }
             Move::Update(stub) => {
@@ -61,8 +59,12 @@ impl Trees {
                     return Ok(false);
                 }
                 let is_selected = self.selects(ty);
-                for &(id, head) in run.trees() {
-                    self.note_entry(core, ty, &Stub { id, known: Heads::one(head), ..Stub::default() })?;
+                for (at, &(id, head)) in run.trees().iter().enumerate() {
+                    let stub = Stub { id, known: Heads::one(head), ..Stub::default() };
+                    if let Some(root) = run.roots().get(at) {
+                        self.note_new(core, ty, &stub, root)?;
+                    }
+                    self.note_entry(core, ty, &stub)?;
                     if is_selected || self.pins.has(id) {
                         self.downloads.note_pending(ty, id);
                     }
@@ -85,6 +87,12 @@ impl Trees {
     pub(super) fn drop_content(&self, core: &mut Core, ty: &TypeName, stub: &Stub) -> Result<()> {
         core.store.update(self.space, ty, &Stub { held: Tip::default(), ..stub.clone() })?;
         self.heed_erased_head(core, ty, stub)
+    }
+
+    fn note_new(&mut self, core: &mut Core, ty: &TypeName, stub: &Stub, root: &Root) -> Result<()> {
+        let own_root = (root.author == core.config.key.id()).then(|| Box::new(root.clone()));
+        self.gains.push_back(Gain::Tree { tree: stub.id, own_root, head: stub.known.first().copied() });
+        self.note_found(core, ty, stub.id)
     }
 
     fn note_entry(&mut self, core: &mut Core, ty: &TypeName, stub: &Stub) -> Result<()> {

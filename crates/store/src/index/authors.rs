@@ -19,6 +19,11 @@ pub type Tag = [u8; 4];
 /// Authors of which both copies are known to be stored.
 pub type Cache = BTreeMap<Tag, DeviceId>;
 
+pub fn tag_of(author: DeviceId) -> Tag {
+    let [a, b, c, d, ..] = author.0;
+    [a, b, c, d]
+}
+
 fn places(tag: Tag) -> [(TableId, Vec<u8>); 2] {
     [
         (TableId::Meta, Section::Author.key(u32::from_be_bytes(tag).into()).into()),
@@ -52,8 +57,7 @@ impl Index {
 
     /// Stores an author if need be, and gives its tag, unless another author has that.
     pub fn tag_author(&mut self, author: DeviceId) -> Result<Option<Tag>> {
-        let [a, b, c, d, ..] = author.0;
-        let tag = [a, b, c, d];
+        let tag = tag_of(author);
         match self.find_author(tag)? {
             Some((other, _)) if other != author => return Ok(None),
             Some((_, true)) => {}

@@ -9,16 +9,16 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use instep_model::{ChangeId, Heads, SetHash, TreeId};
+use instep_model::{ChangeId, Heads, Root, SetHash, TreeId};
 
-use super::{Candidates, Index, TableId, operation::Operation};
+use super::{Candidates, Index, TableId, trees_run::RootsRun};
 use crate::{
     Result, Stub,
     device::Store,
     folder::Folder,
     locked,
     stub::{prefix_key, tree_key},
-    table::{GrowingFile, Slab, overlap},
+    table::{GrowingFile, Slab, Table, overlap},
 };
 
 /// Fewer heads than fill this share of an overlay are not worth an fsync. That is about 500.
@@ -46,6 +46,8 @@ pub struct HeadsRun {
     /// What they add to the type's hash.
     terms: SetHash,
     trees: Vec<(TreeId, ChangeId)>,
+    /// Set if the trees are new.
+    roots: Option<RootsRun>,
 }
 
 impl HeadsRun {
@@ -53,9 +55,14 @@ impl HeadsRun {
     pub fn trees(&self) -> &[(TreeId, ChangeId)] {
         &self.trees
     }
+
+    /// Each tree's root if they are new, and otherwise none.
+    pub fn roots(&self) -> &[Root] {
+        self.roots.as_ref().map_or(&[], |run| &run.roots)
+    }
 }
 
-fn rank_of(number: u64, tree: TreeId) -> u128 {
+pub(super) fn rank_of(number: u64, tree: TreeId) -> u128 {
     u128::from_be_bytes(prefix_key(number, tree.prefix()))
 }
 
@@ -76,12 +83,34 @@ impl HeadsWriter {
                 _ => left.push((place, head)),
             }
         }
-        let ranks = rank_of(number, trees.first()?.0)..=rank_of(number, trees.last()?.0);
-        if trees.len() < self.folder.overlay_bytes / OVERLAY_BYTES_PER_FEWEST
-            || self.taken.iter().any(|taken| overlap(taken, &ranks))
-        {
+        if !self.takes(trees.len(), &(rank_of(number, trees.first()?.0)..=rank_of(number, trees.last()?.0))) {
             return None;
         }
+        let mut terms = SetHash::default();
+        for ((tree, head), old) in trees.iter().zip(&olds) {
+            terms.replace(tree, old, &Heads::one(*head));
+        }
+        let run = self.write_stubs((number, era), trees, terms, None)?;
+        *heads = left;
+        Some(run)
+    }
+
+    pub(super) fn is_worth(&self, trees: usize) -> bool {
+        trees >= self.folder.overlay_bytes / OVERLAY_BYTES_PER_FEWEST
+    }
+
+    /// Whether so many trees are worth a slab, and one can span these `ranks`.
+    pub(super) fn takes(&self, trees: usize, ranks: &RangeInclusive<u128>) -> bool {
+        self.is_worth(trees) && !self.taken.iter().any(|taken| overlap(taken, ranks))
+    }
+
+    pub(super) fn write_stubs(
+        self,
+        (number, era): (u64, u64),
+        trees: Vec<(TreeId, ChangeId)>,
+        terms: SetHash,
+        roots: Option<RootsRun>,
+    ) -> Option<HeadsRun> {
         let mut value = Vec::new();
         let written = self.file.append(|run| {
             trees.iter().try_for_each(|&(id, head)| {
@@ -91,13 +120,16 @@ impl HeadsWriter {
             })
         });
         let slab = written.inspect_err(|error| tracing::debug!(%error, "cannot write a run of heads")).ok()?;
-        let mut terms = SetHash::default();
-        for ((tree, head), old) in trees.iter().zip(&olds) {
-            terms.replace(tree, old, &Heads::one(*head));
-        }
-        *heads = left;
-        Some(HeadsRun { file: self.file, slab, era, number, terms, trees })
+        Some(HeadsRun { file: self.file, slab, era, number, terms, trees, roots })
     }
+}
+
+/// Whether a table's overlays have an entry for any of `trees`, which a slab would lie beneath.
+pub(super) fn is_in_overlays(table: &Table, number: u64, trees: &[(TreeId, ChangeId)]) -> bool {
+    trees.iter().any(|(tree, _)| {
+        let start = prefix_key(number, tree.prefix());
+        table.overlays_may_have(&start) && table.overlays_have(&start)
+    })
 }
 
 impl Index {
@@ -124,10 +156,6 @@ impl Store {
     pub fn install_heads(&mut self, run: &HeadsRun) -> Result<bool> {
         let (index, number, ranks) = (&mut self.index, run.number, run.slab.ranks());
         let stubs = index.table(TableId::Stubs);
-        let is_in_overlay = |(tree, _): &(TreeId, ChangeId)| {
-            let start = prefix_key(number, tree.prefix());
-            stubs.overlays_may_have(&start) && stubs.overlays_have(&start)
-        };
         let Some(state) = index.catalog.get(number).filter(|state| !state.has_twins) else { return Ok(false) };
         // Each of the scrub's tallies has to follow all of them, or none.
         let recounts = state.recount.iter().chain(&state.sum_check);
@@ -137,12 +165,17 @@ impl Store {
             || index.is_alarmed()
             || stubs.grown_ranks().any(|taken| overlap(&taken, &ranks))
             || tallied.any(|trees| (1..run.trees.len()).contains(&trees))
-            || run.trees.iter().any(is_in_overlay)
+            || is_in_overlays(stubs, number, &run.trees)
         {
             return Ok(false);
         }
         let mut hash = index.hash(number)?;
         hash.add(&run.terms);
+        if let Some(roots) = &run.roots
+            && !index.add_roots(number, &run.trees, roots)?
+        {
+            return Ok(false);
+        }
         let Some(state) = index.edit(number) else { return Ok(false) };
         state.hash = Some(hash.into());
         state.digest = OnceLock::new();
@@ -153,10 +186,7 @@ impl Store {
         }
         // Opening could not work out the hash from this commit.
         index.settle_next();
-        index.scratch.clear();
-        run.slab.encode(&mut index.scratch);
-        index.draft.push(Operation::Slab(&index.scratch));
-        index.tables[TableId::Stubs as usize].add_slab(run.slab.clone());
+        index.add_slab(TableId::Stubs, &run.slab);
         locked(&index.recent).clear();
         index.at_hand = None;
         index.era += 1;

@@ -38,6 +38,10 @@ impl Foreseen {
         self.stub.as_ref()
     }
 
+    pub(super) fn era(&self) -> u64 {
+        self.era
+    }
+
     pub(super) fn key(&self) -> (u64, Prefix) {
         (self.number, self.prefix)
     }

@@ -22,6 +22,7 @@ mod recent;
 mod root_range;
 mod roots;
 mod sums;
+mod trees_run;
 mod unchecked;
 mod unflushed;
 
@@ -55,6 +56,7 @@ use prior::AtHand;
 pub use prior::Prior;
 use recent::Recent;
 pub use root_range::{RootRange, RootSeeker};
+pub use trees_run::{NewTree, TreesWriter};
 pub use unchecked::read_unchecked_meta;
 
 use crate::{
@@ -75,7 +77,7 @@ const SETTLE_STUBS_PER_TYPE: usize = 32;
 const DEVICE_SETTLE_STUBS_PER_TYPE: usize = 512;
 /// or so many that working them out again would slow opening.
 const MOST_UNSETTLED_STUBS: usize = 1 << 18;
-/// A node's commit with this many terms of hashes leaves them to a job.
+/// A commit with this many terms of hashes still to work out leaves them to a job.
 const JOB_TERMS: usize = 128;
 /// Settling needs the hashes at once, so such a commit settles only after this many stubs.
 const BULK_SETTLE_STUBS: usize = 1 << 15;
@@ -308,13 +310,13 @@ impl Index {
         let unloaded = moves_digest(old, new) && self.catalog.get(number).is_some_and(|state| state.hash.is_none());
         let loaded = unloaded.then(|| self.hash(number)).transpose()?;
         self.unsettled_stubs += 1;
-        let is_node = self.folder.is_node();
+        // In step, a device asks for its digests after nearly every commit, so a job's work would be done twice.
+        let is_for_a_job = self.folder.is_node() || self.is_catching_up();
         let Some(state) = self.edit(number) else { return Ok(()) };
         state.summary.count(old, new);
         if moves_digest(old, new) {
             let hash = state.hash.get_or_insert_with(|| loaded.unwrap_or_default().into());
-            // A device asks for its digests after nearly every commit, and has no memory to spare.
-            if is_node {
+            if is_for_a_job {
                 hash.replace_later(old, new)
             } else {
                 hash.replace(old, new)

@@ -200,9 +200,7 @@ impl Index {
                     }
                     Operation::Amend(key, _) => (TableId::Stubs, key, None),
                     Operation::Content(..) => return Ok(()),
-                    Operation::Slab(slab) => {
-                        return self.tables[TableId::Stubs as usize].replay_slab(generation, slab);
-                    }
+                    Operation::Slab(table, slab) => return self.tables[table as usize].replay_slab(generation, slab),
                 };
                 if counting && table == TableId::Stubs {
                     let number = number_of(key);

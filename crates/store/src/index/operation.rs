@@ -12,7 +12,8 @@ use crate::{
 pub const SETTLED: u8 = 1;
 const CONTENT: u8 = 6;
 const AMEND: u8 = 7;
-const SLAB: u8 = 10;
+/// The tables that can have a growing run, and the codes that add a slab to it.
+const SLAB: [(TableId, u8); 2] = [(TableId::Stubs, 10), (TableId::Roots, 11)];
 /// By table, the code that sets a key. One more removes it.
 const SET: [u8; 4] = [0, 2, 4, 8];
 
@@ -23,8 +24,8 @@ pub enum Operation<'a> {
     Amend(&'a [u8], &'a [u8]),
     /// Bytes of a type's content.
     Content(u64, Offset, &'a [u8]),
-    /// Adds a slab to the growing run of stubs.
-    Slab(&'a [u8]),
+    /// Adds a slab to the growing run of stubs, or of skip records.
+    Slab(TableId, &'a [u8]),
 }
 
 /// The operations of the commit being made.
@@ -59,8 +60,8 @@ impl Draft {
                 put_varint(out, offset);
                 Some(bytes)
             }
-            Operation::Slab(slab) => {
-                out.push(SLAB);
+            Operation::Slab(table, slab) => {
+                out.push(SLAB.iter().find(|(of, _)| *of == table).expect("no other table grows").1);
                 Some(slab)
             }
         };
@@ -100,8 +101,8 @@ pub fn for_each(body: &[u8], mut each: impl FnMut(Operation<'_>) -> crate::Resul
             each(Operation::Content(input.varint()?, plausible(input.varint()?)?, counted(input)?))?;
             continue;
         }
-        if code == SLAB {
-            each(Operation::Slab(counted(input)?))?;
+        if let Some(&(table, _)) = SLAB.iter().find(|(_, its)| *its == code) {
+            each(Operation::Slab(table, counted(input)?))?;
             continue;
         }
         key.truncate(input.varint()? as usize);

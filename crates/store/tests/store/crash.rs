@@ -57,6 +57,7 @@ fn a_crash_at_each_write_in_turn_keeps_a_prefix_of_the_commits() {
             if !disk.has_crashed() {
                 assert!(has_merged(&disk), "the workload must reach a merge");
                 assert!(workload.installed > 0, "the workload must install a run of heads");
+                assert!(workload.installed_trees > 0, "the workload must install a run of new trees");
                 break;
             }
             // Half the time the process dies alone first, and the power goes while it opens the store again.

@@ -261,7 +261,7 @@ fn merges_can_be_put_off_but_only_for_a_few_flushes() {
         let (mut flushes, mut merges) = (0, Vec::new());
         while flushes < 20 {
             workload.write(&mut store, &mut model).and_then(|()| store.commit()).unwrap();
-            store.put_off_merges((2..put_off_until).contains(&flushes));
+            store.set_catching_up((2..put_off_until).contains(&flushes));
             while let Some(job) = store.next_job() {
                 flushes += usize::from(job.label() == "flush");
                 merges.extend((job.label() == "merge" && flushes > 2).then_some(flushes));

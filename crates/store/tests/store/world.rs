@@ -7,7 +7,7 @@ use instep_model::{
     Change, ChangeId, Heads, Kind, Payload, Prefix, Root, SecretKey, SetHash, SpaceId, TreeId, TypeName,
 };
 use instep_store::{
-    Config, Fit, Found, HeadsRun, Logged, NodeLog, Result, Side, Store, StoreOf, Stub, Tip,
+    Config, Fit, Found, HeadsRun, Logged, NewTree, NodeLog, Result, Side, Store, StoreOf, Stub, Tip,
     device::{ContentFiles, Store as DeviceStore},
 };
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -203,6 +203,17 @@ pub fn write_heads(
     writer.write(&found, &mut (0..found.prefixes().len()).map(|place| (place, head(number)[0])).collect())
 }
 
+/// Writes a run that gives this head to those of `roots` that the runs lack.
+pub fn write_trees(store: &mut DeviceStore, mut roots: Vec<Root>, number: u64) -> Option<HeadsRun> {
+    roots.sort_by_cached_key(Root::id);
+    let found = store.look_ahead(SPACE, &roots.first()?.ty)?.find(roots.iter().map(|root| root.id().prefix()));
+    let trees = roots.iter().zip(&found).filter_map(|(root, found)| {
+        let found = found.as_ref().filter(|found| found.stub().is_none())?;
+        Some(NewTree { found, id: root.id(), root, head: head(number)[0] })
+    });
+    store.trees_writer(roots.len())?.write(&Vec::from_iter(trees))
+}
+
 /// Random writes to a device.
 pub struct Workload {
     pub random: SmallRng,
@@ -211,11 +222,13 @@ pub struct Workload {
     run: Option<(TypeName, HeadsRun)>,
     /// How many runs of heads have been installed.
     pub installed: usize,
+    /// The same for runs of new trees.
+    pub installed_trees: usize,
 }
 
 impl Workload {
     pub fn new(seed: u64, trees_per_type: u64) -> Self {
-        Self { random: SmallRng::seed_from_u64(seed), trees_per_type, run: None, installed: 0 }
+        Self { random: SmallRng::seed_from_u64(seed), trees_per_type, run: None, installed: 0, installed_trees: 0 }
     }
 
     /// Makes a few writes to both, and commits nothing.
@@ -227,7 +240,11 @@ impl Workload {
         if let Some((ty, run)) = self.run.take_if(|_| self.random.random())
             && store.install_heads(&run)?
         {
-            self.installed += 1;
+            *if run.roots().is_empty() { &mut self.installed } else { &mut self.installed_trees } += 1;
+            for root in run.roots() {
+                let tree = Tree { root: root.clone(), known: Heads::default(), held: Vec::new() };
+                assert!(model.trees.insert((ty.clone(), root.id()), tree).is_none(), "a new tree hides another");
+            }
             for &(tree, head) in run.trees() {
                 model.trees.get_mut(&(ty.clone(), tree)).unwrap().known = Heads::one(head);
             }
@@ -235,12 +252,18 @@ impl Workload {
         Ok(())
     }
 
-    /// Writes new heads for what it can of a range of trees.
+    /// Writes new heads for what it can of a range of trees, or new trees in that range.
     fn write_heads(&mut self, store: &mut DeviceStore) -> Option<(TypeName, HeadsRun)> {
         let ty = ty(["order", "photo", "plan"][self.random.random_range(0..3)]);
         let first = self.random.random::<u64>();
         let ends = (Prefix(first.saturating_sub(1 << 62)), Prefix(first.saturating_add(1 << 62)));
-        write_heads(store, &ty, ends, self.random.random()).map(|run| (ty, run))
+        let roots = (0..self.trees_per_type).map(|number| root(&ty, number));
+        let roots = roots.filter(|root| (ends.0..=ends.1).contains(&root.id().prefix()));
+        let number = self.random.random();
+        let is_for_trees = self.installed_trees < self.installed;
+        let trees = is_for_trees.then(|| write_trees(store, roots.collect(), number)).flatten();
+        let run = trees.or_else(|| write_heads(store, &ty, ends, number));
+        run.map(|run| (ty, run))
     }
 
     fn write_one(&mut self, store: &mut DeviceStore, model: &mut Model) -> Result<()> {

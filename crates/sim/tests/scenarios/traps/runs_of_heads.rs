@@ -120,6 +120,29 @@ fn a_crash_anywhere_between_a_run_of_heads_and_its_cursor_loses_no_head() {
 }
 
 #[test]
+fn a_join_writes_its_trees_as_runs_and_a_crash_anywhere_in_it_leaves_none_half() {
+    let Story { mut world, writer, photos, .. } = Story::new(3);
+    let crashes = [Crash::WorstPowerLoss, Crash::PowerLoss, Crash::Kill].into_iter().cycle();
+    for (writes, how) in (0..90).step_by(2).chain([1 << 40]).zip(crashes) {
+        let reader = world.join(writer.space, &[]);
+        world.isolate(reader);
+        world.run_for(secs(2));
+        world.set_link(reader, link(5.0, 20));
+        world.reconnect(reader);
+        world.crash_after_writes(reader, writes, how, ms(50));
+        world.run_for(secs(2));
+        world.disk(reader).crash_after(1 << 40);
+        let mut story = Story { world, writer, reader, photos: photos.clone() };
+        if writes == 1 << 40 {
+            assert!(story.in_commit_log().len() < PHOTOS / 2, "{} were logged", story.in_commit_log().len());
+        }
+        story.check_catch_up(story.comparisons());
+        world = story.world;
+        world.crash(reader, Crash::Kill);
+    }
+}
+
+#[test]
 fn a_run_of_heads_is_not_installed_beneath_a_newer_entry() {
     let mut story = Story::new(2);
     // The first frame has the least ids.
