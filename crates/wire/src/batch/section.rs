@@ -32,6 +32,8 @@ pub(crate) fn inflate(packed: &[u8], len: usize) -> Option<Vec<u8>> {
 /// How hard a batch is compressed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Effort {
+    /// Its payloads are not, since it crosses no link.
+    None,
     /// For one reader, or on a thread that has other work.
     Quick,
     /// In a job, for many readers.
@@ -44,7 +46,7 @@ pub(super) fn put_plain(out: &mut Vec<u8>, bytes: &[u8]) {
 }
 
 pub(super) fn put(out: &mut Vec<u8>, bytes: &[u8], effort: Effort) {
-    Packed::new(bytes).put(out, effort);
+    Packed::new(bytes, effort).put(out, effort);
 }
 
 /// A section of numbers. Its reader takes all that is missing at the end for zeros.
@@ -59,8 +61,8 @@ pub(super) struct Packed<'a> {
 }
 
 impl<'a> Packed<'a> {
-    pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, packed: deflate(bytes) }
+    pub fn new(bytes: &'a [u8], effort: Effort) -> Self {
+        Self { bytes, packed: if effort == Effort::None { None } else { deflate(bytes) } }
     }
 
     pub fn len(&self) -> usize {

@@ -173,7 +173,7 @@ impl BatchWriter {
             return Bytes::new();
         }
         let mut out = Vec::with_capacity(self.len() + 32);
-        let packed = Packed::new(&self.payloads);
+        let packed = Packed::new(&self.payloads, effort);
         let coded = self.coded_payloads(packed.len(), effort);
         match &self.codebook {
             None => out.push(form::PLAIN),

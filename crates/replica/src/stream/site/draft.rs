@@ -17,7 +17,7 @@ use std::{
 use foldhash::HashSet;
 use instep_model::{Change, ChangeId, Digest, Heads, Prefix, Root, SetHash, SpaceId, TreeId, TypeName};
 use instep_store::{Fit, Stub};
-use instep_wire::{BatchWriter, HeadSum, Parents, Told, TreeRef};
+use instep_wire::{BatchWriter, Effort, HeadSum, Parents, Told, TreeRef};
 
 use super::{
     Flaw,
@@ -233,7 +233,7 @@ impl Draft {
             return Err(Flaw::Unproven("it has mixed heads and changes in one step"));
         }
         if !self.writer.is_empty() {
-            let batch = spool.put(core, std::mem::take(&mut self.writer).finish());
+            let batch = spool.put(core, std::mem::take(&mut self.writer).finish_with(Effort::None));
             self.batches.push(batch.map_err(|_| Flaw::Unproven("this device has no room to check what it sends"))?);
         }
         Ok(())

@@ -9,6 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_disk::File;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::core::Core;
 
@@ -36,7 +37,7 @@ pub(super) struct Spooled {
 #[derive(Debug)]
 enum Place {
     Memory(Bytes),
-    File { offset: u64, len: usize, hash: blake3::Hash },
+    File { offset: u64, len: usize, hash: u64 },
 }
 
 impl Spool {
@@ -61,7 +62,7 @@ impl Spool {
         };
         file.write_at(offset, &batch)?;
         self.file_bytes += len as u64;
-        Ok(Spooled { file: self.file.clone(), place: Place::File { offset, len, hash: blake3::hash(&batch) } })
+        Ok(Spooled { file: self.file.clone(), place: Place::File { offset, len, hash: xxh3_64(&batch) } })
     }
 
     /// Gives the file back if no batch is left.
@@ -87,7 +88,7 @@ impl Spooled {
             Place::File { offset, len, hash } => {
                 let mut batch = vec![0; len];
                 self.file.get()?.read_at(offset, &mut batch).ok()?;
-                (blake3::hash(&batch) == hash).then(|| batch.into())
+                (xxh3_64(&batch) == hash).then(|| batch.into())
             }
         }
     }

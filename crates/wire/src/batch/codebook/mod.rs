@@ -71,7 +71,7 @@ impl Codebook {
         for author in &authors {
             bytes.extend_from_slice(&author.0);
         }
-        let is_noise = section::Packed::new(&trial).len() * 10 >= trial.len() * 9;
+        let is_noise = section::Packed::new(&trial, section::Effort::Quick).len() * 10 >= trial.len() * 9;
         let contents = (!is_noise).then(|| train::train(&payloads));
         if let Some(contents) = &contents {
             contents.put(&mut bytes);
