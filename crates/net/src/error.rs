@@ -16,6 +16,8 @@ pub enum LinkError {
     OtherKey {
         /// What it was called in.
         protocol: instep_wire::Protocol,
+        /// The key that it has.
+        found: instep_model::DeviceId,
         /// Both keys, in words.
         mismatch: String,
     },

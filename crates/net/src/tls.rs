@@ -38,6 +38,7 @@ pub struct Endpoint {
     server: Arc<ServerConfig>,
     traffic: Arc<Traffic>,
     approach: Approach,
+    seeks_nodes: bool,
     /// Sent in place of this release's.
     hello: Option<bytes::Bytes>,
 }
@@ -84,7 +85,14 @@ impl Endpoint {
         server.alpn_protocols = hello::PROTOCOLS.map(hello::names).concat();
 
         let (traffic, approach) = Default::default();
-        Self { connector: Arc::new(client).into(), server: Arc::new(server), traffic, approach, hello: None }
+        Self {
+            connector: Arc::new(client).into(),
+            server: Arc::new(server),
+            traffic,
+            approach,
+            seeks_nodes: true,
+            hello: None,
+        }
     }
 
     /// A clone that sends this frame in place of its [`Hello`], for tests that play another release.
@@ -95,6 +103,11 @@ impl Endpoint {
     /// A clone that makes its dials in this manner.
     pub fn with_approach(&self, approach: Approach) -> Self {
         Self { approach, ..self.clone() }
+    }
+
+    /// The same for dialling a site's box. Another key at its address is another box, which has no map to ask for.
+    pub fn for_a_box(self) -> Self {
+        Self { seeks_nodes: false, ..self }
     }
 
     /// The bytes that this endpoint has moved.
@@ -156,14 +169,15 @@ impl Endpoint {
             let connection = established(stream.map_err(hello::explain)?.into())?;
             if connection.peer != peer {
                 let mismatch = format!("{address} holds the key {}, not {peer}", connection.peer);
-                let protocol = connection.protocol;
+                let (protocol, found) = (connection.protocol, connection.peer);
                 let patience = MAP_PATIENCE + 2 * began.elapsed();
                 if protocol == Protocol::Device
+                    && self.seeks_nodes
                     && let Ok(Some(map)) = tokio::time::timeout(patience, self.map_of(connection)).await
                 {
                     other_node.get_or_init(|| map);
                 }
-                return Err(LinkError::OtherKey { protocol, mismatch });
+                return Err(LinkError::OtherKey { protocol, found, mismatch });
             }
             Ok(connection)
         };

@@ -302,3 +302,43 @@ fn a_box_gives_up_the_type_that_does_not_fit_and_says_so() {
     assert_eq!(greedy.status().unwrap().pending, 0);
     wait_for("the first tablet to be at the box", || is_at_box(&tablet).then_some(()));
 }
+
+#[test]
+fn a_tablet_finds_its_van_among_many_with_one_address_without_trying_each() {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    };
+
+    use instep_device::{Dialer, Dialing, TcpDialer};
+
+    struct Counting(String, AtomicUsize);
+
+    impl Dialer for Counting {
+        fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
+            self.1.fetch_add(usize::from(address == self.0), Relaxed);
+            TcpDialer.dial(address)
+        }
+    }
+
+    let mut depot = Depot::new();
+    let (address, vans) =
+        (depot.port.1.to_string(), (0..40).map(|van| DeviceId(std::array::from_fn(|at| van * u8::from(at == 31)))));
+    let vans = Vec::from_iter(vans);
+    depot.cluster.grant(depot.space, &vans, Role::Reader);
+    let sites =
+        Vec::from_iter(vans.iter().map(|&device| Extension::Site(Site { device, addresses: vec![address.clone()] })));
+    block_on(depot.cluster.client().extend_by_all(depot.space, &sites)).unwrap();
+    depot.fill_box(orders());
+    let id = Device::init(depot.folder("tablet"), depot.cluster.folder().cluster_file()).unwrap();
+    depot.cluster.grant(depot.space, &[id], Role::Reader);
+
+    let dials = Arc::new(Counting(address, AtomicUsize::new(0)));
+    let device =
+        Device::open_with(depot.folder("tablet"), Options { dialer: Some(dials.clone()), ..Options::default() })
+            .unwrap();
+    let space = device.join(depot.space, orders()).unwrap();
+    depot.check(&Tablet(device, space));
+    // A busy machine may make it give up a dial, and try again.
+    assert!(dials.1.load(Relaxed) < vans.len() / 2, "{} dials", dials.1.load(Relaxed));
+}

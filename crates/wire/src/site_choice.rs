@@ -51,6 +51,7 @@ pub enum SiteSign {
 /// One space's dealings with its site's box.
 #[derive(Debug, Default)]
 pub struct SiteChoice {
+    entered_at: Now,
     answered_at: Now,
     worked_at: Now,
     /// Since when the device has relied on the box without getting in step, and what it has been sent since.
@@ -78,7 +79,9 @@ impl SiteChoice {
     }
 
     fn retry_at(&self) -> Now {
-        self.left_at.filter(|at| !self.is_moving(*at)).map_or(Now::ZERO, |at| at + RETRY)
+        // A subscription that a change of network has ended is followed by the next at once.
+        let has_moved = |at: &Now| self.is_moving(*at) && self.woken_at > Some(self.entered_at);
+        self.left_at.filter(|at| !has_moved(at)).map_or(Now::ZERO, |at| at + RETRY)
     }
 
     fn is_moving(&self, now: Now) -> bool {
@@ -101,6 +104,7 @@ impl SiteChoice {
 
     /// Takes in a subscription at the box.
     pub fn enter(&mut self, now: Now) {
+        self.entered_at = now;
         self.answered_at = if now < self.awaited_until() { now + RECOVERY - PATIENCE } else { now };
         self.worked_at = self.answered_at;
         let away = self.left_at.take().map_or(Duration::ZERO, |at| now.saturating_sub(at));
@@ -236,6 +240,12 @@ mod tests {
         choice.enter(at(1));
         choice.wake(at(5));
         choice.leave(Departure::Lost, at(6));
-        assert_eq!((choice.awaited_until(), choice.has_failed()), (Now::ZERO, false));
+        assert_eq!(
+            (choice.owners_open_at(), choice.open_at(false), choice.has_failed()),
+            (Now::ZERO, Now::ZERO, false)
+        );
+        choice.enter(at(6));
+        choice.leave(Departure::Lost, at(6));
+        assert_eq!(choice.open_at(false), at(6) + RETRY, "a box that turns it away is asked without a pause");
     }
 }

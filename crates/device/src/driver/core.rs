@@ -90,6 +90,9 @@ impl Core {
                     self.replica.closed(conn, now);
                     self.replica.learn_map(*map);
                 }
+                (conn, LinkEvent::Closed(instep_net::LinkError::OtherKey { found, .. })) => {
+                    self.replica.met_other_key(conn, found, now);
+                }
                 (conn, LinkEvent::Closed(_)) => self.replica.closed(conn, now),
             }
         }

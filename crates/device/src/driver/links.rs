@@ -81,20 +81,21 @@ impl Links {
             return;
         }
         let (dialer, inbox, window) = (self.dialer.clone(), self.inbox.clone(), self.window.clone());
-        let (link, task) =
-            self.endpoint.with_approach(approach).open(dialer, node.address.clone(), node.id, move |event| {
-                let (inbox, window) = (inbox.clone(), window.clone());
-                async move {
-                    if let LinkEvent::Frame(frame) = &event
-                        && let Ok(room) = window.acquire_many(cost(frame) as u32).await
-                    {
-                        room.forget();
-                    }
-                    let _ = inbox.send((conn, event));
+        let (endpoint, is_box) = (self.endpoint.with_approach(approach), node.index == SITE_NODE);
+        let endpoint = if is_box { endpoint.for_a_box() } else { endpoint };
+        let (link, task) = endpoint.open(dialer, node.address.clone(), node.id, move |event| {
+            let (inbox, window) = (inbox.clone(), window.clone());
+            async move {
+                if let LinkEvent::Frame(frame) = &event
+                    && let Ok(room) = window.acquire_many(cost(frame) as u32).await
+                {
+                    room.forget();
                 }
-            });
+                let _ = inbox.send((conn, event));
+            }
+        });
         let task = self.runtime.spawn(task).abort_handle();
-        self.open.insert(conn, OpenLink { link, is_box: node.index == SITE_NODE, address: node.address, task });
+        self.open.insert(conn, OpenLink { link, is_box, address: node.address, task });
     }
 
     pub(super) fn send(&mut self, conn: ConnId, frame: Bytes) {

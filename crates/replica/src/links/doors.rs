@@ -91,6 +91,21 @@ impl Sites {
         }
     }
 
+    /// Takes in that a dial has met another `key`. If that is of a box with the same address, the device is at its site.
+    pub fn note_other_key(&mut self, conn: ConnId, key: DeviceId, now: Now) {
+        let mut doors = self.doors.values_mut().flat_map(BTreeMap::iter_mut);
+        let Some((address, door)) = doors.find(|(_, door)| door.conn == Some(conn)) else { return };
+        // That was no refusal.
+        door.conn = None;
+        let address = address.clone();
+        if let Some(door) = self.doors.get_mut(&key).and_then(|doors| doors.get_mut(&address)) {
+            if now >= door.dialled_at + RESTART_PAUSE {
+                door.tries = 0;
+            }
+            self.last = Some(key);
+        }
+    }
+
     /// Takes in that a node has brought a space into step.
     pub fn note_served_by_node(&mut self) {
         self.last.take_if(|_| self.may_have_moved);

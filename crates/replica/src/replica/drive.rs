@@ -1,7 +1,7 @@
 //! The driver's side: connections, frames and time come in, and outputs go out.
 
 use bytes::Bytes;
-use instep_model::{ClusterMap, SpaceId};
+use instep_model::{ClusterMap, DeviceId, SpaceId};
 use instep_payload::Setback;
 use instep_wire::{
     Channel, ConnId, Now, PayloadMessage, Stamp, ToDevice, ToNode,
@@ -134,6 +134,12 @@ impl Replica {
         self.stir(now);
         self.core.links.note_failure(conn, "the connection failed");
         self.core.net().forget_link(conn);
+    }
+
+    /// The dial of `conn` failed, since its address has this other key. That may be the box of another van.
+    pub fn met_other_key(&mut self, conn: ConnId, key: DeviceId, now: Now) {
+        self.core.links.sites.note_other_key(conn, key, now);
+        self.closed(conn, now);
     }
 
     /// The network is back: forget all back-off, and replace connections that have gone quiet.

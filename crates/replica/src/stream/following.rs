@@ -469,8 +469,10 @@ impl Following {
                 }
                 position.store_cursor(&mut core.store, &ty, cursor)?;
                 if let Some(state) = state {
-                    position.note_stated(&ty);
                     self.check_state(core, &ty, state);
+                    if self.has_matched(&ty) {
+                        position.note_stated(&ty);
+                    }
                 }
             }
             ToDevice::Beat { .. } if self.types.values().any(|ty| ty.is_listed && !ty.comparing.has_state()) => {
@@ -485,7 +487,7 @@ impl Following {
                 self.beat = Some(beat);
                 self.is_level = is_level;
                 position.goal = None;
-                if self.covers(0) {
+                if agreement == Agreement::Whole && self.covers(0) {
                     position
                         .note_whole(&core.store, |ty| self.types.get(ty).is_some_and(|it| !it.stated_at.0.is_empty()));
                 }

@@ -19,7 +19,7 @@ const FIRST_FRAME_TREES: u64 = 4096;
 /// With more types than these beyond their cursors, all count as such.
 const LISTED_BEYOND: usize = 64;
 
-/// The types whose heads have moved since their last state, each with the place of the cut that it is on its way to, if that
+/// The types whose heads have moved since they last matched, each with the place of the cut that it is on its way to, if that
 /// is known. `None` stands for all types.
 type Beyond = Option<BTreeMap<TypeName, Option<instep_wire::Position>>>;
 
@@ -65,13 +65,15 @@ impl Position {
         self.cursors.contains_key(ty)
     }
 
-    pub fn cursor(&self, ty: &TypeName) -> Option<&Cursor> {
-        self.cursors.get(ty)
+    /// The cut of a type's cursor, if the type has matched there and has not moved since.
+    pub fn matched_cut(&self, ty: &TypeName) -> Option<&Cut> {
+        self.beyond.as_ref().filter(|beyond| !beyond.contains_key(ty))?;
+        self.cursors.get(ty).map(|cursor| &cursor.heads)
     }
 
     /// The place of a cut that has all that the device has been shown of a type, if one is known.
     pub fn furthest(&self, ty: &TypeName) -> Option<instep_wire::Position> {
-        self.beyond.as_ref()?.get(ty).copied().unwrap_or_else(|| self.cursor(ty)?.heads.0.first().copied())
+        self.beyond.as_ref()?.get(ty).copied().unwrap_or_else(|| self.matched_cut(ty)?.0.first().copied())
     }
 
     /// Takes in that a type's heads are about to move, towards the cut at this `place` if that is known.
@@ -82,16 +84,18 @@ impl Position {
         }
     }
 
-    /// Takes in that a type has reached a cut, which is now its cursor.
+    /// Takes in that a type has matched at a cut, which is now its cursor.
     pub fn note_stated(&mut self, ty: &TypeName) {
         if let Some(beyond) = &mut self.beyond {
             beyond.remove(ty);
         }
     }
 
-    /// Keeps track again after a round in which all types have matched. A type `is_stated` if the session has given it its cursor.
+    /// Takes in a round in which all types have matched. A type `is_stated` if the session has given it its cursor.
     pub fn note_whole(&mut self, store: &Store, is_stated: impl Fn(&TypeName) -> bool) {
-        if self.beyond.is_none() {
+        if let Some(beyond) = &mut self.beyond {
+            beyond.retain(|ty, _| !is_stated(ty));
+        } else {
             let unstated = store.types(self.space).filter(|(ty, summary)| summary.trees > 0 && !is_stated(ty));
             let beyond = BTreeMap::from_iter(unstated.map(|(ty, _)| (ty.clone(), None)).take(LISTED_BEYOND + 1));
             self.beyond = Some(beyond).filter(|beyond| beyond.len() <= LISTED_BEYOND);

@@ -156,7 +156,7 @@ impl AtSite {
     /// Whether the device holds the members as at a cut or later. So a box can show nothing from after its own revocation.
     fn has_members_of(&self, core: &Core, (local, position): (&Local, &Position), cut: &SignedCut) -> bool {
         let members = TypeName::members();
-        let is_later = || position.cursor(&members).is_some_and(|cursor| cursor.heads.reaches(&cut.seal().cut));
+        let is_later = || position.matched_cut(&members).is_some_and(|own| own.reaches(&cut.seal().cut));
         local.trees().has_members(core) && (self.has_reached(core, local, &members, cut) || is_later())
     }
 
