@@ -35,20 +35,13 @@ pub(crate) struct Means {
     pub jobs: VecDeque<Job>,
 }
 
-/// Which types cannot be copied by the replica's hints alone.
-#[derive(Debug)]
-enum Unsure {
-    /// The hints began after the store was opened.
-    All,
-    Types(BTreeSet<TypeName>),
-}
-
 #[derive(Debug)]
 pub(crate) struct Copy {
     pub served: Served,
     /// Whether the feed may read it. It is closed while a change is copied that must not be seen in part.
     is_open: bool,
-    unsure: Unsure,
+    /// The types that differ from the replica's in more than its hints say.
+    unsure: BTreeSet<TypeName>,
     /// The way to the next cut, with the types that are searched in full on it, and the slice that waits for its fsync.
     copying: Option<(Copying, BTreeSet<TypeName>)>,
     slice: Option<Slice>,
@@ -57,9 +50,11 @@ pub(crate) struct Copy {
 }
 
 impl Copy {
-    pub fn new(served: Served) -> Self {
-        let is_open = served.cut().is_some();
-        Self { served, is_open, unsure: Unsure::All, copying: None, slice: None, fills_from: Prefix::MIN }
+    pub fn new(served: Served, relayed: &Relayed<'_>) -> Self {
+        let (is_open, id, source) = (served.cut().is_some(), served.id, relayed.store());
+        let types = source.types(id).map(|(ty, _)| ty);
+        let unsure = types.filter(|ty| source.digest(id, ty) != served.store.digest(id, ty)).cloned().collect();
+        Self { served, is_open, unsure, copying: None, slice: None, fills_from: Prefix::MIN }
     }
 
     pub fn is_open(&self) -> bool {
@@ -117,8 +112,7 @@ impl Copy {
         let (mut changed, mut searched, mut tasks) = (relayed.take_changed(), BTreeSet::new(), Vec::new());
         let mut unfilled = self.served.carriage().unfilled(&self.served.store, self.served.id).cloned();
         for ty in differing {
-            let is_sure = matches!(&self.unsure, Unsure::Types(types) if !types.contains(&ty));
-            let mut trees = changed.take(&ty).filter(|_| is_sure);
+            let mut trees = changed.take(&ty).filter(|_| !self.unsure.contains(&ty));
             searched.extend(trees.is_none().then(|| ty.clone()));
             // No tree may come twice in a slice.
             if let Some((ty, trees)) = unfilled.take_if(|it| *it == ty).zip(trees.as_mut()) {
@@ -199,7 +193,7 @@ impl Copy {
         if !copying.has_fallen_short && !differing.is_disjoint(&searched) {
             return Err(Error::Invalid("it has changes that the cluster lacks"));
         }
-        self.unsure = Unsure::Types(differing);
+        self.unsure = differing;
         if is_at_cut {
             self.finish_filling(means)?;
             self.is_open = true;

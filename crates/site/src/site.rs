@@ -30,6 +30,7 @@ pub struct Site {
     budget: Budget,
     to_keep: Vec<(SpaceId, Selection)>,
     followed_at: Option<Now>,
+    swept_at: Now,
 }
 
 impl Site {
@@ -56,8 +57,15 @@ impl Site {
         let means = Means { config, disk, seed, started, recorder, notices, jobs };
         let spaces =
             Spaces { all: Default::default(), means, payloads: replica.payload_files(), now, barriers_end_at: None };
-        let mut site =
-            Self { feed, spaces, map_version: replica.map().version, budget, to_keep: Vec::new(), followed_at: None };
+        let mut site = Self {
+            feed,
+            spaces,
+            map_version: replica.map().version,
+            budget,
+            to_keep: Vec::new(),
+            followed_at: None,
+            swept_at: now,
+        };
         site.follow((replica, replica_now), now);
         site
     }
@@ -120,6 +128,12 @@ impl Site {
             self.spaces.barriers_end_at.take_if(|at| *at <= now);
             self.feed.hear(Notice::Visit, now);
         }
+        if now >= self.swept_at + IDLE_LOOK_EVERY {
+            self.swept_at = now;
+            for space in self.spaces.all.values_mut() {
+                space.inquiries.keep(|conn, channel| self.feed.has_subscription(conn, channel));
+            }
+        }
         self.share_memory();
     }
 
@@ -141,7 +155,6 @@ impl Site {
             return false;
         };
         space.look(&relayed);
-        space.inquiries.keep(|conn, channel| self.feed.has_subscription(conn, channel));
         let has_news = space.take_turn(&mut relayed, means, now);
         // Devices may ask for any space, and the box has never been a member of this one.
         if space.is_denied() && space.members().is_none() && replica.leave(id, replica_now).is_ok() {

@@ -256,7 +256,7 @@ impl Space {
             if let Some(cut) = served.last_cut() {
                 relayed.follow_on_from(cut.seal());
             }
-            self.copy = Some(Copy::new(served));
+            self.copy = Some(Copy::new(served, relayed));
         }
         let Some(copy) = &mut self.copy else { return Ok(false) };
         let has_new_cut = copy.go_on(relayed, means, now)?;

@@ -24,6 +24,7 @@ mod getting_in_step;
 mod groups;
 mod hidden_deletions;
 mod homes;
+mod inside_a_box;
 mod journals;
 mod large_data;
 mod links;
