@@ -123,6 +123,11 @@ impl Entry {
         Gathered::All(batch)
     }
 
+    /// Whether it has been `kept` for long enough. One that waits in line would free no memory.
+    fn has_lapsed(&self, kept: Duration, now: Now) -> bool {
+        now >= self.heard + kept && !matches!(&self.stage, Stage::Whole(batch) if Arc::strong_count(batch) > 1)
+    }
+
     fn is_arriving(&self) -> bool {
         matches!(self.stage, Stage::Arriving { .. })
     }
@@ -176,7 +181,7 @@ impl Gathering {
                     && of_sender() + room <= SENDER_BYTES
         };
         if !fits(self) {
-            self.forget(|entry| now >= entry.heard + KEPT_IN_A_CROWD || matches!(entry.stage, Stage::Saved));
+            self.forget(|entry| entry.has_lapsed(KEPT_IN_A_CROWD, now) || matches!(entry.stage, Stage::Saved));
         }
         fits(self)
     }
@@ -231,7 +236,7 @@ impl Gathering {
     }
 
     pub fn keep_time(&mut self, now: Now) {
-        self.forget(|entry| now >= entry.heard + KEPT);
+        self.forget(|entry| entry.has_lapsed(KEPT, now));
     }
 
     fn forget(&mut self, chosen: impl Fn(&Entry) -> bool) {

@@ -10,10 +10,11 @@
 //!
 //! A batch is decided and logged as one, and has one verdict. A change that stands alone is a batch of one.
 //!
-//! This file has the wait for the round. `naming` and `announcing` make claims before it. The rules are `instep_rules::intake`, and `evidence` answers their questions.
+//! `admission` decides when an offer may begin all that. This file has the wait for the round. `naming` and `announcing` make claims before it. The rules are `instep_rules::intake`, and `evidence` answers their questions.
 //! The later steps are `deciding`, `room` and `second_copies` for a batch with large payloads,
 //! `run` and `verdicts`.
 
+mod admission;
 mod announcing;
 mod answers;
 mod deciding;
@@ -44,6 +45,7 @@ use std::{
     time::Duration,
 };
 
+use admission::{Admission, Pass};
 use announcing::Announced;
 use answers::Answers;
 use deciding::Admitted;
@@ -53,7 +55,7 @@ use growth::Growth;
 use head_start::HeadStart;
 use instep_model::{ChangeId, DeviceId, Role, SecretKey, SpaceId};
 use instep_rules::intake::{OfferKind, is_essential};
-use instep_wire::{ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
+use instep_wire::{BatchName, ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
 use live_names::LiveNames;
 use lost_cutoffs::Restored;
@@ -92,6 +94,8 @@ const WAITING_BYTES: usize = 128 << 20;
 const CONN_WAITING_BYTES: usize = 32 << 20;
 /// What a waiting change takes in memory, apart from its record.
 const WAITING_OVERHEAD_BYTES: usize = 400;
+/// About what a record has besides its [bulk](Record::bulk): its names, author, time and signature.
+const RECORD_FRAME_BYTES: usize = 144;
 /// The fewest offers of a space that are looked up ahead, however long they are.
 const OFFERS_AHEAD: usize = 2;
 /// How long an offer waits with no second owner in sight.
@@ -105,11 +109,16 @@ struct Arrival {
     space: SpaceId,
     standing: Option<Standing>,
     offered: Arc<Offered>,
+    /// If it has come in parts.
+    name: Option<BatchName>,
+    /// The length of its records.
+    bytes: u64,
     /// The memory that it takes while it waits.
     cost: usize,
 }
 
 struct Waiting {
+    pass: Pass,
     conn: ConnId,
     announced: Announced,
     /// How many types it would add, and whether that takes a claim.
@@ -133,6 +142,7 @@ struct Load {
 
 #[derive(Default)]
 pub(crate) struct Intake {
+    pub admission: Admission,
     pub answers: Answers,
     pub proofs: Proofs,
     pub passed_on: PassedOn,
@@ -206,8 +216,8 @@ impl Intake {
             log.freeing.is_asked_for |= is_admin || from.id == ledger.layout.map.admin;
         }
         let cost = weight(bytes, signed.records.len() + 1);
-        let arrival = Arrival { from, space, standing, offered: Arc::new(signed), cost };
-        self.enqueue(log, ledger, replication, arrival, now);
+        let arrival = Arrival { from, space, standing, offered: Arc::new(signed), name: None, bytes: bytes as u64, cost };
+        self.arrive(log, ledger, replication, arrival, now);
     }
 
     /// Takes a part of a long batch, which is offered once all are here.
@@ -223,7 +233,8 @@ impl Intake {
         let Remote { conn, id: sender } = from;
         let Part { space, standing, batch, .. } = part;
         self.answers.offered += part.records.len() as u64 + u64::from(part.piece.as_ref().is_some_and(|it| it.is_last));
-        let gathered = if is_owner_or_tells(ledger, &mut self.answers, conn, space) {
+        let is_owner = is_owner_or_tells(ledger, &mut self.answers, conn, space);
+        let gathered = if is_owner {
             let is_writer = log.members(space).is_ok_and(|members| members.logged.role(&sender) >= Some(Role::Writer));
             self.gathering.add(sender, is_writer, part, now)
         } else {
@@ -240,8 +251,10 @@ impl Intake {
             Gathered::All(all) => {
                 self.answers.replies.gathered(conn, space, batch, (batch.changes, 0));
                 // Its records have their room already.
-                let arrival = Arrival { from, space, standing, offered: all, cost: weight(0, batch.changes as usize) };
-                return self.enqueue(log, ledger, replication, arrival, now);
+                let cost = weight(0, batch.changes as usize);
+                let bytes = all.records.iter().map(|record| (record.bulk() + RECORD_FRAME_BYTES) as u64).sum();
+                let arrival = Arrival { from, space, standing, offered: all, name: Some(batch), bytes, cost };
+                return self.arrive(log, ledger, replication, arrival, now);
             }
             Gathered::Saved => match Clearance::of(replication, ledger, space) {
                 Some(cleared) => {
@@ -256,6 +269,7 @@ impl Intake {
                 None => Rebuff::Unavailable,
             },
             Gathered::Invalid => Rebuff::Invalid,
+            Gathered::NoRoom if is_owner && self.shut_out(ledger, replication, (conn, space), now) => Rebuff::Crowded,
             Gathered::NoRoom => Rebuff::Unavailable,
         };
         self.answers.rebuff(conn, space, [(batch.last, batch.changes)], why);
@@ -267,17 +281,18 @@ impl Intake {
         log: &mut Log,
         ledger: &mut Ledger,
         replication: &mut Replication,
-        arrival: Arrival,
+        (arrival, pass): (Arrival, Pass),
         now: Now,
     ) {
-        let Arrival { from: from @ Remote { conn, id: sender }, space, standing, offered, cost } = arrival;
+        let Arrival { from: from @ Remote { conn, id: sender }, space, standing, offered, cost, .. } = arrival;
         let load = self.loads.entry(conn).or_insert(Load { sender, ..Load::default() });
         let has_room =
             load.waiting_bytes + cost <= CONN_WAITING_BYTES && self.total.waiting_bytes + cost <= WAITING_BYTES;
-        if !is_owner_or_tells(ledger, &mut self.answers, conn, space) {
-            return self.answers.rebuff_all(conn, space, &offered, Rebuff::Unavailable);
-        } else if !has_room {
-            return self.answers.rebuff_all(conn, space, &offered, Rebuff::Crowded);
+        let is_owner = is_owner_or_tells(ledger, &mut self.answers, conn, space);
+        if !is_owner || !has_room {
+            self.admission.settle(pass, 0..0);
+            let why = if is_owner { Rebuff::Crowded } else { Rebuff::Unavailable };
+            return self.answers.rebuff_all(conn, space, &offered, why);
         }
         load.waiting_bytes += cost;
         self.total.waiting_bytes += cost;
@@ -302,7 +317,7 @@ impl Intake {
             self.announce(log, ledger, replication, (from, space, &offered), now)
         };
         let foresight = Foresight::default();
-        let waiting = Waiting { conn, announced, standing, offered, foresight, cost, round, since: now, adds, grows };
+        let waiting = Waiting { pass, conn, announced, standing, offered, foresight, cost, round, since: now, adds, grows };
         self.waiting.entry(space).or_default().push_back(waiting);
     }
 
@@ -336,7 +351,7 @@ impl Intake {
         for ((&space, queue), passed) in queues {
             let mut budget = if self.admitted < most { share } else { 0 };
             while budget > 0
-                && let Some(Waiting { conn, standing, announced, offered, foresight, cost, round, .. }) = queue
+                && let Some(Waiting { pass, conn, standing, announced, offered, foresight, cost, round, .. }) = queue
                     .pop_front_if(|it| {
                         let does_not_fit = is_full && !it.offered.records.iter().any(is_essential);
                         let awaits_third = it.grows
@@ -356,6 +371,7 @@ impl Intake {
                     load.waiting_bytes -= cost;
                     load.turnaround.note_round(now);
                 }
+                let start = log.end();
                 match Clearance::of(replication, ledger, space).filter(|_| round <= passed) {
                     Some(cleared) => {
                         let admitted = Admitted {
@@ -377,6 +393,7 @@ impl Intake {
                         self.answers.rebuff_all(conn, space, &offered, self.why_not_now())
                     }
                 }
+                self.admission.settle(pass, start..log.end());
             }
             look_ahead(log, space, queue, share);
             ready.busy |= budget == 0 && !queue.is_empty();
@@ -429,6 +446,7 @@ impl Intake {
     /// Forgets a device. Returns the payloads that were wanted for its sake.
     pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
         self.loads.remove(&conn);
+        self.admission.closed(conn);
         self.proofs.closed(conn);
         self.restorers.remove(conn);
         self.stranded.closed(conn);

@@ -234,6 +234,19 @@ pub(crate) struct Pong {
     /// The shipper logs nothing more on the deposits that it has asked for before this.
     #[serde(with = "instep_wire::added")]
     pub deposits_open_from: Option<Moment>,
+    #[serde(with = "instep_wire::added")]
+    pub workload: Workload,
+}
+
+/// How busy a node is with devices' offers. One of 0.10.0 seems to take none, and is sent no devices.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Workload {
+    /// How fast it has been seen to save.
+    pub kib_per_s: u64,
+    /// How many share that.
+    pub senders: u64,
+    /// Whether it is filling the queues of its links and disks.
+    pub is_queueing: bool,
 }
 
 /// What has become of the claims that a node has made.

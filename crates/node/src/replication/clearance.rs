@@ -165,6 +165,10 @@ impl Replies {
         self.0.push((conn, ToDevice::Gathered { space, batch, changes, bytes }));
     }
 
+    pub fn wait(&mut self, conn: ConnId, space: SpaceId, window_bytes: u64) {
+        self.0.push((conn, ToDevice::Wait { space, window_bytes: window_bytes.try_into().unwrap_or(u32::MAX) }));
+    }
+
     pub fn recalled(&mut self, conn: ConnId, space: SpaceId, request: RequestId) {
         self.0.push((conn, ToDevice::Recalled { space, request }));
     }

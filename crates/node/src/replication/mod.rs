@@ -34,7 +34,7 @@ use crate::{
     log::Log,
     losses::{LossWatch, keeping, returning},
     map::{LaneOf, Pair},
-    protocol::{Inventory, Words},
+    protocol::{Inventory, Words, Workload},
     ready::Ready,
     share::STARTING_TURN_CHANGES,
 };
@@ -50,6 +50,8 @@ pub(crate) struct Replication {
     suspects_loss: bool,
     /// Any of the log's payloads may be missing, whatever the ledger says.
     pub doubts_payloads: bool,
+    /// What this node's `Pong`s say of its intake.
+    pub workload: Workload,
 }
 
 /// Stages and turns.
@@ -64,6 +66,7 @@ impl Replication {
             losses: LossWatch::default(),
             suspects_loss: false,
             doubts_payloads: false,
+            workload: Workload::default(),
         };
         replication.await_again(log, ledger, now);
         replication

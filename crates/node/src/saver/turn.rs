@@ -136,6 +136,7 @@ impl Saver {
             &mut self.payloads,
             Turn { now, allowance },
         );
+        self.intake.let_in(&mut self.log, &mut self.ledger, &mut self.replication, beat, now);
         self.enforce_closure();
         if let Some(error) = self.log.take_tear() {
             self.ready.fatal = Some(error.into());

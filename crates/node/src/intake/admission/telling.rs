@@ -1,0 +1,129 @@
+//! What devices and co-owners hear of the line: wait here, or go on to an owner that has more to give.
+
+use std::time::Duration;
+
+use instep_model::{NodeIndex, SpaceId};
+use instep_wire::{ConnId, Now};
+
+use super::{Admission, Drain};
+use crate::{
+    intake::{Arrival, Intake},
+    ledger::Ledger,
+    links::HEARTBEAT,
+    protocol::Workload,
+    replication::{Rebuff, Replication},
+};
+
+/// A shorter wait is not worth a word. With a heartbeat added, it is still less than a device's patience.
+const BRIEF: Duration = Duration::from_millis(100);
+/// A sender may keep as much on its way as it gets through in this time, which covers its link, the save and the next heartbeat.
+const WINDOW_TIME: Duration = HEARTBEAT.saturating_mul(3);
+const LEAST_WINDOW_BYTES: u64 = 32 << 10;
+/// A sender is sent on if a co-owner would give it this many times as much. It then has to send again what was held here,
+const BETTER: u64 = 4;
+/// which is not worth it if that would be through within this time.
+const WORTH_MOVING: Duration = Duration::from_secs(2);
+
+impl Admission {
+    fn bytes_per_s(&self) -> u64 {
+        self.drains.values().map(Drain::bytes_per_s).max().unwrap_or_else(|| Drain::default().bytes_per_s())
+    }
+
+    fn workload(&self) -> Workload {
+        Workload {
+            kib_per_s: self.bytes_per_s() >> 10,
+            senders: (self.long.senders + self.shut_out.len()) as u64,
+            is_queueing: !self.long.is_empty() && self.drains.values().any(Drain::is_wide),
+        }
+    }
+}
+
+/// A co-owner that would give one more sender far more than `bytes_per_s`, after those that were `sent_on` since it has spoken.
+fn better_owner(
+    ledger: &Ledger,
+    replication: &Replication,
+    (space, bytes_per_s): (SpaceId, u64),
+    sent_on: &[NodeIndex],
+    now: Now,
+) -> Option<NodeIndex> {
+    let place = ledger.place(space);
+    let sound = replication.links().sources(ledger.me(), &place).filter(|it| it.can_answer(now, &place));
+    let shares = sound.filter_map(|follower| {
+        let workload = follower.pong.as_ref().filter(|pong| !pong.cannot_write)?.workload;
+        let newcomers = 1 + sent_on.iter().filter(|peer| **peer == follower.peer).count() as u64;
+        Some((workload.kib_per_s.saturating_mul(1024) / workload.senders.saturating_add(newcomers), follower.peer))
+    });
+    shares.max().filter(|(share, _)| *share > BETTER * bytes_per_s).map(|(_, peer)| peer)
+}
+
+impl Intake {
+    /// Tells a sender that is about to be turned away for lack of memory to come back here, unless it would do better elsewhere.
+    pub(in crate::intake) fn shut_out(
+        &mut self,
+        ledger: &Ledger,
+        replication: &Replication,
+        (conn, space): (ConnId, SpaceId),
+        now: Now,
+    ) -> bool {
+        let admission = &mut self.admission;
+        let share = admission.bytes_per_s() / (admission.workload().senders + 1);
+        let waits_here = !admission.long.is_empty()
+            && admission.shut_out.len() < super::SHUT_OUT
+            && better_owner(ledger, replication, (space, share), &[], now).is_none();
+        if waits_here {
+            admission.shut_out.entry((conn, space)).or_insert(now);
+            self.answers.replies.wait(conn, space, 0);
+        }
+        waits_here
+    }
+
+    /// Takes the steps of a heartbeat.
+    pub(super) fn tell_of_line(&mut self, ledger: &Ledger, replication: &mut Replication, now: Now) {
+        let (admission, replies) = (&mut self.admission, &mut self.answers.replies);
+        let (rate, mut better, mut moved) = (admission.bytes_per_s(), Vec::new(), Vec::new());
+        for (space, conn, sender, parts) in admission.long.shares().chain(admission.short.shares()) {
+            let share = rate / parts.saturating_sub(moved.len() as u64).max(1);
+            let through = |time: Duration| (share as f64 * time.as_secs_f64()) as u64;
+            if sender.bytes > through(WORTH_MOVING)
+                && let Some(peer) = better_owner(ledger, replication, (space, share), &better, now)
+            {
+                better.push(peer);
+                moved.push((space, conn));
+            } else if now >= sender.offers[0].since + BRIEF {
+                if !admission.shut_out.contains_key(&(conn, space)) {
+                    replies.wait(conn, space, through(WINDOW_TIME).max(LEAST_WINDOW_BYTES));
+                }
+                // A device of 0.10.0 knows no `Wait`, but takes this for an answer.
+                if let Some(batch) = sender.offers.iter().find_map(|held| held.arrival.name) {
+                    replies.gathered(conn, space, batch, (batch.changes, 0));
+                }
+            }
+        }
+        // As many may try again as offers have made room, and those that have waited longest do.
+        let mut shut_out = Vec::from_iter(admission.shut_out.iter().map(|(name, since)| (*since, *name)));
+        shut_out.sort_unstable();
+        let places = if admission.long.is_empty() { usize::MAX } else { std::mem::take(&mut admission.freed_places) };
+        for (place, (_, (conn, space))) in shut_out.into_iter().enumerate() {
+            if place < places {
+                admission.shut_out.remove(&(conn, space));
+            }
+            replies.wait(conn, space, if place < places { LEAST_WINDOW_BYTES } else { 0 });
+        }
+        for (space, conn) in moved {
+            self.turn_away(space, conn);
+        }
+        replication.workload = self.admission.workload();
+    }
+
+    /// Sends a connection on to the next owner, with all that it has in line for a space.
+    pub(super) fn turn_away(&mut self, space: SpaceId, conn: ConnId) {
+        let Admission { short, long, shut_out, .. } = &mut self.admission;
+        if shut_out.remove(&(conn, space)).is_some() {
+            self.answers.replies.wait(conn, space, LEAST_WINDOW_BYTES);
+        }
+        for held in short.remove(space, conn).into_iter().chain(long.remove(space, conn)) {
+            let Arrival { offered, .. } = held.arrival;
+            self.answers.rebuff_all(conn, space, &offered, Rebuff::Crowded);
+        }
+    }
+}
