@@ -7,6 +7,7 @@
 mod download;
 mod fetcher;
 mod files;
+mod gauge;
 mod leases;
 mod reserve;
 mod second_names;
@@ -16,6 +17,7 @@ mod window;
 
 pub use fetcher::{Fetcher, Output, Setback, is_fsync};
 pub use files::{DamagedPayload, Files};
+pub use gauge::{Gauge, Start};
 pub use leases::{Lease, Notes, Sweep};
 pub use shares::Share;
 pub use stream::{Draft, Reader, Writer};

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::{
     Intake, Load,
+    admission::Staged,
     announcing::Announced,
     evidence::View,
     last_id,
@@ -55,6 +56,7 @@ pub(super) struct Admitted<'a> {
     pub offered: &'a Offered,
     pub foresight: Foresight,
     pub announced: &'a Announced,
+    pub staged: Option<&'a Staged>,
     /// The links on which co-owners have said that they hold those.
     pub second_copies: Vec<ConnId>,
 }
@@ -96,14 +98,14 @@ impl Intake {
         admitted: Admitted<'_>,
         now: Now,
     ) {
-        let Admitted { conn, standing, cleared, offered, foresight, announced, second_copies } = admitted;
+        let Admitted { conn, standing, cleared, offered, foresight, announced, staged, second_copies } = admitted;
         let space = cleared.space();
         let kind = self.kind_of_offer(conn, standing);
         if kind == OfferKind::Restore && !ledger.is_closed(space) {
             return self.answers.rebuff_all(conn, space, offered, Rebuff::Unavailable);
         }
         let (mut later, mut at_once, mut done) = (Vec::with_capacity(offered.batches().count()), Vec::new(), 0);
-        let mut run = Run { space, start: log.end(), records: std::mem::take(&mut self.run_buffer) };
+        let mut run = Run::new(log, space, staged, std::mem::take(&mut self.run_buffer));
         let outdated = standing.and_then(|seen| self.outdating(log, conn, space, seen));
         let lacks_room = cleared.lacks_room(log, ledger, now);
         let terms = Terms { conn, cleared, kind, outdated, lacks_room, has_no_standing: standing.is_none(), now };
@@ -147,7 +149,9 @@ impl Intake {
                         batch.iter().filter_map(|it| it.large_payload(space).filter(|_| !log.is_doomed(space, it)));
                     let large = Vec::from_iter(large.filter(|key| !is_lacking(key)));
                     let taken = if large.is_empty() || !second_copies.is_empty() {
-                        let logged = run.log(log, payloads, &new, is_lacking).map_err(|_| Rebuff::Unavailable);
+                        let logged = run
+                            .log(log, payloads, (&new, done - batch.len()..done), is_lacking)
+                            .map_err(|_| Rebuff::Unavailable);
                         if logged.is_ok()
                             && passed_on > 0
                             && let Some(load) = self.loads.get(&conn)

@@ -45,6 +45,7 @@ use std::{
     time::Duration,
 };
 
+pub(crate) use admission::Parts;
 use admission::{Admission, Pass};
 use announcing::Announced;
 use answers::Answers;
@@ -216,8 +217,9 @@ impl Intake {
             log.freeing.is_asked_for |= is_admin || from.id == ledger.layout.map.admin;
         }
         let cost = weight(bytes, signed.records.len() + 1);
-        let arrival = Arrival { from, space, standing, offered: Arc::new(signed), name: None, bytes: bytes as u64, cost };
-        self.arrive(log, ledger, replication, arrival, now);
+        let arrival =
+            Arrival { from, space, standing, offered: Arc::new(signed), name: None, bytes: bytes as u64, cost };
+        self.arrive(&mut Parts { log, ledger, replication, now }, arrival);
     }
 
     /// Takes a part of a long batch, which is offered once all are here.
@@ -254,7 +256,7 @@ impl Intake {
                 let cost = weight(0, batch.changes as usize);
                 let bytes = all.records.iter().map(|record| (record.bulk() + RECORD_FRAME_BYTES) as u64).sum();
                 let arrival = Arrival { from, space, standing, offered: all, name: Some(batch), bytes, cost };
-                return self.arrive(log, ledger, replication, arrival, now);
+                return self.arrive(&mut Parts { log, ledger, replication, now }, arrival);
             }
             Gathered::Saved => match Clearance::of(replication, ledger, space) {
                 Some(cleared) => {
@@ -317,7 +319,8 @@ impl Intake {
             self.announce(log, ledger, replication, (from, space, &offered), now)
         };
         let foresight = Foresight::default();
-        let waiting = Waiting { pass, conn, announced, standing, offered, foresight, cost, round, since: now, adds, grows };
+        let waiting =
+            Waiting { pass, conn, announced, standing, offered, foresight, cost, round, since: now, adds, grows };
         self.waiting.entry(space).or_default().push_back(waiting);
     }
 
@@ -381,6 +384,7 @@ impl Intake {
                             offered: &offered,
                             foresight,
                             announced: &announced,
+                            staged: pass.staged.as_ref(),
                             second_copies: Vec::new(),
                         };
                         self.log(log, ledger, ready, payloads, admitted, now);

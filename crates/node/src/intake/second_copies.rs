@@ -98,6 +98,7 @@ impl Intake {
                 standing: parked.standing,
                 cleared: held.cleared,
                 announced: &Default::default(),
+                staged: None,
                 offered: &batch,
                 foresight: Foresight::default(),
                 second_copies,

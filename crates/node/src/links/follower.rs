@@ -20,7 +20,7 @@ use super::{
 use crate::{
     ledger::Ledger,
     log::{
-        Log, Placed, Plan,
+        Log, Placed, Plan, Stage,
         foresight::{Foresight, TURNS_AHEAD},
     },
     map::{Lane, LaneOf, Placement},
@@ -274,12 +274,18 @@ impl Follower {
         self.wants_ping = true;
     }
 
-    /// Queues a `Ship` or a `Pong`. Returns false if the peer has broken the protocol.
-    pub fn arrived(&mut self, message: Message, records: Vec<Vec<Record>>) -> bool {
+    /// Queues a `Ship` or a `Pong`. Returns false if the peer has broken the protocol, or refers to what is not on the `stage`.
+    pub fn arrived(&mut self, stage: &Stage, message: Message, mut records: Vec<Vec<Record>>) -> bool {
         let Some(link) = self.link.as_mut().filter(|link| link.boot.is_some()) else { return false };
         match message {
-            Message::Ship { batches, upto, log_end } => {
-                link.inbox_bytes += batches.iter().map(|batch| batch.records.len()).sum::<usize>();
+            Message::Ship { mut batches, upto, log_end, references } => {
+                let empty = batches.iter_mut().zip(&mut records).filter(|(batch, _)| batch.records.is_empty());
+                for ((batch, records), reference) in empty.zip(references) {
+                    let Some(staged) = stage.resolve(batch.space, &reference) else { return false };
+                    *records = staged;
+                    batch.reference = Some(reference.into());
+                }
+                link.inbox_bytes += batches.iter().map(Batch::bytes).sum::<usize>();
                 link.inbox_changes += records.iter().map(Vec::len).sum::<usize>();
                 let runs = batches.into_iter().zip(records).map(|(batch, records)| Run {
                     batch,
@@ -305,7 +311,7 @@ impl Follower {
                 }
                 let frame = decode(std::mem::take(&mut link.fragments).into());
                 let Ok(Incoming(Frame::Peer(ship @ Message::Ship { .. }, records))) = frame else { return false };
-                return self.arrived(ship, records);
+                return self.arrived(stage, ship, records);
             }
             _ => return false,
         }
@@ -386,7 +392,7 @@ impl Follower {
                         break;
                     }
                 }
-                link.inbox_bytes -= run.batch.records.len();
+                link.inbox_bytes -= run.batch.bytes();
                 link.inbox_changes -= run.records.len();
                 runs.pop_front();
             }
@@ -502,6 +508,9 @@ impl Link {
         }
         // Only a run that is all here can be passed on as it came. For a part, shippers read the log.
         if run.records.is_empty() {
+            if let Some(reference) = &run.batch.reference {
+                log.stage.note_logged(reference, now);
+            }
             let origin = run.batch.origin.unwrap_or(from);
             log.keep_for_shipping(start, run.batch.clone(), Some((from.boot, origin)));
         }

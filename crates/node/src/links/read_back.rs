@@ -116,7 +116,7 @@ fn frame(
             }
         }
         let bytes = batches.bytes;
-        let frame = Message::Ship { batches: batches.finish(), upto: next, log_end }.frame();
+        let frame = Message::Ship { batches: batches.finish(), upto: next, log_end, references: Vec::new() }.frame();
         parts.push_back(Part { frame, covers: start..next, bytes });
     }
     Ok(parts)

@@ -24,7 +24,7 @@ use crate::{
     ledger::Ledger,
     log::{BATCH_BYTES, Log},
     map::Lane,
-    protocol::{Batch, Follow, Message, Pong},
+    protocol::{Batch, Follow, Message, Pong, Reference},
     ready::Ready,
 };
 
@@ -80,6 +80,8 @@ pub(crate) struct Shipper {
     shipped_at: Now,
     /// The next record to look at.
     next: Offset,
+    /// Where the log ended when the link began. The follower may have lost what was staged for the records before that.
+    refers_from: Offset,
     /// The last `upto` that was sent.
     told: Offset,
     in_flight: VecDeque<(Offset, usize, Now)>,
@@ -133,6 +135,7 @@ impl Shipper {
             shipped_at: now,
             spoke: now,
             next: 0,
+            refers_from: Offset::MAX,
             told: 0,
             in_flight: VecDeque::new(),
             in_flight_bytes: 0,
@@ -153,6 +156,7 @@ impl Shipper {
         let start = cursor.max(first_needed.unwrap_or(log.end()));
         self.next = start;
         self.told = start;
+        self.refers_from = log.end();
         self.overtaking.start = start;
         let witnessed = ledger.witnessed.get(&self.need.follower).copied();
         ready.send(self.conn, &Message::Welcome { boot: ledger.boot(), start, witnessed });
@@ -297,8 +301,18 @@ impl Shipper {
     /// Takes the next run of records from memory, if it is there.
     fn load_kept(&mut self, log: &Log, ledger: &Ledger, limit: Offset, haste: &Haste, now: Now) -> bool {
         let Some(kept) = log.shipments.at(self.next).filter(|kept| kept.end <= limit) else { return false };
-        let (start, space, via) = (std::mem::replace(&mut self.next, kept.end), kept.batch.space, kept.via);
-        let Some(first_needed) = self.need.floor(ledger, space) else { return true };
+        let (space, via) = (kept.batch.space, kept.via);
+        let first_needed = self.need.floor(ledger, space);
+        let is_needed = first_needed.is_some_and(|first| kept.end > first)
+            && via != Some(self.need.boot)
+            && !self.has_by_origin(ledger, &kept.batch);
+        if is_needed && kept.batch.reference.as_ref().is_some_and(|it| !self.can_refer(kept.start, it)) {
+            return false;
+        }
+        let start = std::mem::replace(&mut self.next, kept.end);
+        if first_needed.is_none() {
+            return true;
+        }
         let is_urgent =
             self.need.lane != Lane::Kept || via.is_none() && haste.spared.get(&space) != Some(&self.need.follower);
         self.load.shared_bytes += self.next - start;
@@ -312,14 +326,16 @@ impl Shipper {
             Some(via) if via == self.need.boot => floor(now + LINGER, TICK),
             _ => floor((now + LINGER).max(self.shipped_at + LAZY_GAP), TICK),
         });
-        if self.next > first_needed
-            && via != Some(self.need.boot)
-            && let Some(kept) = log.shipments.at(start).filter(|kept| !self.has_by_origin(ledger, &kept.batch))
-        {
-            self.load.bytes += kept.batch.records.len();
+        if is_needed {
+            self.load.bytes += kept.batch.bytes();
             self.load.batches.push(kept.batch.clone());
         }
         true
+    }
+
+    /// Whether the follower has the staged records that were logged from `start` on. If not, they are read back for it.
+    fn can_refer(&self, start: Offset, reference: &Reference) -> bool {
+        self.need.lane == Lane::Kept && start >= self.refers_from && reference.holders.contains(&self.need.follower)
     }
 
     /// Whether the follower is known to have a batch from the node that first logged it.
@@ -335,14 +351,16 @@ impl Shipper {
     fn drop_needless(&mut self, ledger: &Ledger) {
         let mut batches = std::mem::take(&mut self.load.batches);
         batches.retain(|batch| !self.has_by_origin(ledger, batch));
-        self.load.bytes = batches.iter().map(|batch| batch.records.len()).sum();
+        self.load.bytes = batches.iter().map(Batch::bytes).sum();
         self.load.batches = batches;
     }
 
     fn ship(&mut self, log: &Log, ledger: &Ledger, ready: &mut Ready, now: Now) {
         self.drop_needless(ledger);
         let Load { batches, bytes, .. } = std::mem::take(&mut self.load);
-        let ship = Message::Ship { batches, upto: self.next, log_end: log.end() };
+        let references = batches.iter().filter_map(|batch| batch.reference.as_deref().cloned()).collect();
+        ready.counters.shipped_bytes += batches.iter().map(|batch| batch.records.len() as u64).sum::<u64>();
+        let ship = Message::Ship { batches, upto: self.next, log_end: log.end(), references };
         self.send(ready, ship.frame(), bytes, now);
     }
 
@@ -359,6 +377,7 @@ impl Shipper {
         }
         self.next = covers.end;
         self.load = Load::default();
+        ready.counters.shipped_bytes += bytes as u64;
         self.send(ready, frame, bytes, now);
         let read = covers.end - covers.start;
         if bytes as u64 <= read / 4 && read >= BATCH_BYTES as u64 {
@@ -379,7 +398,6 @@ impl Shipper {
                 );
             }
         }
-        ready.counters.shipped_bytes += bytes as u64;
         self.told = self.next;
         self.spoke = now;
         self.shipped_at = now;

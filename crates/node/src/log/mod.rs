@@ -16,6 +16,7 @@ mod reveal;
 pub(crate) mod second_look;
 mod shipments;
 mod spliced;
+mod stage;
 mod trees;
 mod unsaved;
 
@@ -38,6 +39,7 @@ pub(crate) use reveal::Revealed;
 use second_look::SecondLook;
 use shipments::{Shipment, Shipments};
 pub(crate) use spliced::Spliced;
+pub(crate) use stage::{Slice, Stage};
 pub(crate) use trees::{Basis, Placed};
 use unsaved::Unsaved;
 #[cfg(test)]
@@ -77,6 +79,7 @@ pub(crate) struct Log {
     /// Where the last edit of any space's members ends, if one has been logged since the start.
     pub members_edited_to: Offset,
     pub shipments: Shipments,
+    pub stage: Stage,
     tear: Option<store::Error>,
     /// The copies that have been installed, in order.
     pub spliced: Vec<Spliced>,
@@ -125,6 +128,7 @@ impl Log {
             members: MemberCache::new(admin),
             members_edited_to: 0,
             shipments: Shipments::new(most_tail_bytes),
+            stage: Stage::default(),
             tear: None,
             most_unsaved_bytes,
             fullness: Fullness::Roomy,
@@ -263,6 +267,7 @@ impl Log {
     pub fn discard(&mut self, space: SpaceId) {
         self.members.remove(&space);
         self.lately.clear();
+        self.stage.discard(space);
         self.unsaved_bytes -=
             self.unsaved.remove(&space).map_or(0, |unsaved| unsaved.changes().iter().map(weight).sum());
     }

@@ -65,6 +65,7 @@ impl Log {
         }
         self.members.clear();
         self.lately.clear();
+        self.stage = Default::default();
         self.shipments.clear();
         Ok(Replay { next: indexed(&self.store)?, saved, copied: BTreeMap::new() })
     }

@@ -155,6 +155,7 @@ fn decode_from_node(frame: Bytes) -> Result<Frame, Malformed> {
     let batches: &[Batch] = match &message {
         Message::Ship { batches, .. } | Message::Deletions(batches) => batches,
         Message::History { batch, .. } => batch.as_slice(),
+        Message::Stage { slice, .. } => std::slice::from_ref(slice),
         _ => &[],
     };
     let records = batches.iter().map(|batch| Offered::decode(&batch.records, batch.space, usize::MAX));

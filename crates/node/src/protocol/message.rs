@@ -34,7 +34,14 @@ pub(crate) enum Message {
     /// Shipper, first and last: the two are not at the same stage.
     Differ(Box<View>),
     /// Shipper: with these, the follower has all that it needs of the log before `upto`.
-    Ship { batches: Vec<Batch>, upto: Offset, log_end: Offset },
+    Ship {
+        batches: Vec<Batch>,
+        upto: Offset,
+        log_end: Offset,
+        /// One for each batch that has no records.
+        #[serde(with = "instep_wire::added")]
+        references: Vec<Reference>,
+    },
     /// Follower: its log is durable as far as it was when it had taken in all before `upto`.
     /// That does not count in the spaces whose third owner is `barred`.
     Ack { upto: Offset, synced: Offset, barred: Vec<NodeIndex> },
@@ -119,6 +126,32 @@ pub(crate) enum Message {
     Backups(instep_wire::BackupRuns),
     /// Shipper, before a `Pong` to its partner or to a new owner: deposits that the follower has to take over.
     Deposits(Vec<(PayloadKey, Moment)>),
+    /// Shipper: the records that come `after` so many of an offer's `changes`. It has not logged them, and they take this much `memory`.
+    Stage { name: StageName, after: u32, changes: u32, memory: u64, slice: Batch },
+    /// Follower: answers each of those, in order.
+    Staged { name: StageName, is_kept: bool },
+    /// Shipper: no stream will refer to that offer.
+    Unstage(StageName),
+}
+
+/// Names an offer whose records go to the co-owners ahead of its round.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct StageName {
+    /// Of the node that has the offer.
+    pub boot: BootId,
+    pub serial: u64,
+}
+
+/// Stands in a stream for so many `changes` of such an offer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Reference {
+    pub name: StageName,
+    pub first: u32,
+    pub changes: u32,
+    /// About how long they are.
+    pub bytes: u32,
+    /// The owners that have said that they keep them.
+    pub holders: Vec<NodeIndex>,
 }
 
 /// What a [`Message::Held`] promises.
@@ -249,6 +282,13 @@ pub(crate) struct Workload {
     pub is_queueing: bool,
 }
 
+impl Workload {
+    /// Whether it is from a node that takes [`Message::Stage`].
+    pub fn has_stage(&self) -> bool {
+        self.kib_per_s > 0
+    }
+}
+
 /// What has become of the claims that a node has made.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct OwnClaims {
@@ -284,12 +324,20 @@ pub(crate) struct Batch {
     pub is_whole: bool,
     /// Whether they may be a remnant of a saved batch: changes that were fetched tree by tree.
     pub is_remnant: bool,
+    /// In place of the records. A `Ship` carries it apart.
+    #[serde(skip)]
+    pub reference: Option<Box<Reference>>,
 }
 
 impl Batch {
     /// Changes that each stand alone.
     pub fn loose(space: SpaceId, records: Bytes) -> Self {
-        Self { space, origin: None, records, is_whole: false, is_remnant: false }
+        Self { space, origin: None, records, is_whole: false, is_remnant: false, reference: None }
+    }
+
+    /// The length of the records that it has or refers to.
+    pub fn bytes(&self) -> usize {
+        self.reference.as_ref().map_or(self.records.len(), |reference| reference.bytes as usize)
     }
 }
 

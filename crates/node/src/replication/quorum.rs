@@ -62,6 +62,12 @@ impl Replication {
         self.sinks(ledger.me(), place).any(|shipper| now < shipper.heard + shipper.rhythm.lull())
     }
 
+    /// Whether some peer says that it is filling the queues of its links and disks.
+    pub fn is_any_peer_queueing(&self, now: Now) -> bool {
+        let heard = self.links.followers.values().filter(|follower| follower.is_lively(now));
+        heard.filter_map(|follower| follower.pong.as_ref()).any(|pong| pong.workload.is_queueing)
+    }
+
     /// Whether the node has too much unsaved to take more of a space. Spaces that cannot save may use up the budget
     /// for good, so those that can have half as much again to themselves.
     pub fn is_crowded(&self, log: &Log, ledger: &Ledger, space: SpaceId, now: Now) -> bool {

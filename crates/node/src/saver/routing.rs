@@ -10,6 +10,7 @@ use crate::{
     driver::{Error, PeerConn, Remote},
     intake::RoomAnswer,
     links::STALL_REQUEST,
+    log::Slice,
     map::{Lane, LaneOf},
     payloads::{Found, Testimony},
     protocol::{
@@ -272,7 +273,19 @@ impl Saver {
                 self.audit.history(log, ready, conn, records.pop(), now)
             }
             Message::Audit(note) => self.audit.hear(log, ledger, conn, lane.0, note, now),
-            message => return follower.arrived(message, records),
+            Message::Stage { name, after, changes, memory, slice } => {
+                let slice = Slice {
+                    name,
+                    space: slice.space,
+                    after,
+                    changes,
+                    memory,
+                    records: records.pop().unwrap_or_default(),
+                };
+                ready.send(conn, &Message::Staged { name, is_kept: log.stage.add(slice, now) });
+            }
+            Message::Unstage(name) => log.stage.remove(name),
+            message => return follower.arrived(&log.stage, message, records),
         }
         true
     }
@@ -286,6 +299,9 @@ impl Saver {
                     shipper.acknowledged(upto, barred, now);
                 }
                 replication.links().witness(ledger, lane, synced);
+            }
+            Message::Staged { name, is_kept } => {
+                self.intake.admission.hear_of_slice(replication, conn, name, is_kept, now)
             }
             Message::Lapsed(record) => {
                 tracing::warn!(?record, "the cluster has gone on without this unsaved record, so the log is set apart");

@@ -19,6 +19,7 @@ use crate::{
         disk_watch::{Health, PAYLOAD_PATIENCE},
     },
     groups::Backlog,
+    intake::Parts,
     links::{HEARTBEAT, LINKS_UP},
     log::{Fullness, Revealed},
     map::Lane,
@@ -136,7 +137,8 @@ impl Saver {
             &mut self.payloads,
             Turn { now, allowance },
         );
-        self.intake.let_in(&mut self.log, &mut self.ledger, &mut self.replication, beat, now);
+        let parts = Parts { log: &mut self.log, ledger: &mut self.ledger, replication: &mut self.replication, now };
+        self.intake.let_in(parts, &mut self.ready, beat);
         self.enforce_closure();
         if let Some(error) = self.log.take_tear() {
             self.ready.fatal = Some(error.into());
@@ -377,6 +379,7 @@ impl Saver {
         let Self { log, ledger, ready, replication, intake, timers, .. } = self;
         timers.is_set_apart_due =
             log.set_apart_by.is_some_and(|latest| now >= latest || replication.may_stop(ledger, now));
+        log.stage.keep_time(now);
         intake.outdate_uploads(log);
         intake.keep_time(ledger, ready, replication, &self.payloads, now);
         replication.note_disk(has_disk_error || log.fullness == Fullness::Brimful, now);

@@ -1,31 +1,39 @@
 //! The offers that are held back, and whose turn it is: spaces get equal bytes, and so do the senders within a space.
 //!
 //! It is weighted fair queueing at both levels. The offer that would be through first, if all who wait were served at once, is next.
+//! So batches of one length go one after another, and a short one interrupts a long one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use instep_model::SpaceId;
 use instep_wire::{ConnId, Now};
 
-use crate::intake::Arrival;
+use crate::{intake::Arrival, protocol::StageName};
 
 pub(super) struct Held {
     pub arrival: Arrival,
     pub since: Now,
+    /// Once its records have begun to go ahead.
+    pub stage: Option<StageName>,
 }
 
 /// One connection's offers for one space. It has at least one.
 #[derive(Default)]
 pub(super) struct Sender {
-    pub offers: VecDeque<Held>,
+    /// Each with how much it has yet to be served.
+    offers: VecDeque<(Held, u64)>,
     pub bytes: u64,
-    /// The place of its first offer's first byte, by its space's clock.
-    start: u64,
+    /// How far it has been served, by its space's clock.
+    place: u64,
 }
 
 impl Sender {
+    pub fn offers(&self) -> impl Iterator<Item = &Held> {
+        self.offers.iter().map(|(held, _)| held)
+    }
+
     fn finish(&self) -> u64 {
-        self.start + self.offers[0].arrival.bytes
+        self.place + self.offers[0].1
     }
 }
 
@@ -36,14 +44,14 @@ struct Space {
     order: BTreeSet<(u64, ConnId)>,
     /// What each sender would have had by now.
     clock: u64,
-    /// Its own place, by the line's clock.
-    start: u64,
+    /// How far it has been served, by the line's clock.
+    place: u64,
     cost: usize,
 }
 
 impl Space {
-    fn next(&self) -> Option<&Held> {
-        self.senders[&self.order.first()?.1].offers.front()
+    fn next(&mut self) -> Option<&mut Sender> {
+        self.senders.get_mut(&self.order.first()?.1)
     }
 }
 
@@ -78,11 +86,13 @@ impl Line {
         })
     }
 
-    pub fn push(&mut self, held: Held) {
+    /// Adds an offer, which counts for this much in taking turns.
+    pub fn push(&mut self, held: Held, weight: u64) {
         let Arrival { from, space, cost, bytes, .. } = held.arrival;
-        let space = self.spaces.entry(space).or_insert_with(|| Space { start: self.clock, ..Space::default() });
-        let sender = space.senders.entry(from.conn).or_insert_with(|| Sender { start: space.clock, ..Sender::default() });
-        sender.offers.push_back(held);
+        let space = self.spaces.entry(space).or_insert_with(|| Space { place: self.clock, ..Space::default() });
+        let sender =
+            space.senders.entry(from.conn).or_insert_with(|| Sender { place: space.clock, ..Sender::default() });
+        sender.offers.push_back((held, weight));
         sender.bytes += bytes;
         self.senders += usize::from(space.order.insert((sender.finish(), from.conn)));
         space.cost += cost;
@@ -94,48 +104,58 @@ impl Line {
         self.spaces.keys().filter_map(|space| self.turn_of(*space)).collect()
     }
 
-    pub fn turn_of(&self, space: SpaceId) -> Option<(u64, SpaceId)> {
-        let it = self.spaces.get(&space)?;
-        Some((it.start + it.next()?.arrival.bytes, space))
+    pub fn turn_of(&self, id: SpaceId) -> Option<(u64, SpaceId)> {
+        let space = self.spaces.get(&id)?;
+        Some((space.place + space.senders[&space.order.first()?.1].offers[0].1, id))
+    }
+
+    pub fn next(&mut self, id: SpaceId) -> Option<&mut Held> {
+        Some(&mut self.spaces.get_mut(&id)?.next()?.offers[0].0)
+    }
+
+    /// Counts so much of a space's next offer as served.
+    pub fn serve(&mut self, id: SpaceId, bytes: u64) {
+        let spaces = self.spaces.len() as u64;
+        let Some(space) = self.spaces.get_mut(&id) else { return };
+        let Some(sender) = space.next() else { return };
+        let bytes = bytes.min(sender.offers[0].1);
+        sender.offers[0].1 -= bytes;
+        sender.place += bytes;
+        space.clock += bytes / space.senders.len() as u64;
+        space.place += bytes;
+        self.clock += bytes / spaces;
     }
 
     /// Takes out a space's next offer.
     pub fn pop(&mut self, id: SpaceId) -> Option<Held> {
-        let spaces = self.spaces.len() as u64;
+        self.serve(id, u64::MAX);
         let space = self.spaces.get_mut(&id)?;
-        let (senders, (finish, conn)) = (space.senders.len() as u64, space.order.pop_first()?);
+        let (_, conn) = space.order.pop_first()?;
         let sender = space.senders.get_mut(&conn)?;
-        let held = sender.offers.pop_front()?;
-        let Arrival { bytes, cost, .. } = held.arrival;
-        sender.start = finish;
-        sender.bytes -= bytes;
+        let (held, _) = sender.offers.pop_front()?;
+        sender.bytes -= held.arrival.bytes;
         if sender.offers.is_empty() {
             space.senders.remove(&conn);
             self.senders -= 1;
         } else {
             space.order.insert((sender.finish(), conn));
         }
-        space.clock += bytes / senders;
-        space.start += bytes;
-        self.clock += bytes / spaces;
-        self.free(id, cost);
+        self.free(id, held.arrival.cost);
         Some(held)
     }
 
     /// Takes out all that a connection has offered for a space.
-    pub fn remove(&mut self, id: SpaceId, conn: ConnId) -> VecDeque<Held> {
-        let Some(space) = self.spaces.get_mut(&id) else { return VecDeque::new() };
-        let Some(sender) = space.senders.remove(&conn) else { return VecDeque::new() };
+    pub fn remove(&mut self, id: SpaceId, conn: ConnId) -> Vec<Held> {
+        let Some(space) = self.spaces.get_mut(&id) else { return Vec::new() };
+        let Some(sender) = space.senders.remove(&conn) else { return Vec::new() };
         space.order.remove(&(sender.finish(), conn));
         self.senders -= 1;
-        self.free(id, sender.offers.iter().map(|held| held.arrival.cost).sum());
-        sender.offers
+        self.free(id, sender.offers().map(|held| held.arrival.cost).sum());
+        sender.offers.into_iter().map(|(held, _)| held).collect()
     }
 
-    pub fn closed(&mut self, conn: ConnId) {
-        for space in Vec::from_iter(self.spaces.keys().copied()) {
-            self.remove(space, conn);
-        }
+    pub fn spaces(&self) -> impl Iterator<Item = SpaceId> {
+        self.spaces.keys().copied()
     }
 
     fn free(&mut self, id: SpaceId, cost: usize) {

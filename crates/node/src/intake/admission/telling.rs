@@ -5,9 +5,9 @@ use std::time::Duration;
 use instep_model::{NodeIndex, SpaceId};
 use instep_wire::{ConnId, Now};
 
-use super::{Admission, Drain};
+use super::{Admission, Cargo, Drain};
 use crate::{
-    intake::{Arrival, Intake},
+    intake::Intake,
     ledger::Ledger,
     links::HEARTBEAT,
     protocol::Workload,
@@ -20,20 +20,24 @@ const BRIEF: Duration = Duration::from_millis(100);
 const WINDOW_TIME: Duration = HEARTBEAT.saturating_mul(3);
 const LEAST_WINDOW_BYTES: u64 = 32 << 10;
 /// A sender is sent on if a co-owner would give it this many times as much. It then has to send again what was held here,
-const BETTER: u64 = 4;
+const BETTER: u64 = 3;
 /// which is not worth it if that would be through within this time.
-const WORTH_MOVING: Duration = Duration::from_secs(2);
+const WORTH_MOVING: Duration = Duration::from_secs(1);
+/// The most senders that are told to come back. Others go on to the next owner.
+const SHUT_OUT: usize = 16_384;
 
 impl Admission {
     fn bytes_per_s(&self) -> u64 {
-        self.drains.values().map(Drain::bytes_per_s).max().unwrap_or_else(|| Drain::default().bytes_per_s())
+        let best = self.drains.values().map(Drain::bytes_per_s).reduce(f64::max);
+        best.unwrap_or_else(|| Drain::default().bytes_per_s()) as u64
     }
 
     fn workload(&self) -> Workload {
+        let is_wide = |drain: &Drain| [Cargo::Slice, Cargo::Long].iter().any(|cargo| drain.gauge(*cargo).is_wide());
         Workload {
-            kib_per_s: self.bytes_per_s() >> 10,
+            kib_per_s: self.bytes_per_s().div_ceil(1024),
             senders: (self.long.senders + self.shut_out.len()) as u64,
-            is_queueing: !self.long.is_empty() && self.drains.values().any(Drain::is_wide),
+            is_queueing: self.held_since.is_some() && self.drains.values().any(is_wide),
         }
     }
 }
@@ -68,7 +72,7 @@ impl Intake {
         let admission = &mut self.admission;
         let share = admission.bytes_per_s() / (admission.workload().senders + 1);
         let waits_here = !admission.long.is_empty()
-            && admission.shut_out.len() < super::SHUT_OUT
+            && admission.shut_out.len() < SHUT_OUT
             && better_owner(ledger, replication, (space, share), &[], now).is_none();
         if waits_here {
             admission.shut_out.entry((conn, space)).or_insert(now);
@@ -78,23 +82,28 @@ impl Intake {
     }
 
     /// Takes the steps of a heartbeat.
-    pub(super) fn tell_of_line(&mut self, ledger: &Ledger, replication: &mut Replication, now: Now) {
+    pub(super) fn tell_of_lines(&mut self, ledger: &Ledger, replication: &mut Replication, now: Now) {
         let (admission, replies) = (&mut self.admission, &mut self.answers.replies);
         let (rate, mut better, mut moved) = (admission.bytes_per_s(), Vec::new(), Vec::new());
-        for (space, conn, sender, parts) in admission.long.shares().chain(admission.short.shares()) {
+        let waiting = [&admission.short, &admission.sent].into_iter().flat_map(|line| line.shares());
+        let others = waiting.filter(|(space, conn, ..)| admission.long.sender(*space, *conn).is_none());
+        let newcomer = admission.long.senders as u64 + 1;
+        let others = others.map(|(space, conn, sender, parts)| (space, conn, sender, newcomer.max(parts)));
+        for (space, conn, sender, parts) in admission.long.shares().chain(others) {
             let share = rate / parts.saturating_sub(moved.len() as u64).max(1);
             let through = |time: Duration| (share as f64 * time.as_secs_f64()) as u64;
             if sender.bytes > through(WORTH_MOVING)
+                && admission.is_backlogged(now)
                 && let Some(peer) = better_owner(ledger, replication, (space, share), &better, now)
             {
                 better.push(peer);
                 moved.push((space, conn));
-            } else if now >= sender.offers[0].since + BRIEF {
+            } else if admission.held_of(space, conn).next().is_some_and(|held| now >= held.since + BRIEF) {
                 if !admission.shut_out.contains_key(&(conn, space)) {
                     replies.wait(conn, space, through(WINDOW_TIME).max(LEAST_WINDOW_BYTES));
                 }
                 // A device of 0.10.0 knows no `Wait`, but takes this for an answer.
-                if let Some(batch) = sender.offers.iter().find_map(|held| held.arrival.name) {
+                if let Some(batch) = admission.held_of(space, conn).find_map(|held| held.arrival.name) {
                     replies.gathered(conn, space, batch, (batch.changes, 0));
                 }
             }
@@ -110,20 +119,18 @@ impl Intake {
             replies.wait(conn, space, if place < places { LEAST_WINDOW_BYTES } else { 0 });
         }
         for (space, conn) in moved {
-            self.turn_away(space, conn);
+            self.send_on(space, conn);
         }
         replication.workload = self.admission.workload();
     }
 
     /// Sends a connection on to the next owner, with all that it has in line for a space.
-    pub(super) fn turn_away(&mut self, space: SpaceId, conn: ConnId) {
-        let Admission { short, long, shut_out, .. } = &mut self.admission;
-        if shut_out.remove(&(conn, space)).is_some() {
+    pub(super) fn send_on(&mut self, space: SpaceId, conn: ConnId) {
+        if self.admission.shut_out.remove(&(conn, space)).is_some() {
             self.answers.replies.wait(conn, space, LEAST_WINDOW_BYTES);
         }
-        for held in short.remove(space, conn).into_iter().chain(long.remove(space, conn)) {
-            let Arrival { offered, .. } = held.arrival;
-            self.answers.rebuff_all(conn, space, &offered, Rebuff::Crowded);
+        for arrival in self.admission.remove(space, conn) {
+            self.answers.rebuff_all(conn, space, &arrival.offered, Rebuff::Crowded);
         }
     }
 }
