@@ -6,7 +6,10 @@ use instep_disk::Job;
 use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo};
 use instep_wire::{ConnId, Frame, Now};
 
-use crate::map::{Lane, LaneOf};
+use crate::{
+    map::{Lane, LaneOf},
+    memory::Memory,
+};
 
 /// The time of day. A node needs it only to check what admins and devices say of the time under retention.
 #[derive(Debug, Clone, Copy)]
@@ -45,6 +48,8 @@ pub struct Config {
     pub recover: bool,
     /// How long a third owner is missed before the other two pledge to each other.
     pub pledge_after: Duration,
+    /// What the node may use. Set it with [`Config::fit_into`].
+    pub memory: Memory,
     /// The most device connections. Further ones are closed.
     pub max_devices: usize,
     /// Whether the driver's sockets cannot have the congestion control BBR. It is only reported.
@@ -67,8 +72,8 @@ pub struct Config {
     pub segment_bytes: Option<u64>,
     /// Replaces the size of the store's overlay. Make it tiny in tests.
     pub overlay_bytes: Option<usize>,
-    /// How many bytes of the newest records are kept ready to ship, if not the usual 32 MiB.
-    pub shipment_bytes: Option<usize>,
+    /// How many bytes of the newest records are kept ready to ship.
+    pub shipment_bytes: usize,
     /// How many bytes at the end of the log the store reads from memory, if not the usual 4 MiB.
     pub recent_bytes: Option<usize>,
     /// With this much unsaved, it takes in nothing that no peer is acknowledging.
@@ -90,6 +95,7 @@ impl Config {
             map,
             recover: false,
             pledge_after: Duration::from_secs(60),
+            memory: Memory::default(),
             max_devices: 50_000,
             lacks_bbr: false,
             copy_bytes_per_s: 1 << 30,
@@ -101,13 +107,31 @@ impl Config {
             unpacked_bytes: Some(1 << 30),
             segment_bytes: None,
             overlay_bytes: None,
-            shipment_bytes: None,
+            shipment_bytes: 32 << 20,
             recent_bytes: None,
             unsaved_bytes: 256 << 20,
             stream_after: Duration::from_secs(1),
             wall_clock: WallClock::default(),
             feed: instep_feed::Config::default(),
         }
+    }
+
+    /// Scales the usual settings down to a node's `memory`.
+    pub fn fit_into(&mut self, memory: Memory) {
+        let instep_feed::Config {
+            all_links_bytes, request_bytes, run_cache_bytes, directory_bytes, history_bytes, ..
+        } = &mut self.feed;
+        for budget in
+            [all_links_bytes, request_bytes, run_cache_bytes, directory_bytes, history_bytes, &mut self.max_devices]
+        {
+            *budget = memory.part(*budget);
+        }
+        // The streams' windows need these two, and the index works in no less than a device's does.
+        self.unsaved_bytes = (memory.part(self.unsaved_bytes as usize) as u64).max(16 << 20);
+        self.shipment_bytes = memory.part(self.shipment_bytes).max(8 << 20);
+        let [least, most] = [instep_store::Config::device, instep_store::Config::node].map(|of| of(0).overlay_bytes);
+        self.overlay_bytes = Some(memory.part(most).max(least));
+        self.memory = memory;
     }
 }
 

@@ -12,7 +12,7 @@
 //!
 //! | Modules | Layer |
 //! |---|---|
-//! | `map`, `ledger`, `backup_protocol`, `device_protocol`, `journal_protocol`, `status`, `protocol` | Values: who owns what, what is kept across a crash, and what nodes say. |
+//! | `memory`, `map`, `ledger`, `backup_protocol`, `device_protocol`, `journal_protocol`, `status`, `protocol` | Values: who owns what, what is kept across a crash, and what nodes say. |
 //! | `driver`, `ready`, `share` | The way out: what to persist, what to send afterwards, and at what pace. |
 //! | `log`, `durability` | The disk. |
 //! | `links`, `groups`, `losses`, `replication` | The other nodes, and when a record counts as saved. |
@@ -38,6 +38,7 @@ mod links;
 mod log;
 mod losses;
 mod map;
+mod memory;
 mod node;
 mod payloads;
 mod protocol;
@@ -61,6 +62,7 @@ pub use instep_feed::{Config as FeedConfig, Stats as FeedStats, StoredRuns};
 pub use journal_copies::{Kept, Shelf};
 pub use ledger::{COPIES as LEDGER_FILES, Closure, LogHistory, LossId, RestoreMark};
 pub use links::{LAZY_TICK, TICK};
+pub use memory::Memory;
 pub use node::Node;
 pub use protocol::incoming::{Incoming, Sides, decode, decode_in, is_piece};
 pub use saver::{Report, Saver};

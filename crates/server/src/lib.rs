@@ -126,7 +126,7 @@ impl Server {
         config.lacks_bbr = instep_net::check_bbr().inspect_err(accept::warn_of_loss).is_err();
         let address = listener.local_addr()?;
         let http_address = http.as_ref().map(TcpListener::local_addr).transpose()?;
-        let map = config.map.clone();
+        let (map, memory) = (config.map.clone(), config.memory);
         let (saver, feed) = Saver::open(disk.clone(), config, rand::random(), Duration::ZERO)?;
         let span = tracing::info_span!("node", index = Report { saver: &saver, feed: &feed }.status().index);
 
@@ -151,7 +151,7 @@ impl Server {
             inboxes.clone(),
             &map,
             for_peers.iter().map(|it| it.handle().clone()).collect(),
-            threads,
+            (threads, memory),
             sockets.clone(),
         ));
         {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use instep_model::{ClusterMap, DeviceId, NodeInfo};
 use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Mismatch};
-use instep_node::{DialId, Sides};
+use instep_node::{DialId, Memory, Sides};
 use instep_wire::{
     ConnId, Hello, Protocol,
     limits::{DEVICE_FRAME_BYTES, MESSAGE_BYTES},
@@ -105,6 +105,7 @@ pub(crate) struct Links {
 }
 
 struct LaneBudget {
+    most_bytes: usize,
     bytes: Arc<Semaphore>,
     decoders: Arc<Semaphore>,
 }
@@ -116,11 +117,15 @@ impl Links {
         inboxes: Inboxes,
         map: &ClusterMap,
         for_peers: Vec<Handle>,
-        threads: NonZeroUsize,
+        (threads, memory): (NonZeroUsize, Memory),
         sockets: Arc<Sockets>,
     ) -> Self {
-        let budget =
-            || LaneBudget { bytes: Semaphore::new(LANE_BYTES).into(), decoders: Semaphore::new(threads.get()).into() };
+        let most_bytes = memory.part(LANE_BYTES).max(DEVICE_FRAME_BYTES);
+        let budget = || LaneBudget {
+            most_bytes,
+            bytes: Semaphore::new(most_bytes).into(),
+            decoders: Semaphore::new(threads.get()).into(),
+        };
         Self {
             endpoint,
             dialer,
@@ -134,7 +139,7 @@ impl Links {
             sockets,
             next_conn: AtomicU64::new(1),
             budgets: [budget(), budget()],
-            strangers: Strangers::new(threads),
+            strangers: Strangers::new(threads, memory),
             dials: Mutex::default(),
         }
     }
@@ -325,7 +330,7 @@ impl Relay<'_> {
         // Or else a copy would move only so far in each turn of the core.
         let len = if self.lane == Lane::Peers && instep_node::is_piece(&frame) { 0 } else { frame.len() };
         let cost = (len + FRAME_OVERHEAD_BYTES).min(CONNECTION_BYTES) as u32;
-        let lane_cost = (len + FRAME_OVERHEAD_BYTES).min(LANE_BYTES) as u32;
+        let lane_cost = (len + FRAME_OVERHEAD_BYTES).min(budget.most_bytes) as u32;
         let is_long = len > if self.lane == Lane::Peers { QUICK_PEER_FRAME_BYTES } else { QUICK_FRAME_BYTES };
         let own_room = acquire(&self.bytes, cost).await;
         // Before the lane's room, so that only a few strangers are ever ahead of a member there.

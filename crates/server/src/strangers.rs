@@ -8,6 +8,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use instep_node::Memory;
 use instep_wire::Backoff;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -27,9 +28,10 @@ pub(crate) struct Strangers {
 }
 
 impl Strangers {
-    pub(crate) fn new(threads: NonZeroUsize) -> Self {
+    pub(crate) fn new(threads: NonZeroUsize, memory: Memory) -> Self {
         let checkers = || Semaphore::new(threads.get().div_ceil(4)).into();
-        Self { arriving: Semaphore::new(ARRIVING_BYTES).into(), checkers: [checkers(), checkers()] }
+        let arriving_bytes = memory.part(ARRIVING_BYTES).max(instep_wire::limits::DEVICE_FRAME_BYTES);
+        Self { arriving: Semaphore::new(arriving_bytes).into(), checkers: [checkers(), checkers()] }
     }
 
     /// Waits until a frame of this length may be read.
@@ -61,7 +63,8 @@ async fn share(budget: &Arc<Semaphore>, amount: u32, is_known: impl Fn() -> bool
 
 #[tokio::test(start_paused = true)]
 async fn strangers_wait_once_their_share_is_taken_and_members_never_do() {
-    let (strangers, frame) = (Strangers::new(NonZeroUsize::MIN), instep_wire::limits::DEVICE_FRAME_BYTES);
+    let (strangers, frame) =
+        (Strangers::new(NonZeroUsize::MIN, Memory::default()), instep_wire::limits::DEVICE_FRAME_BYTES);
     let (hour, began) = (Duration::from_secs(3600), tokio::time::Instant::now());
     let mut held = vec![strangers.checker(true, || false).await];
     while let Ok(share) = tokio::time::timeout(hour, strangers.room_for(frame, || false)).await {

@@ -263,7 +263,8 @@ impl World {
         Ok(match machine.kind {
             Kind::Node { first_map, recover } => {
                 let usual = instep_node::Config::new(machine.key.id(), self.maps[first_map].clone());
-                let (shipment_bytes, feed) = (self.options.shipment_bytes, self.options.feed.clone());
+                let shipment_bytes = self.options.shipment_bytes.unwrap_or(usual.shipment_bytes);
+                let feed = self.options.feed.clone();
                 let mut config = instep_node::Config { recover, overlay_bytes, shipment_bytes, feed, ..usual };
                 config.stream_after *= u32::from(!self.options.always_streams);
                 config.pledge_after = self.options.pledge_after.unwrap_or(config.pledge_after);

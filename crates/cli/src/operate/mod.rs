@@ -9,6 +9,7 @@ mod erase;
 mod former_admins;
 mod grants;
 mod journal;
+mod memory_limit;
 mod node;
 mod process;
 mod retain;

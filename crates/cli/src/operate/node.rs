@@ -12,7 +12,7 @@ use clap::{Args, Subcommand};
 use instep_disk::{RealDisk, durable};
 use instep_model::{ClusterMap, DeviceId};
 use instep_net::{Rerouted, read_cluster, read_key};
-use instep_node::Error;
+use instep_node::{Error, Memory};
 use instep_server::{OpenFiles, Options, Server, listen};
 use tokio::sync::oneshot;
 
@@ -49,13 +49,16 @@ pub struct Run {
     /// The data was restored from a backup. A space of which two owners lost data together admits no device until `instep cluster open`
     #[arg(long)]
     recover: bool,
+    /// The memory that the node may use. All its budgets follow from it [default: the limit of its cgroup, or the machine's]
+    #[arg(long, value_name = "MIB")]
+    memory: Option<u32>,
     /// Reach the peer that the cluster file lists at ADVERTISED through ADDR; may be repeated
     #[arg(long, value_name = "ADVERTISED=ADDR", value_parser = parse_route, help_heading = "Tuning")]
     route: Vec<(String, String)>,
     /// Threads for devices, with half as many again for peers [default: the number of cores, at most 8]
     #[arg(long, value_name = "N", help_heading = "Tuning")]
     threads: Option<NonZeroUsize>,
-    /// The most device connections [default: 50000, if the limit on open files allows]
+    /// The most device connections [default: 50000, if its memory and the limit on open files allow]
     #[arg(long, value_name = "N", help_heading = "Tuning")]
     max_devices: Option<usize>,
     /// How long a peer is missed before the other owners pledge to go on without it [default: 60]
@@ -67,7 +70,7 @@ pub struct Run {
     /// What this node sends for one space before it has further nodes relay that space [default: 2000]
     #[arg(long, value_name = "N", help_heading = "Tuning")]
     serve_mbit_s: Option<NonZeroU32>,
-    /// The memory for recent changes, from which returning devices are served [default: 524288]
+    /// The memory for recent changes, from which returning devices are served [default: an eighth of its memory, at most 524288]
     #[arg(long, value_name = "N", help_heading = "Tuning")]
     history_kib: Option<NonZeroU32>,
     /// Stop when standard input ends, so that the node never outlives the process that started it
@@ -75,12 +78,18 @@ pub struct Run {
     stop_with_stdin: bool,
 }
 
+/// Below this, what the allocator keeps for a second would be a large part of a node's memory.
+const TIGHT_MEMORY_BYTES: u64 = 1 << 30;
+
 fn parse_route(text: &str) -> Result<(String, String)> {
     let (advertised, address) = text.split_once('=').context("expected ADVERTISED=ADDR, each as HOST:PORT")?;
     Ok((advertised.into(), address.into()))
 }
 
 pub async fn run(Command::Run(mut run): Command) -> Result<()> {
+    if memory_of(&run)?.bytes() < TIGHT_MEMORY_BYTES {
+        crate::allocator::keep_nothing_freed();
+    }
     crate::allocator::become_node();
     let mut signals = StopSignals::catch()?;
     // Each device takes a file descriptor, and the usual soft limit is 1,024.
@@ -124,6 +133,7 @@ fn options(run: &Run) -> Result<Options> {
             run.cluster.display()
         ))
     })?;
+    let memory = memory_of(run)?;
     let address = run.listen.as_ref().unwrap_or(&listed);
     let listener =
         bind(address).with_context(|| format!("cannot listen on {address} (--listen sets another address)"))?;
@@ -142,6 +152,7 @@ fn options(run: &Run) -> Result<Options> {
     options.dialer = Arc::new(Rerouted(run.route.iter().cloned().collect()));
     options.threads = run.threads.unwrap_or(options.threads);
     options.config.recover = run.recover;
+    options.config.fit_into(memory);
     let wanted = run.max_devices.unwrap_or(options.config.max_devices);
     if files.devices < wanted {
         tracing::warn!(limit, devices = files.devices, "the limit on open files leaves room for only so many devices");
@@ -161,6 +172,14 @@ fn options(run: &Run) -> Result<Options> {
         options.config.feed.history_bytes = (kib.get() as usize).saturating_mul(1024);
     }
     Ok(options)
+}
+
+fn memory_of(run: &Run) -> Result<Memory> {
+    let Some(bytes) = run.memory.map(|mib| u64::from(mib) << 20).or_else(super::memory_limit::memory_limit) else {
+        return Ok(Memory::default());
+    };
+    let (mib, least) = (bytes >> 20, Memory::LEAST_BYTES >> 20);
+    Memory::of(bytes).ok_or_else(|| bad_input(format!("a node needs {least} MiB of memory or more, and has {mib}")))
 }
 
 /// The ledger is locked too, since somebody may remove `.lock`.

@@ -18,10 +18,11 @@ use super::{
     window::Window,
 };
 use crate::{
-    driver::PeerConn,
+    driver::{Config, PeerConn},
     ledger::Ledger,
     links::{HEARTBEAT, SILENCE},
     log::Log,
+    memory::Memory,
     protocol::Message,
     ready::Ready,
     replication::{Clearance, Replication},
@@ -37,6 +38,7 @@ pub(crate) struct Giving {
     files: Files,
     /// How fast each copy goes to a new owner.
     bytes_per_s: u64,
+    memory: Memory,
     gifts: BTreeMap<(NodeIndex, Name), Gift>,
 }
 
@@ -58,8 +60,8 @@ struct Gift {
 }
 
 impl Giving {
-    pub fn new(files: Files, bytes_per_s: u64) -> Self {
-        Self { files, bytes_per_s, gifts: BTreeMap::new() }
+    pub fn new(files: Files, config: &Config) -> Self {
+        Self { files, bytes_per_s: config.copy_bytes_per_s, memory: config.memory, gifts: BTreeMap::new() }
     }
 
     /// Takes a peer's [`Note::Want`].
@@ -90,7 +92,7 @@ impl Giving {
         let paced_until = (!ledger.place(first).is_owner(peer)).then_some(now);
         self.gifts.insert(
             (peer, want.name),
-            Gift { paced_until, bytes_per_s: self.bytes_per_s, ..Gift::new(conn, export, parcels, now) },
+            Gift { paced_until, bytes_per_s: self.bytes_per_s, ..Gift::new(conn, export, parcels, self.memory, now) },
         );
     }
 
@@ -109,7 +111,7 @@ impl Giving {
         }
         let since = want.since.and_then(|since| ledger.resolve(&since, log.end())).unwrap_or(0);
         let export = log.store.export_heads(since, OF_STORE);
-        let gift = Gift::new(conn, export, Parcels::new(self.files.clone(), Default::default()), now);
+        let gift = Gift::new(conn, export, Parcels::new(self.files.clone(), Default::default()), self.memory, now);
         self.gifts.insert((peer, want.name), Gift { offering: Some(Offering::new(peer)), ..gift });
     }
 
@@ -220,14 +222,14 @@ fn fail(ready: &mut Ready, conn: ConnId) {
 }
 
 impl Gift {
-    fn new(conn: ConnId, export: Export, parcels: Parcels, now: Now) -> Self {
+    fn new(conn: ConnId, export: Export, parcels: Parcels, memory: Memory, now: Now) -> Self {
         Self {
             conn: Some(conn),
             export: Some(export),
             done: None,
             parcels,
             heard: now,
-            window: Window::default(),
+            window: Window::new(memory),
             may_proceed: false,
             paced_until: None,
             bytes_per_s: u64::MAX,

@@ -7,12 +7,15 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use crate::memory::Memory;
+
 /// The window at first, and its limit.
 const LEAST_BYTES: u64 = 16 << 20;
 pub(super) const MOST_BYTES: u64 = 128 << 20;
 
 #[derive(Default)]
 pub(super) struct Window {
+    memory: Memory,
     /// The last that were sent, and how many bytes came before them.
     kept: VecDeque<Bytes>,
     kept_from: u64,
@@ -23,8 +26,13 @@ pub(super) struct Window {
 }
 
 impl Window {
+    pub fn new(memory: Memory) -> Self {
+        Self { memory, ..Self::default() }
+    }
+
     pub fn bytes(&self) -> u64 {
-        (self.written_bytes - self.at_beats[1]).clamp(LEAST_BYTES, MOST_BYTES)
+        let most_bytes = self.memory.part(MOST_BYTES as usize) as u64;
+        (self.written_bytes - self.at_beats[1]).max(LEAST_BYTES).min(most_bytes)
     }
 
     pub fn has_room(&self) -> bool {

@@ -119,7 +119,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, 
         keep_unfreed_spaces(&store, &mut ledger);
     }
 
-    let mut log = Log::new(store, config.map.admin, config.shipment_bytes, config.unsaved_bytes);
+    let mut log = Log::new(store, config);
     let damaged = log.store.take_damage().contains(&Damage::Index);
     // First, since a new index no longer shows what has been lost.
     ledger_file.save(&ledger).map_err(Error::Ledger)?;

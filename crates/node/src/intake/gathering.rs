@@ -19,9 +19,12 @@ use instep_model::{
 use instep_wire::{BatchName, Now, Offered, Record, Verdict, limits};
 
 use super::weight;
-use crate::protocol::incoming::{Part, RecordPiece, are_valid};
+use crate::{
+    memory::Memory,
+    protocol::incoming::{Part, RecordPiece, are_valid},
+};
 
-/// The memory for all reservations, for those in one space, and for those of one sender there.
+/// On a node with ample memory: that for all reservations, for those in one space, and for those of one sender there.
 const RESERVED_BYTES: usize = 384 << 20;
 const SPACE_BYTES: usize = 256 << 20;
 const SENDER_BYTES: usize = 128 << 20;
@@ -78,6 +81,7 @@ type Key = (SpaceId, BatchName, DeviceId);
 
 #[derive(Default)]
 pub(super) struct Gathering {
+    memory: Memory,
     batches: BTreeMap<Key, Entry>,
     reserved_bytes: usize,
     unreserved_bytes: usize,
@@ -134,6 +138,10 @@ impl Entry {
 }
 
 impl Gathering {
+    pub fn new(memory: Memory) -> Self {
+        Self { memory, ..Self::default() }
+    }
+
     pub fn add(&mut self, sender: DeviceId, is_writer: bool, part: Part, now: Now) -> Gathered {
         let (name, key) = (part.batch, (part.space, part.batch, sender));
         if !part.is_valid || name.changes as usize > limits::BATCH_CHANGES || name.bytes as usize > limits::BATCH_BYTES
@@ -173,12 +181,15 @@ impl Gathering {
             let reserved = in_space.filter(|(_, entry)| entry.is_reserved).map(|(key, entry)| (key.2, entry.room));
             let of_space = || reserved.clone().map(|(_, room)| room).sum::<usize>();
             let of_sender = || reserved.clone().filter(|(of, _)| *of == sender).map(|(_, room)| room).sum::<usize>();
-            let total = it.reserved_bytes + room;
-            total <= STRANGERS_BYTES
-                || is_writer
-                    && total <= RESERVED_BYTES
-                    && of_space() + room <= SPACE_BYTES
-                    && of_sender() + room <= SENDER_BYTES
+            let (total, part) = (it.reserved_bytes + room, |most| it.memory.part(most));
+            // On a small node one batch at a time goes beyond the budget, or it could never be saved.
+            let overdraws = room > part(SENDER_BYTES) && it.reserved_bytes <= part(RESERVED_BYTES);
+            let is_within = || {
+                total <= part(RESERVED_BYTES)
+                    && of_space() + room <= part(SPACE_BYTES)
+                    && of_sender() + room <= part(SENDER_BYTES)
+            };
+            total <= part(STRANGERS_BYTES) || is_writer && (overdraws || is_within())
         };
         if !fits(self) {
             self.forget(|entry| entry.has_lapsed(KEPT_IN_A_CROWD, now) || matches!(entry.stage, Stage::Saved));
@@ -190,10 +201,11 @@ impl Gathering {
     fn make_unreserved_room(&mut self, entry: &Entry, part: &Part, now: Now) -> bool {
         let bytes = part.records.iter().map(Record::bulk).chain(part.piece.iter().map(|it| it.bytes.len())).sum();
         let room = (entry.room + weight(bytes, part.records.len())).max(LEAST_ROOM_BYTES);
+        let most_bytes = self.memory.part(UNRESERVED_BYTES);
         if now >= entry.begun + QUICK {
-            return self.unreserved_bytes + room <= UNRESERVED_BYTES / 2;
+            return self.unreserved_bytes + room <= most_bytes / 2;
         }
-        while self.unreserved_bytes + room > UNRESERVED_BYTES {
+        while self.unreserved_bytes + room > most_bytes {
             let gives_way = |it: &Entry| it.begun >= entry.begun || now >= it.begun + QUICK;
             let others = self.batches.iter().filter(|(_, it)| !it.is_reserved && it.is_arriving() && gives_way(it));
             let Some((&key, _)) = others.max_by_key(|(_, it)| it.room) else { return false };

@@ -54,7 +54,7 @@ use freezes::Freezes;
 use gathering::{Gathered, Gathering};
 use growth::Growth;
 use head_start::HeadStart;
-use instep_model::{ChangeId, DeviceId, Role, SecretKey, SpaceId};
+use instep_model::{ChangeId, DeviceId, Role, SpaceId};
 use instep_rules::intake::{OfferKind, is_essential};
 use instep_wire::{BatchName, ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
@@ -73,8 +73,7 @@ use verdicts::{Decided, Ruling};
 use vouching::Vouched;
 
 use crate::{
-    driver::Remote,
-    driver::WallClock,
+    driver::{Config, Remote, WallClock},
     ledger::Ledger,
     log::{
         Fullness, Log,
@@ -90,8 +89,10 @@ use crate::{
     share::{Turn, fair_share, turn_limit},
 };
 
-/// How many bytes of offers may wait for their round, in all and from one connection. More are turned away at once.
+/// How many bytes of offers may wait in line, and as many for their round: with ample memory, with the least, and from one
+/// connection. More are turned away at once.
 const WAITING_BYTES: usize = 128 << 20;
+const LEAST_WAITING_BYTES: usize = 16 << 20;
 const CONN_WAITING_BYTES: usize = 32 << 20;
 /// What a waiting change takes in memory, apart from its record.
 const WAITING_OVERHEAD_BYTES: usize = 400;
@@ -179,8 +180,11 @@ pub(crate) struct Intake {
 }
 
 impl Intake {
-    pub fn new(wall_clock: WallClock, key: Option<SecretKey>, now: Now) -> Self {
-        let mut intake = Self { wall_clock, answers: Answers { key, ..Answers::default() }, ..Self::default() };
+    pub fn new(&Config { wall_clock, ref key, memory, .. }: &Config, now: Now) -> Self {
+        let answers = Answers { key: key.clone(), ..Answers::default() };
+        let mut intake = Self { wall_clock, answers, gathering: Gathering::new(memory), ..Self::default() };
+        intake.admission.most_bytes = memory.part(WAITING_BYTES).max(LEAST_WAITING_BYTES);
+        intake.uploads.memory = memory;
         intake.head_start.begin(now);
         intake
     }
@@ -288,8 +292,8 @@ impl Intake {
     ) {
         let Arrival { from: from @ Remote { conn, id: sender }, space, standing, offered, cost, .. } = arrival;
         let load = self.loads.entry(conn).or_insert(Load { sender, ..Load::default() });
-        let has_room =
-            load.waiting_bytes + cost <= CONN_WAITING_BYTES && self.total.waiting_bytes + cost <= WAITING_BYTES;
+        let has_room = load.waiting_bytes + cost <= CONN_WAITING_BYTES
+            && self.total.waiting_bytes + cost <= self.admission.most_bytes;
         let is_owner = is_owner_or_tells(ledger, &mut self.answers, conn, space);
         if !is_owner || !has_room {
             self.admission.settle(pass, 0..0);

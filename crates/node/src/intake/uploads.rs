@@ -14,6 +14,7 @@ use instep_wire::{
 use super::room::Room;
 use crate::{
     ledger::Ledger,
+    memory::Memory,
     payloads::Payloads,
     protocol::{HeldAs, Message},
     replication::Rebuff,
@@ -121,6 +122,7 @@ struct Load {
 
 #[derive(Default)]
 pub(super) struct Uploads {
+    pub memory: Memory,
     parked: BTreeMap<Name, Parked>,
     payloads: BTreeMap<PayloadKey, Upload>,
     /// The batches that have asked for deposits, by when they first did.
@@ -162,11 +164,13 @@ impl Uploads {
         let at_a_time = if 2 * self.total.payloads < PAYLOADS { BATCH_PAYLOADS } else { PAYLOADS_IN_A_CROWD };
         let (load, own) =
             (Load { payloads: payloads.len().min(at_a_time), bytes }, self.loads.entry(conn).or_default());
+        // The longest batch fits on any node, if it is alone.
+        let most_bytes = if self.total.bytes == 0 { BYTES } else { self.memory.part(BYTES) };
         let share = if own.payloads == 0 { 1 } else { 2 };
         let fits = |taken: &Load, payloads, bytes| {
             taken.payloads + load.payloads <= payloads && taken.bytes + load.bytes <= bytes
         };
-        if !fits(own, OFFERED_PAYLOADS, CONN_BYTES) || !fits(&self.total, PAYLOADS / share, BYTES / share) {
+        if !fits(own, OFFERED_PAYLOADS, CONN_BYTES) || !fits(&self.total, PAYLOADS / share, most_bytes / share) {
             return Err(Rebuff::Unavailable);
         }
         for taken in [own, &mut self.total] {

@@ -27,7 +27,7 @@ use foldhash::HashMap;
 use foresight::{Foresight, Scouts};
 pub(crate) use fullness::Fullness;
 use instep_disk::Job;
-use instep_model::{Body, Change, DeviceId, SpaceId, TreeId, TypeName};
+use instep_model::{Body, Change, SpaceId, TreeId, TypeName};
 use instep_store::{
     self as store, Foreseen, Installed, Installing, Listed, Logged, Offset, Prior, Result, Store, Ties, WARMED_TREES,
 };
@@ -45,7 +45,7 @@ use unsaved::Unsaved;
 #[cfg(test)]
 pub(crate) use unsaved::blank_logged;
 
-use crate::protocol::Batch;
+use crate::{driver::Config, protocol::Batch};
 
 /// The metadata key of the offset before which the index has every record.
 const INDEXED: &[u8] = b"indexed";
@@ -116,7 +116,7 @@ pub(crate) fn record_of(logged: &Logged, body: Body) -> Result<Record> {
 }
 
 impl Log {
-    pub fn new(store: Store, admin: DeviceId, most_tail_bytes: Option<usize>, most_unsaved_bytes: u64) -> Self {
+    pub fn new(store: Store, config: &Config) -> Self {
         Self {
             spliced: Spliced::load_all(&store),
             store,
@@ -125,12 +125,12 @@ impl Log {
             unsaved_bytes: 0,
             fresh_changes: 0,
             lately: Lately::default(),
-            members: MemberCache::new(admin),
+            members: MemberCache::new(config.map.admin),
             members_edited_to: 0,
-            shipments: Shipments::new(most_tail_bytes),
-            stage: Stage::default(),
+            shipments: Shipments::new(config.shipment_bytes),
+            stage: Stage::new(config.memory),
             tear: None,
-            most_unsaved_bytes,
+            most_unsaved_bytes: config.unsaved_bytes,
             fullness: Fullness::Roomy,
             overdraft_bytes: 0,
             longest_batch_bytes: 0,

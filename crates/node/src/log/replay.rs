@@ -65,7 +65,7 @@ impl Log {
         }
         self.members.clear();
         self.lately.clear();
-        self.stage = Default::default();
+        self.stage.clear();
         self.shipments.clear();
         Ok(Replay { next: indexed(&self.store)?, saved, copied: BTreeMap::new() })
     }

@@ -7,8 +7,6 @@ use instep_wire::BootId;
 
 use crate::protocol::Batch;
 
-/// How many bytes of the newest records are kept ready to ship.
-const TAIL_BYTES: usize = 32 << 20;
 /// How many of the last shipments are searched one by one.
 const NEWEST_SHIPMENTS: usize = 32;
 
@@ -35,8 +33,8 @@ pub(crate) struct Shipments {
 }
 
 impl Shipments {
-    pub(super) fn new(most_bytes: Option<usize>) -> Self {
-        Self { tail: VecDeque::new(), bytes: 0, most_bytes: most_bytes.unwrap_or(TAIL_BYTES) }
+    pub(super) fn new(most_bytes: usize) -> Self {
+        Self { tail: VecDeque::new(), bytes: 0, most_bytes }
     }
 
     pub(super) fn keep(&mut self, shipment: Shipment) {
@@ -50,7 +48,7 @@ impl Shipments {
     }
 
     pub(super) fn clear(&mut self) {
-        *self = Self::new(Some(self.most_bytes));
+        *self = Self::new(self.most_bytes);
     }
 
     /// The one that has the record at `offset`.

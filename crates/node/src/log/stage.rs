@@ -11,10 +11,13 @@ use std::{
 use instep_model::SpaceId;
 use instep_wire::{Now, Record};
 
-use crate::protocol::{Reference, StageName};
+use crate::{
+    memory::Memory,
+    protocol::{Reference, StageName},
+};
 
 /// The memory for all offers. One more may go beyond it, so that the longest batch fits on any node.
-const BYTES: u64 = 256 << 20;
+const BYTES: usize = 256 << 20;
 /// How long an offer is kept after its last slice, and its name after it was logged.
 const KEPT: Duration = Duration::from_secs(30);
 /// What a name takes.
@@ -30,10 +33,10 @@ struct Offer {
     unlogged: u32,
 }
 
-#[derive(Default)]
 pub(crate) struct Stage {
     offers: BTreeMap<StageName, Offer>,
     memory: u64,
+    most_memory: u64,
 }
 
 /// Some records of an offer that has so many `changes`, and takes this much `memory` in all.
@@ -47,9 +50,13 @@ pub(crate) struct Slice {
 }
 
 impl Stage {
+    pub fn new(memory: Memory) -> Self {
+        Self { offers: BTreeMap::new(), memory: 0, most_memory: memory.part(BYTES) as u64 }
+    }
+
     /// Says whether the slice is kept, with all before it.
     pub fn add(&mut self, Slice { name, space, after, changes, memory, records }: Slice, now: Now) -> bool {
-        if after == 0 && self.memory < BYTES && !self.offers.contains_key(&name) {
+        if after == 0 && self.memory < self.most_memory && !self.offers.contains_key(&name) {
             let memory = memory.clamp(NAME_BYTES, u32::MAX.into());
             self.memory += memory;
             let (records, logged) = Default::default();
@@ -92,6 +99,10 @@ impl Stage {
     /// Forgets a space whose logged changes may no longer be held.
     pub fn discard(&mut self, space: SpaceId) {
         self.forget(|offer| offer.space == space);
+    }
+
+    pub fn clear(&mut self) {
+        self.forget(|_| true);
     }
 
     pub fn keep_time(&mut self, now: Now) {

@@ -121,14 +121,14 @@ impl Saver {
         let feed = Feed::new(config.feed.clone(), ledger.layout.map.clone(), disk.clone());
         let saver = Self {
             replication: Replication::new(&config, &log, &ledger, now),
-            intake: Intake::new(config.wall_clock, config.key.clone(), now),
+            intake: Intake::new(&config, now),
             barriers: Barriers::default(),
             serving: Serving::default(),
             relay_links: RelayLinks::default(),
             payloads: Payloads::new(files.clone(), &config, &log, &mut ledger, now),
             salvage: Salvage::new(&log, &mut ready, now)?,
             enforced: Closure::default(),
-            giving: Giving::new(files.clone(), config.copy_bytes_per_s),
+            giving: Giving::new(files.clone(), &config),
             room_watch: RoomWatch::new(disk.clone(), files.clone(), &log, now),
             taking: Taking::new(disk.clone(), files),
             scrub: Scrub::new(&config, &log, now),

@@ -19,7 +19,7 @@ const SCRUBBED: &[u8] = b"scrubbed";
 const STEP: Duration = Duration::from_millis(250);
 const REST: Duration = Duration::from_secs(30);
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(60);
-/// The most that one job reads, and the least that one of the scrub does. That has to take in several stripes.
+/// The most that one job reads with ample memory, and the least that one of the scrub does. That has to take in several stripes.
 const MOST_BYTES: u64 = 32 << 20;
 const LEAST_BYTES: u64 = 4 << 20;
 /// The scrub stores its place each time that it has come this much further.
@@ -27,6 +27,7 @@ const NOTED_BYTES: u64 = 256 << 20;
 
 pub(crate) struct Sweeps {
     parity_after: Option<Duration>,
+    job_bytes: u64,
     /// How long the scrub may take to read all of the log, unless it is turned off.
     scrub_cycle: Option<Duration>,
     /// The job that is out, and whether it is the scrub's.
@@ -54,6 +55,7 @@ impl Sweeps {
         let (covered, cover_from) = store.parity_at_opening();
         Self {
             parity_after: config.parity_after,
+            job_bytes: (config.memory.part(MOST_BYTES as usize) as u64).max(LEAST_BYTES),
             scrub_cycle: (config.scrub_trees_per_s > 0).then_some(config.scrub_cycle),
             job: None,
             covered,
@@ -130,13 +132,13 @@ impl Sweeps {
         let (range, is_scrub) = match (cover_after, scrub_cycle) {
             (Some(after), _) if scrub_cycle.is_none() || self.cover_at <= self.scrub_at => {
                 // A copy brings a log far faster than jobs with pauses between them could cover it.
-                self.cover_at = if synced - self.covered > MOST_BYTES { now } else { now + after };
-                (self.cover_from..self.covered + MOST_BYTES, false)
+                self.cover_at = if synced - self.covered > self.job_bytes { now } else { now + after };
+                (self.cover_from..self.covered + self.job_bytes, false)
             }
             (_, Some(cycle)) => {
                 let share = synced as f64 * STEP.div_duration_f64(cycle);
                 self.scrub_at = now + STEP;
-                (self.scrub_from..self.reported + (share as u64).clamp(LEAST_BYTES, MOST_BYTES), true)
+                (self.scrub_from..self.reported + (share as u64).clamp(LEAST_BYTES, self.job_bytes), true)
             }
             _ => return,
         };

@@ -226,7 +226,7 @@ fn a_power_cut_at_any_moment_leaves_all_of_a_batch_or_none() {
 fn an_owner_that_reads_a_log_with_a_damaged_batch_gets_no_piece_of_it() {
     for harmed in 0..4 {
         let mut cluster = Cluster::cold(3, 0);
-        cluster.machines[0].config.shipment_bytes = Some(0);
+        cluster.machines[0].config.shipment_bytes = 0;
         cluster.machines[0].config.recent_bytes = Some(0);
         for node in 0..3 {
             cluster.start(node);

@@ -175,7 +175,7 @@ fn a_hole_of_several_records_hides_none_of_them() {
 fn what_the_disk_has_lost_and_memory_still_has_reaches_the_late_owner() {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
-    cluster.machines[0].config.shipment_bytes = Some(0);
+    cluster.machines[0].config.shipment_bytes = 0;
     cluster.stop(0);
     cluster.start(0);
     cluster.until_ready();
@@ -275,7 +275,7 @@ pub fn reading_from_disk() -> (Cluster, instep_model::SpaceId) {
     let mut cluster = Cluster::cold(3, 0);
     let config = &mut cluster.machines[0].config;
     config.recent_bytes = Some(0);
-    config.shipment_bytes = Some(0);
+    config.shipment_bytes = 0;
     config.scrub_trees_per_s = 0;
     for node in 0..3 {
         cluster.start(node);

@@ -126,8 +126,15 @@ impl SiteServer {
         }
         let (endpoint, runtime) = (Endpoint::new(&key), for_devices.handle().clone());
         let (traffic, inboxes) = (endpoint.traffic().clone(), Inboxes { saving, serving });
-        let links =
-            Links::new(endpoint, Arc::new(TcpDialer), inboxes, &map, vec![runtime.clone()], threads, sockets.clone());
+        let links = Links::new(
+            endpoint,
+            Arc::new(TcpDialer),
+            inboxes,
+            &map,
+            vec![runtime.clone()],
+            (threads, Default::default()),
+            sockets.clone(),
+        );
         {
             let _in_runtime = for_devices.enter();
             for_devices

@@ -30,7 +30,7 @@ pub(super) use staging::Staged;
 use staging::Stagings;
 pub(crate) use turns::Parts;
 
-use super::{Arrival, CONN_WAITING_BYTES, WAITING_BYTES};
+use super::{Arrival, CONN_WAITING_BYTES};
 use crate::{log::Log, protocol::StageName, ready::Ready, replication::Replication};
 
 /// After offers have been held for this long without a break, they are a backlog and no burst.
@@ -46,6 +46,8 @@ pub(crate) struct Admission {
     long: Line,
     /// Offers whose slices have all been sent, and their senders' next ones.
     sent: Line,
+    /// The memory for all three.
+    pub(super) most_bytes: usize,
     stagings: Stagings,
     /// Since when the last two lines have had offers.
     held_since: Option<Now>,
@@ -175,9 +177,9 @@ impl Admission {
     /// The last eighth of the memory is for small writes, and the second half only for spaces that take little.
     fn has_memory_for(&self, &Arrival { from, space, cost, .. }: &Arrival, cargo: Cargo) -> bool {
         let most_bytes = match cargo {
-            Cargo::Short => WAITING_BYTES,
-            _ if self.long.cost_of(space) < WAITING_BYTES / 16 => WAITING_BYTES / 8 * 7,
-            _ => WAITING_BYTES / 2,
+            Cargo::Short => self.most_bytes,
+            _ if self.long.cost_of(space) < self.most_bytes / 16 => self.most_bytes / 8 * 7,
+            _ => self.most_bytes / 2,
         };
         self.held_bytes() + cost <= most_bytes
             && self.long.sender(space, from.conn).is_none_or(|sender| sender.bytes < CONN_WAITING_BYTES as u64)
