@@ -68,8 +68,8 @@ pub use protocol::incoming::{Incoming, Sides, decode, decode_in, is_piece};
 pub use saver::{Report, Saver};
 pub use sent_facts::{LastLedger, unstored_fact};
 pub use status::{
-    AdminReply, AdminRequest, BoxLink, Counters, Lack, PeerStatus, SiteStatus, SpaceStatus, Status, Transition, Wait,
-    WaitCause,
+    AdminReply, AdminRequest, BoxLink, Counters, Lack, PeerStatus, SiteStatus, SpaceStatus, Status, Strain, Transition,
+    Wait, WaitCause,
 };
 pub use transition::former::OwnersWord;
 pub use verify::{has_ledger, is_node_folder, stored_address, verify};

@@ -110,6 +110,9 @@ pub struct Status {
     /// How far the cluster's backup has got, if the node knows of one.
     #[serde(with = "instep_wire::added")]
     pub backup: Option<crate::backup_protocol::Progress>,
+    /// What it holds back, and how slow its disk is.
+    #[serde(with = "instep_wire::added")]
+    pub strain: Strain,
 }
 
 impl Status {
@@ -118,6 +121,26 @@ impl Status {
         self.removed && self.damaged_trees == 0
     }
 }
+
+/// How hard a node is pressed.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Strain {
+    /// The memory from which its budgets follow.
+    pub memory_bytes: u64,
+    /// How many devices it holds back, once for each of their spaces.
+    pub waiting_devices: u64,
+    /// The memory that their offers take.
+    pub held_bytes: u64,
+    /// How fast it has been seen to save. It takes a backlog to show the most.
+    pub saving_bytes_per_s: u64,
+    /// The large spaces for which its disk has no more room, although it has for others.
+    pub stopped_spaces: Vec<SpaceId>,
+    /// The median of its last fsyncs of the log.
+    pub fsync_ms: u64,
+}
+
+instep_wire::extensible!(Strain);
 
 /// A peer that a node waits for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,6 +193,9 @@ pub struct PeerStatus {
     pub has_twin: bool,
     /// Whether it last said that its disk is full or failing.
     pub storage_full: bool,
+    /// In how many of the last heartbeats an answer of the peer's was as late as a lost packet makes it.
+    #[serde(with = "instep_wire::added")]
+    pub late_percent: u8,
 }
 
 instep_wire::extensible!(PeerStatus);

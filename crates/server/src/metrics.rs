@@ -131,6 +131,11 @@ fn gauges(status: &Status) -> Vec<Figure<u64>> {
         ("cache_bytes", "The part of that which caches runs for devices that were away long.", status.cache_bytes),
         ("log_bytes", "The length of the node's log.", status.log_bytes),
         ("unsaved_changes", "Changes logged here and not yet known to be on a second owner.", status.unsaved),
+        ("waiting_devices", "Devices whose backlogs are held back.", status.strain.waiting_devices),
+        ("held_bytes", "The memory that their offers take.", status.strain.held_bytes),
+        ("saving_bytes_per_second", "How fast the node has been seen to save.", status.strain.saving_bytes_per_s),
+        ("memory_limit_bytes", "The memory from which its budgets follow.", status.strain.memory_bytes),
+        ("spaces_stopped", "Large spaces that get no more of its disk.", status.strain.stopped_spaces.len() as u64),
         ("missing_payloads", "Large payloads still to be fetched from a peer.", status.missing_payloads),
         ("lost_payloads", "Those of them that no owner has.", status.lost_payloads),
         ("unremoved_payloads", "Deleted large payloads that the disk refuses to remove.", status.unremoved_payloads),
@@ -182,7 +187,10 @@ fn counters(status: &Status, traffic: &Traffic) -> Vec<Figure<u64>> {
 
 type OfPeer = fn(&PeerStatus) -> u64;
 
-const PEER_GAUGES: [Figure<OfPeer>; 4] = [
+const PEER_GAUGES: [Figure<OfPeer>; 5] = [
+    ("peer_late_percent", "In how many recent heartbeats an answer of the peer was late.", |peer| {
+        peer.late_percent.into()
+    }),
     ("peer_connected", "1 if this node and the peer follow each other's logs.", |peer| peer.connected.into()),
     ("peer_has_twin", "1 if a second process with the peer's key has lately been seen.", |peer| peer.has_twin.into()),
     ("peer_behind_bytes", "How much of the peer's log this node has yet to read.", |peer| peer.behind_bytes),

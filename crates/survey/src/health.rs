@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use indicatif::HumanBytes;
 use instep_model::{NodeIndex, OWNERS};
-use instep_node::{PeerStatus, Status, Transition};
+use instep_node::{PeerStatus, Status, Strain, Transition};
 use serde::Serialize;
 
 use crate::condition::condition;
@@ -12,6 +12,10 @@ use crate::survey::{NoNodeAnswers, SpaceSummary, Survey};
 
 /// A node is low on disk space once less than one part in so many is free.
 const LOW_DISK_PART: u64 = 10;
+
+/// A disk is slow if its usual fsync takes this long, and a node is late if all its peers have found it so this often.
+const SLOW_FSYNC_MS: u64 = 100;
+const LATE_PERCENT: u8 = 10;
 
 /// What `instep cluster status` and the status page both show.
 #[derive(Serialize)]
@@ -83,7 +87,9 @@ pub struct NodeRow {
     pub unreached: Vec<NodeIndex>,
     /// All that is worth saying of it, in words.
     pub state: String,
-    /// Whether that names a fault or a risk.
+    /// What slows it down, in words. That does not count against the cluster's health, since its co-owners save without it.
+    pub slowness: Vec<String>,
+    /// Whether the state names a fault or a risk.
     pub needs_attention: bool,
     /// The absent nodes that it has no need of at its next start.
     pub can_restart_without: Vec<NodeIndex>,
@@ -124,7 +130,7 @@ impl Health {
                 Ok(answer) => {
                     let is_cut = |peer: &&PeerStatus| !peer.connected && survey.answer(peer.index).is_some();
                     let unreached = Vec::from_iter(answer.status.peers.iter().filter(is_cut).map(|peer| peer.index));
-                    row.answered(&answer.status, &unreached)
+                    NodeRow { slowness: slowness(survey, &answer.status), ..row.answered(&answer.status, &unreached) }
                 }
                 Err(error) => NodeRow { state: format!("down: {error}"), needs_attention: true, ..row },
             });
@@ -159,6 +165,24 @@ impl Health {
     pub fn spaces_degraded(&self) -> impl Iterator<Item = &SpaceSummary> + Clone {
         self.spaces_lacking_a_copy.iter().filter(|space| space.can_save || space.deleted)
     }
+}
+
+fn slowness(survey: &Survey, status: &Status) -> Vec<String> {
+    let Strain { fsync_ms, waiting_devices, saving_bytes_per_s, .. } = status.strain;
+    let views = survey.answers().flat_map(|answer| &answer.status.peers).filter(|it| it.index == status.index);
+    let lateness = Vec::from_iter(views.filter(|view| view.connected).map(|view| view.late_percent));
+    // One link alone does not show which end is at fault.
+    let late = lateness.iter().min().filter(|least| **least >= LATE_PERCENT && lateness.len() > 1);
+    let rate = HumanBytes(saving_bytes_per_s);
+    let words = [
+        late.map(|percent| {
+            format!("loses packets or stalls: its answers to its peers are late {percent}% of the time")
+        }),
+        (fsync_ms >= SLOW_FSYNC_MS).then(|| format!("has a slow disk: an fsync takes {fsync_ms} ms")),
+        (waiting_devices > 0)
+            .then(|| format!("saves {rate} a second, and {waiting_devices} devices wait with backlogs")),
+    ];
+    words.into_iter().flatten().collect()
 }
 
 fn zones_of(nodes: &[NodeRow]) -> Vec<ZoneRow> {
@@ -204,6 +228,9 @@ impl NodeRow {
         let harmless = state.len();
         if status.lacks_room {
             state += ", no room for large payloads";
+        }
+        if let count @ 1.. = status.strain.stopped_spaces.len() {
+            state += &format!(", no room for its {count} largest spaces");
         }
         if let Some((free, total)) = status.disk_free_bytes.zip(status.disk_total_bytes)
             && free < total / LOW_DISK_PART

@@ -46,7 +46,8 @@ impl ClusterMap {
         let (old, size) = (self.owners(space), usage.spaces.get(space).copied().unwrap_or_default());
         // Where nothing weighs anything, the group that leaves the fewest old owners wins.
         let merit = |new: &Owners| scales.gain(size, old, *new) + f64::EPSILON * newcomers(old, *new).count() as f64;
-        scales.takers(size, old).max_by(|a, b| merit(a).total_cmp(&merit(b)))
+        let is_roomier = |a: &Owners, b: &Owners| scales.full_nodes(*b).cmp(&scales.full_nodes(*a));
+        scales.takers(size, old).max_by(|a, b| is_roomier(a, b).then(merit(a).total_cmp(&merit(b))))
     }
 
     /// The successor that evens the nodes out further, or `None` if no move is worth its copies. It moves about a sixteenth
@@ -200,10 +201,14 @@ impl Scales {
     /// The other groups that could take so much from the `old` owners.
     fn takers(&self, size: SpaceUse, old: Owners) -> impl Iterator<Item = Owners> {
         let can_keep = move |node: &NodeIndex| {
-            let need = if old.contains(node) { 0 } else { with_overhead(size.bytes) };
+            let need = if old.contains(node) { 0 } else { with_overhead(size.bytes).max(1) };
             self.nodes[node].spare_bytes >= Some(need)
         };
         self.groups.iter().copied().filter(move |new| as_set(*new) != as_set(old) && new.iter().all(can_keep))
+    }
+
+    fn full_nodes(&self, owners: Owners) -> usize {
+        owners.iter().filter(|node| self.nodes[node].spare_bytes == Some(0)).count()
     }
 
     /// Half of what a move takes off the sum of squares.
@@ -225,6 +230,12 @@ impl Scales {
         let (size, old) = (parcel.size, parcel.piece.owners);
         let least = TOLERANCE * self.weigh(size).iter().sum::<f64>();
         let for_each_copy = |new| (self.gain(size, old, new) / newcomers(old, new).count() as f64, new);
+        // Two full disks stop a space, however little it weighs. No move adds one, so it does not come back.
+        if size.bytes > 0 && self.full_nodes(old) >= 2 {
+            let ways_out = self.takers(size, old).filter(|new| self.full_nodes(*new) < 2);
+            let best = ways_out.min_by_key(|new| (self.full_nodes(*new), newcomers(old, *new).count()));
+            return best.map(|new| (f64::MAX, new));
+        }
         let moves = self.takers(size, old).take_while(|_| least > 0.0).map(for_each_copy);
         moves.filter(|(gain, _)| *gain > least).max_by(|(a, _), (b, _)| a.total_cmp(b))
     }

@@ -1,7 +1,7 @@
 //! Noticing a disk that has stopped answering, a folder that is gone, or a disk that has failed while the node is idle.
 //! None of those makes any call fail by itself.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use instep_disk::{Disk, GONE, Job, Ticket};
 use instep_wire::Now;
@@ -15,6 +15,9 @@ const HUNG_AFTER: Duration = Duration::from_secs(7);
 /// A disk that has had no fsync of the log for this long is given one of another file.
 const PROBE_AFTER: Duration = Duration::from_secs(2);
 
+/// How many fsyncs of the log and probes tell the disk's usual time.
+const TIMED: usize = 15;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     Sound,
@@ -26,8 +29,10 @@ pub(crate) enum Health {
 
 pub(crate) struct DiskWatch {
     disk: Arc<dyn Disk>,
-    /// The fsyncs that are out, each with when it is overdue.
-    out: Vec<(Now, Ticket<()>)>,
+    /// The fsyncs that are out, each with when it began and how long it may take.
+    out: Vec<(Now, Duration, Ticket<()>)>,
+    /// What the last short ones took.
+    times: VecDeque<Duration>,
     /// Since when the ledger has waited for room. The node can do no more then than if the write hung.
     pub full_since: Option<Now>,
     probe: Option<Ticket<io::Result<()>>>,
@@ -42,6 +47,7 @@ impl DiskWatch {
         Self {
             disk,
             out: Vec::new(),
+            times: [Duration::ZERO; TIMED].into(),
             full_since: None,
             probe: None,
             probe_at: now + PROBE_AFTER,
@@ -55,6 +61,10 @@ impl DiskWatch {
         self.health
     }
 
+    pub fn usual_fsync(&self) -> Duration {
+        *Vec::from(self.times.clone()).select_nth_unstable(TIMED / 2).1
+    }
+
     /// The error with which the disk has answered the last probe.
     pub fn failure(&self) -> Option<&instep_store::Error> {
         self.failure.as_ref()
@@ -63,7 +73,7 @@ impl DiskWatch {
     /// The same job, which is overdue after `patience`.
     pub fn time(&mut self, job: Job, patience: Duration, now: Now) -> Job {
         let (job, ticket) = Job::new(job.label(), move || job.run());
-        self.out.push((now + patience, ticket));
+        self.out.push((now, patience, ticket));
         job
     }
 
@@ -76,8 +86,17 @@ impl DiskWatch {
 
     /// Judges the disk anew. It fails if the folder is gone.
     pub fn look(&mut self, now: Now) -> io::Result<Health> {
-        self.out.retain(|(_, ticket)| ticket.take().is_none());
-        let dues = self.out.iter().map(|(due, _)| *due).chain(self.full_since.map(|since| since + LOG_PATIENCE));
+        for (began, patience, _) in self.out.extract_if(.., |(.., ticket)| ticket.take().is_some()) {
+            if patience == LOG_PATIENCE {
+                self.times.pop_front();
+                self.times.push_back(now.saturating_sub(began));
+            }
+        }
+        let dues = self
+            .out
+            .iter()
+            .map(|(began, patience, _)| *began + *patience)
+            .chain(self.full_since.map(|since| since + LOG_PATIENCE));
         self.health = match dues.filter_map(|due| now.checked_sub(due)).max() {
             None => Health::Sound,
             Some(overdue) if overdue < HUNG_AFTER => Health::Stalled,

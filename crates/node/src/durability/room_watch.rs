@@ -53,10 +53,13 @@ impl RoomWatch {
             self.job = None;
             self.last = look;
             self.released_bytes += look.released_bytes;
+            log.shares.weigh(look.room);
         }
         let Look { room, synced, at, .. } = self.last;
         let free_bytes = room.free_bytes.saturating_sub(log.end() - synced);
-        log.fullness = Fullness::of(Room { free_bytes: free_bytes.saturating_sub(self.released_bytes), ..room });
+        let left = Room { free_bytes: free_bytes.saturating_sub(self.released_bytes), ..room };
+        log.fullness = Fullness::of(left);
+        log.shares.judge(left);
         log.overdraft_bytes = (self.released_bytes / OVERDRAFT_SHARE)
             .min(MOST_OVERDRAFT_BYTES)
             .saturating_sub(self.released_bytes.saturating_sub(free_bytes));

@@ -227,6 +227,8 @@ impl Intake {
             Capacity::Exhausted(self.why_not_now().into())
         } else if cleared.is_crowded(log, ledger, now) {
             Capacity::Exhausted(Verdict::Crowded)
+        } else if lacks_room && log.shares.stopped.contains(&cleared.space()) {
+            Capacity::EssentialsOnly(Verdict::NoRoom)
         } else if lacks_room {
             Capacity::EssentialsOnly(self.why_not_now().into())
         } else {

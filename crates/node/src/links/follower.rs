@@ -271,6 +271,7 @@ impl Follower {
         link.inbox.push_back(Arrival::Ship(Ship { runs: VecDeque::new(), upto: start, log_end: None }));
         self.peer_end = start;
         self.earlier_maps = None;
+        self.pongs.relink();
         self.wants_ping = true;
     }
 

@@ -106,6 +106,9 @@ impl Links {
 
     /// Sends the `Ping` of a `round` to the peers that somebody waits for. It says more if the round is a `heartbeat`.
     pub fn ping(&mut self, log: &Log, ready: &mut Ready, round: Round, heartbeat: bool, now: Now) {
+        for follower in self.followers.values_mut().filter(|follower| heartbeat && follower.conn().is_some()) {
+            follower.pongs.beat(now);
+        }
         let due = self
             .followers
             .iter_mut()

@@ -14,6 +14,7 @@ mod members;
 pub(crate) mod replay;
 mod reveal;
 pub(crate) mod second_look;
+mod shares;
 mod shipments;
 mod spliced;
 mod stage;
@@ -37,6 +38,7 @@ use members::MemberCache;
 pub(crate) use members::Membership;
 pub(crate) use reveal::Revealed;
 use second_look::SecondLook;
+use shares::Shares;
 use shipments::{Shipment, Shipments};
 pub(crate) use spliced::Spliced;
 pub(crate) use stage::{Slice, Stage};
@@ -86,6 +88,7 @@ pub(crate) struct Log {
     /// With more than this unsaved, nothing is taken in that no peer is acknowledging.
     pub most_unsaved_bytes: u64,
     pub fullness: Fullness,
+    pub shares: Shares,
     /// What peers' ordinary changes may still take of the reserve, once the disk is [`Fullness::Brimful`].
     pub overdraft_bytes: u64,
     /// Of those logged since the start.
@@ -132,6 +135,7 @@ impl Log {
             tear: None,
             most_unsaved_bytes: config.unsaved_bytes,
             fullness: Fullness::Roomy,
+            shares: Shares::default(),
             overdraft_bytes: 0,
             longest_batch_bytes: 0,
             unlisted_departures: Vec::new(),
@@ -221,6 +225,9 @@ impl Log {
             self.members_edited_to = logged.end;
             self.members.edit_logged(space, &record.change);
         }
+        if logged.has_large_payload {
+            self.shares.note_logged(space, record.change.payload.len());
+        }
         via.inspect(|_| self.lately.add(logged.id));
         self.track_with(logged, if let Basis::Saved(prior) = basis { Some(prior) } else { None }, &record.change);
         Ok(())
@@ -246,6 +253,7 @@ impl Log {
     /// Remembers that the records of `run` include all that was logged since `start`, to ship that without reading it back.
     pub fn keep_for_shipping(&mut self, start: Offset, run: Batch, from: Option<(BootId, Position)>) {
         if start < self.end() {
+            self.shares.note_logged(run.space, self.end() - start);
             let batch = Batch { origin: from.map(|(_, origin)| origin), ..run };
             self.shipments.keep(Shipment { start, end: self.end(), batch, via: from.map(|(via, _)| via) });
         }

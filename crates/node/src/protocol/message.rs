@@ -269,6 +269,9 @@ pub(crate) struct Pong {
     pub deposits_open_from: Option<Moment>,
     #[serde(with = "instep_wire::added")]
     pub workload: Workload,
+    /// The large spaces for which its disk has no more room, although it has for others.
+    #[serde(with = "instep_wire::added")]
+    pub stopped_spaces: Vec<SpaceId>,
 }
 
 /// How busy a node is with devices' offers. One of 0.10.0 seems to take none, and is sent no devices.

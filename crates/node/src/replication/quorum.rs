@@ -80,8 +80,17 @@ impl Replication {
     pub fn lacks_room(&self, log: &Log, ledger: &Ledger, space: SpaceId, now: Now) -> bool {
         let place = ledger.place(space);
         let heard = self.voters(ledger.me(), &place).filter(|voter| voter.is_lively(now));
-        let cannot_write = heard.filter_map(|voter| Some(voter.pong.as_ref()?.cannot_write));
-        log.fullness >= Fullness::Full || cannot_write.min() == Some(true)
+        let cannot_write = heard.filter_map(|voter| {
+            voter.pong.as_ref().map(|pong| pong.cannot_write || pong.stopped_spaces.contains(&space))
+        });
+        log.fullness >= Fullness::Full || log.shares.stopped.contains(&space) || cannot_write.min() == Some(true)
+    }
+
+    /// Whether two owners are known to have stopped the space, since it takes most of their disks.
+    pub fn is_stopped(&self, log: &Log, ledger: &Ledger, place: &Placement) -> bool {
+        let pongs = self.links.sources(ledger.me(), place).filter_map(|follower| follower.pong.as_ref());
+        let lists = pongs.map(|pong| &pong.stopped_spaces).chain([&log.shares.stopped]);
+        lists.filter(|stopped| stopped.contains(&place.space)).count() >= 2
     }
 
     /// How far the records of a space are saved: durable here, and acknowledged by a co-owner on its current link.

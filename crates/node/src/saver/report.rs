@@ -20,7 +20,8 @@ use crate::{
     map::{Lane, Placement},
     replication::Clearance,
     status::{
-        AdminReply, AdminRequest, BoxLink, Counters, Lack, PeerStatus, SiteStatus, SpaceStatus, Status, Wait, WaitCause,
+        AdminReply, AdminRequest, BoxLink, Counters, Lack, PeerStatus, SiteStatus, SpaceStatus, Status, Strain, Wait,
+        WaitCause,
     },
     transition::former::OwnersWord,
 };
@@ -70,6 +71,7 @@ impl Report<'_> {
                 absent_s: self.saver.replication.links().absence(follower.peer, now).as_secs(),
                 behind_bytes: follower.behind_bytes(),
                 unacknowledged_bytes: shipper.map_or(0, |shipper| shipper.unacknowledged_bytes(log)),
+                late_percent: follower.conn().map_or(0, |_| follower.pongs.late_percent()),
                 has_twin: self.saver.replication.links().has_twin(follower.peer, now),
                 storage_full: follower.pong.as_ref().is_some_and(|pong| pong.cannot_write),
             }
@@ -87,7 +89,7 @@ impl Report<'_> {
         for place in owned() {
             let lack = self.lack(place).filter(|lack| *lack != Lack::LostPayloads);
             let has_both_co_owners = replication.has_two_sound_co_owners(ledger, place, now);
-            if !has_both_co_owners && !self.can_save(place) {
+            if !has_both_co_owners && !self.can_save(place) || replication.is_stopped(log, ledger, place) {
                 spaces_unavailable += 1;
             } else if !has_both_co_owners || lack.is_some() {
                 spaces_degraded += 1;
@@ -194,6 +196,14 @@ impl Report<'_> {
                 refused: answers.refused,
                 deferred: answers.deferred,
                 ..ready.counters
+            },
+            strain: Strain {
+                memory_bytes: self.saver.config.memory.bytes(),
+                waiting_devices: replication.workload.senders,
+                held_bytes: self.saver.intake.admission.held_bytes() as u64,
+                saving_bytes_per_s: replication.workload.kib_per_s << 10,
+                stopped_spaces: log.shares.stopped.clone(),
+                fsync_ms: self.saver.disk_watch.usual_fsync().as_millis() as u64,
             },
             unremoved_payloads: self.saver.payloads.unremoved_count(),
             backup: self.saver.backups.news.progress(ledger.backups),
@@ -302,6 +312,7 @@ impl Report<'_> {
         let Saver { log, ledger, replication, intake, timers, now, .. } = self.saver;
         let can_write = !intake.paused && log.fullness < Fullness::Full && !timers.is_disk_failing();
         can_write
+            && !replication.is_stopped(log, ledger, place)
             && replication.has_quorum(ledger, place, *now)
             && replication.has_writing_co_owner(ledger, place, *now)
             && !Intake::is_held_by_a_deletion(log, replication, place.space, *now)

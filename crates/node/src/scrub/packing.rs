@@ -133,6 +133,7 @@ impl Packing {
             Ok(Some(counted)) => {
                 let Counted { has_new_due_files, is_last_segment_due, has_due_files, is_searching, .. } = counted;
                 self.usage = counted.usage;
+                log.shares.note_census(&self.usage);
                 log.freeing.done = counted.freed;
                 log.freeing.has_due_files = has_due_files;
                 log.longest_batch_bytes = log.longest_batch_bytes.max(counted.longest_batch_bytes);

@@ -177,6 +177,10 @@ impl Report {
             health.spaces,
             health.spaces_degraded().count()
         )?;
+        let slow = health.nodes.iter().flat_map(|node| node.slowness.iter().map(|words| (node.index, words)));
+        for (index, words) in slow.take(LISTED_NODES) {
+            writeln!(out, "  Node {index} {words}.")?;
+        }
         if let Some(first) = health.groups_down.first() {
             let groups = count(health.groups_down.len() as u64, "group");
             writeln!(

@@ -10,7 +10,7 @@ use super::{Cargo, Held, Sinks, Way};
 use crate::{
     intake::{Arrival, Intake, weight},
     ledger::Ledger,
-    log::{Fullness, Log, Placed},
+    log::{Log, Placed},
     map::Lane,
     protocol::StageName,
     ready::Ready,
@@ -78,7 +78,9 @@ impl Intake {
     /// The co-owners that a space's offers would go to. If the node cannot save there are none, and the next step tells the device.
     fn sinks(&self, Parts { log, ledger, replication, now }: &Parts<'_>, space: SpaceId) -> Sinks {
         let place = ledger.place(space);
-        let can_save = !self.paused && log.fullness < Fullness::Full && replication.has_quorum(ledger, &place, *now);
+        let can_save = !self.paused
+            && !replication.lacks_room(log, ledger, space, *now)
+            && replication.has_quorum(ledger, &place, *now);
         replication.sinks(ledger.me(), &place).filter(|_| can_save).map(|shipper| shipper.conn).collect()
     }
 
