@@ -14,6 +14,8 @@ pub(crate) const TURN_CHUNKS: u32 = 16;
 /// What payloads that wait for each other have in common.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Share {
+    /// Such shares have turns only while no others wait.
+    can_wait: bool,
     /// The length of a turn, rounded down to a power of two.
     turn_bytes: u64,
     space: SpaceId,
@@ -24,11 +26,11 @@ impl Share {
     /// That of a payload of `len` bytes.
     pub fn new(space: SpaceId, ty: &TypeName, len: u64) -> Self {
         let turn_bytes = 1 << len.clamp(1, u64::from(TURN_CHUNKS) * CHUNK_BYTES as u64).ilog2();
-        Self { turn_bytes, space, ty: ty.clone() }
+        Self { can_wait: true, turn_bytes, space, ty: ty.clone() }
     }
 
-    pub(crate) fn of(key: &PayloadKey) -> Self {
-        Self::new(key.space, &key.ty, key.len)
+    pub(crate) fn of(key: &PayloadKey, is_urgent: bool) -> Self {
+        Self { can_wait: !is_urgent, ..Self::new(key.space, &key.ty, key.len) }
     }
 }
 
@@ -40,7 +42,7 @@ pub(crate) struct Queue<T> {
     /// None is empty.
     shares: BTreeMap<Share, VecDeque<T>>,
     /// Each of those, by when its next turn would end.
-    order: BTreeSet<(u64, Share)>,
+    order: BTreeSet<(bool, u64, Share)>,
     /// When the latest turn began.
     now: u64,
 }
@@ -57,7 +59,7 @@ impl<T: Copy> Queue<T> {
     /// Adds an item at the end of its share, or at the start if it `is_first`.
     pub fn add(&mut self, share: Share, item: T, is_first: bool) {
         let items = self.shares.entry(share).or_insert_with_key(|share| {
-            self.order.insert((self.now + share.turn_bytes, share.clone()));
+            self.order.insert((share.can_wait, self.now + share.turn_bytes, share.clone()));
             VecDeque::new()
         });
         if is_first { items.push_front(item) } else { items.push_back(item) }
@@ -65,7 +67,7 @@ impl<T: Copy> Queue<T> {
 
     /// The item whose turn it is.
     pub fn first(&self) -> Option<T> {
-        self.urgent.last().or_else(|| self.shares.get(&self.order.first()?.1)?.front()).copied()
+        self.urgent.last().or_else(|| self.shares.get(&self.order.first()?.2)?.front()).copied()
     }
 
     /// Takes that item out, which ends its turn.
@@ -78,7 +80,7 @@ impl<T: Copy> Queue<T> {
         if self.urgent.pop().is_some() {
             return;
         }
-        let Some((ends, share)) = self.order.pop_first() else { return };
+        let Some((can_wait, ends, share)) = self.order.pop_first() else { return };
         self.now = self.now.max(ends - share.turn_bytes);
         let items = self.shares.entry(share.clone()).or_default();
         let item = items.pop_front();
@@ -86,7 +88,7 @@ impl<T: Copy> Queue<T> {
         if items.is_empty() {
             self.shares.remove(&share);
         } else {
-            self.order.insert((ends + share.turn_bytes, share));
+            self.order.insert((can_wait, ends + share.turn_bytes, share));
         }
     }
 }

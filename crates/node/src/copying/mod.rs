@@ -20,6 +20,7 @@ mod giving;
 mod heads_first;
 mod last_shown;
 mod parcels;
+mod rates;
 mod shown_files;
 mod sources;
 mod taking;

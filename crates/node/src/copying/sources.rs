@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use instep_model::{NodeIndex, SpaceId};
 use instep_wire::Now;
 
+use super::rates::Rates;
 use crate::{ledger::Ledger, links::LINKS_UP, replication::Replication};
 
 /// A copy starts again if its giver is lost, and a stream does not. So after this many attempts a space is streamed.
@@ -55,11 +56,24 @@ impl Sources {
         wanted.listers.insert(peer, is_refused);
     }
 
+    /// The other peers in reach that could give a space.
+    pub fn others(&self, replication: &Replication, space: SpaceId, peer: NodeIndex, now: Now) -> Vec<NodeIndex> {
+        let listers = self.0.get(&space).into_iter().flat_map(|wanted| &wanted.listers);
+        let is_heard = |other| replication.links().followers.values().any(|it| it.peer == other && it.is_heard(now));
+        let able = listers.filter(|(other, has_refused)| **other != peer && !**has_refused && is_heard(**other));
+        able.map(|(other, _)| *other).collect()
+    }
+
+    /// A copy has been ended for the sake of a faster one.
+    pub fn left(&mut self, space: SpaceId, now: Now) {
+        self.0.entry(space).and_modify(|wanted| wanted.idle_since = Some(now));
+    }
+
     pub fn remove(&mut self, space: &SpaceId) {
         self.0.remove(space);
     }
 
-    pub fn plan(&mut self, ledger: &Ledger, replication: &Replication, now: Now) -> Plan {
+    pub fn plan(&mut self, ledger: &Ledger, replication: &Replication, rates: &Rates, now: Now) -> Plan {
         let (mut classes, mut streams, now) = (BTreeMap::<_, Vec<_>>::new(), Vec::new(), now);
         for (space, wanted) in &mut self.0 {
             let Some(since) = wanted.idle_since.filter(|since| wanted.attempts == 0 || now >= *since + RETRY) else {
@@ -76,7 +90,9 @@ impl Sources {
                 continue;
             }
             let is_stuck = linked().next().is_some() && now >= since + LINKS_UP;
-            let source = linked().filter(is_source).cycle().nth(wanted.attempts as usize);
+            let is_outrun = |peer| linked().filter(is_source).any(|other| rates.is_outrun(peer, other, 0));
+            let source =
+                linked().filter(is_source).filter(|peer| !is_outrun(*peer)).cycle().nth(wanted.attempts as usize);
             if let Some(source) = source.filter(|_| wanted.attempts < ATTEMPTS) {
                 classes.entry((CLASSES.partition_point(|end| *end <= wanted.trees), source)).or_default().push(*space);
                 wanted.idle_since = None;

@@ -16,6 +16,7 @@ use super::{
     Note, Want, WantHeads,
     heads_first::{HeadsFirst, LONGEST_LAG, Step},
     last_shown::LastShown,
+    rates::Rates,
     sources::{Class, Sources},
     transfer::{Sink, Transfer, Work},
 };
@@ -36,11 +37,15 @@ const PROCEEDING: usize = 3;
 /// After this long a copy no longer counts among those, so that slow givers hold up no others.
 const PLACE_HELD: Duration = Duration::from_secs(2);
 
+/// A copy that has brought less waits for its giver to read, and shows nothing of the link.
+const FLOWING_BYTES: u64 = 64 << 10;
+
 pub(crate) struct Taking {
     files: Files,
     /// The spaces that had payloads here at the start. They fetch only those that they lack.
     with_payloads: BTreeSet<SpaceId>,
     sources: Sources,
+    rates: Rates,
     /// The spaces that are left to the streams, although nothing of them may have come yet.
     streamed: BTreeSet<SpaceId>,
     /// By their numbers.
@@ -86,6 +91,7 @@ impl Taking {
             files,
             with_payloads,
             sources,
+            rates: Rates::default(),
             streamed,
             transfers,
             last_number: 0,
@@ -227,6 +233,7 @@ impl Taking {
             self.end(log, ready, number, now);
         }
         self.sources = Default::default();
+        self.rates = Rates::default();
         self.streamed = Default::default();
         self.heads_first = Default::default();
     }
@@ -279,6 +286,9 @@ impl Taking {
             }
             self.lost(log, ledger, ready, replication, number, now);
         }
+        if beat {
+            self.leave_slow_givers(log, ledger, ready, replication, now);
+        }
         self.let_proceed(ready, now);
         self.take_heads_first(log, ledger, ready, replication, beat, now);
         if beat {
@@ -293,7 +303,7 @@ impl Taking {
         if !std::mem::take(&mut self.has_news) && !beat {
             return;
         }
-        let plan = self.sources.plan(ledger, replication, now);
+        let plan = self.sources.plan(ledger, replication, &self.rates, now);
         for ((class, source), spaces) in plan.copies {
             if let Some(number) = self.begin(log, source, class, spaces, now) {
                 replication.dial_for(ledger, ready, source, Dial::Copy(number));
@@ -306,6 +316,49 @@ impl Taking {
             }
             replication.stop_withholding(log, ledger, ready, &plan.streams, now);
             self.streamed.extend(plan.streams);
+        }
+    }
+
+    /// Measures the givers of a refill, and ends the copies that another would give much sooner. A new owner's are paced anyway.
+    fn leave_slow_givers(
+        &mut self,
+        log: &Log,
+        ledger: &Ledger,
+        ready: &mut Ready,
+        replication: &Replication,
+        now: Now,
+    ) {
+        let mut given = BTreeMap::<NodeIndex, (u64, Now, Vec<u64>)>::new();
+        let mut held_back = BTreeSet::new();
+        for (&number, transfer) in &mut self.transfers {
+            let bytes =
+                transfer.received_bytes - std::mem::replace(&mut transfer.beat_at_bytes, transfer.received_bytes);
+            let is_refill = transfer.spaces.first().is_some_and(|space| ledger.place(*space).is_owner(ledger.me()));
+            let is_coming = is_refill && transfer.covers.is_none() && transfer.conn.is_some();
+            if let Some(since) = transfer.proceeds_since.filter(|_| is_coming) {
+                let (all_bytes, earliest, numbers) = given.entry(transfer.source).or_insert((0, since, Vec::new()));
+                *all_bytes += bytes;
+                *earliest = since.min(*earliest);
+                numbers.push(number);
+                held_back.extend((transfer.received_bytes - transfer.written_bytes > bytes).then_some(transfer.source));
+            }
+        }
+        for (source, (bytes, since, numbers)) in given.into_iter().filter(|(source, _)| !held_back.contains(source)) {
+            self.rates.note(source, bytes, since, now);
+            for number in numbers {
+                let Transfer { spaces, received_bytes, .. } = &self.transfers[&number];
+                let has_faster = |space: &SpaceId| {
+                    let others = self.sources.others(replication, *space, source, now);
+                    others.into_iter().any(|other| self.rates.is_outrun(source, other, *received_bytes))
+                };
+                if *received_bytes >= FLOWING_BYTES && spaces.iter().all(has_faster) {
+                    tracing::info!(source, spaces = spaces.len(), "a copy is slow; asking another owner");
+                    for space in spaces {
+                        self.sources.left(*space, now);
+                    }
+                    self.end(log, ready, number, now);
+                }
+            }
         }
     }
 

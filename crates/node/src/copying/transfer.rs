@@ -15,11 +15,12 @@ use instep_wire::{ConnId, Now, Position};
 use super::{Note, OF_PAYLOAD, OF_STORE, parcels, sources::Class, window};
 use crate::{log::Log, protocol::Message, ready::Ready};
 
-/// The most bytes of pieces that one job takes in, and that one writes.
+/// The most bytes of pieces that one job takes in.
 const TAKEN_BYTES: u64 = 64 << 20;
-const WRITTEN_BYTES: u64 = 16 << 20;
-/// How many jobs write records at a time, and how many payloads. One of them is mostly in an fsync.
-const WRITERS: usize = 3;
+/// How many jobs write records at a time, and how much each takes. One of them is mostly in an fsync.
+const RECORD_WRITERS: (usize, u64) = (3, 16 << 20);
+/// The same for payloads. Each takes an fsync of its own, and a file system commits those that it is given together at once.
+const PAYLOAD_WRITERS: (usize, u64) = (48, 512 << 10);
 
 pub(super) struct Transfer {
     pub source: NodeIndex,
@@ -44,6 +45,8 @@ pub(super) struct Transfer {
     /// What had been received at the last dial.
     pub dialled_at_bytes: u64,
     pub written_bytes: u64,
+    /// What had been received at the last heartbeat.
+    pub beat_at_bytes: u64,
 }
 
 #[derive(Default)]
@@ -100,6 +103,7 @@ impl<T: Send + 'static> Writes<T> {
     fn advance(
         &mut self,
         ready: &mut Ready,
+        (writers, job_bytes): (usize, u64),
         write: impl Fn(Vec<T>) -> io::Result<()> + Clone + Send + 'static,
     ) -> io::Result<u64> {
         let mut written_bytes = 0;
@@ -109,8 +113,8 @@ impl<T: Send + 'static> Writes<T> {
                 None => self.jobs.push((job, bytes)),
             }
         }
-        while self.jobs.len() < WRITERS && !self.waiting.0.is_empty() {
-            let (items, lens): (Vec<_>, Vec<_>) = self.waiting.take(WRITTEN_BYTES).into_iter().unzip();
+        while self.jobs.len() < writers && !self.waiting.0.is_empty() {
+            let (items, lens): (Vec<_>, Vec<_>) = self.waiting.take(job_bytes).into_iter().unzip();
             let write = write.clone();
             let (job, ticket) = Job::new("write a copy", move || write(items));
             self.jobs.push((ticket, lens.iter().sum()));
@@ -139,6 +143,7 @@ impl Transfer {
             received_bytes: 0,
             dialled_at_bytes: 0,
             written_bytes: 0,
+            beat_at_bytes: 0,
         }
     }
 
@@ -196,8 +201,9 @@ impl Transfer {
             self.work = Work::Waiting(sink);
         }
         let files = files.clone();
-        self.written_bytes += self.records.advance(ready, |all| all.into_iter().try_for_each(Records::write))?;
-        self.written_bytes += self.payloads.advance(ready, move |all| parcels::store(&files, &all))?;
+        self.written_bytes +=
+            self.records.advance(ready, RECORD_WRITERS, |all| all.into_iter().try_for_each(Records::write))?;
+        self.written_bytes += self.payloads.advance(ready, PAYLOAD_WRITERS, move |all| parcels::store(&files, &all))?;
         if let Some(conn) = self.conn.filter(|_| beat || self.written_bytes > written_before) {
             ready.send(conn, &Message::Copy(Note::Written(self.written_bytes)));
         }

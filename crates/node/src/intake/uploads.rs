@@ -138,6 +138,11 @@ pub(super) struct Uploads {
 }
 
 impl Uploads {
+    /// The connections that have batches waiting, with their spaces.
+    pub fn senders(&self) -> BTreeSet<(ConnId, SpaceId)> {
+        self.parked.values().map(|batch| (batch.conn, batch.space)).collect()
+    }
+
     /// Has a batch wait for its `payloads`, unless too much is on its way or they would not fit.
     pub fn park(
         &mut self,

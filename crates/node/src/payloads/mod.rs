@@ -162,7 +162,7 @@ impl Payloads {
     pub fn new(files: Files, config: &Config, log: &Log, ledger: &mut Ledger, now: Now) -> Self {
         Self {
             deposits: Deposits::open(ledger, &files),
-            fetcher: Fetcher::new(files.clone()),
+            fetcher: Fetcher::on_node(files.clone()),
             files: files.clone(),
             removal: Removal::new(log),
             roll: Roll::open(log),

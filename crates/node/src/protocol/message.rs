@@ -283,6 +283,8 @@ pub(crate) struct Workload {
     pub senders: u64,
     /// Whether it is filling the queues of its links and disks.
     pub is_queueing: bool,
+    /// Whether large payloads wait for its disk, or for their second copies.
+    pub has_slow_uploads: bool,
 }
 
 impl Workload {

@@ -381,6 +381,7 @@ impl Saver {
             log.set_apart_by.is_some_and(|latest| now >= latest || replication.may_stop(ledger, now));
         log.stage.keep_time(now);
         intake.outdate_uploads(log);
+        intake.tell_of_uploads(ledger, replication, &mut self.payloads.fetcher, now);
         intake.keep_time(ledger, ready, replication, &self.payloads, now);
         replication.note_disk(has_disk_error || log.fullness == Fullness::Brimful, now);
         if !ready.is_held()

@@ -14,6 +14,9 @@ use crate::{
 /// Complete payloads wait while this many jobs are publishing others, and then go together.
 const PUBLISH_JOBS: usize = 4;
 const PUBLISH_BATCH: usize = 32;
+/// The same on a node. Each file takes an fsync of its own, and a file system commits those that it is given together at once.
+const NODE_PUBLISH_JOBS: usize = 64;
+const NODE_PUBLISH_BATCH: usize = 8;
 
 const CHECKPOINT_JOB: &str = "sync part of a payload";
 const PUBLISH_JOB: &str = "sync payloads";
@@ -46,7 +49,7 @@ impl Fetcher {
             return;
         }
         for attempt in &attempts {
-            self.unsynced.begin_sync(*attempt);
+            self.unsynced.begin_sync(*attempt, self.now);
         }
         let (files, keys) =
             (self.files.clone(), Vec::from_iter(attempts.iter().map(|it| self.fetches[it].key.clone())));
@@ -60,8 +63,13 @@ impl Fetcher {
     }
 
     pub(super) fn publish(&mut self) {
-        while !self.complete.is_empty() && self.jobs.len() < PUBLISH_JOBS {
-            let attempts: Vec<_> = self.complete.drain(..self.complete.len().min(PUBLISH_BATCH)).collect();
+        let jobs = if self.is_on_node() { NODE_PUBLISH_JOBS } else { PUBLISH_JOBS };
+        while !self.complete.is_empty() && self.jobs.len() < jobs {
+            let count = match self.is_on_node() {
+                true => self.complete.len().div_ceil(jobs - self.jobs.len()).min(NODE_PUBLISH_BATCH),
+                false => self.complete.len().min(PUBLISH_BATCH),
+            };
+            let attempts: Vec<_> = self.complete.drain(..count).collect();
             let keys: Vec<_> = attempts.iter().map(|attempt| self.fetches[attempt].key.clone()).collect();
             let files = self.files.clone();
             self.start_job(PUBLISH_JOB, attempts, move || download::publish(&files, &keys).map(|()| Done::Published));
@@ -101,7 +109,7 @@ impl Fetcher {
         if !self.unsynced.has_room() {
             self.ready.extend(self.links.keys());
         }
-        self.unsynced.end_sync(attempt);
+        self.unsynced.end_sync(attempt, result.is_ok().then_some(now));
         match result {
             Ok(Done::Checkpointed) if fetch.cancelled => self.shelve(attempt),
             _ if fetch.cancelled => drop(self.remove(attempt)),

@@ -36,6 +36,7 @@ pub(super) struct Link {
     /// The last answer, or the request that ended a time with none outstanding.
     pub moved_at: Now,
     has_been_asked: bool,
+    pub is_device: bool,
     patience: Duration,
     /// So many more `Missing`s are taken for answers that were lost with a lane, and are simply asked for again.
     losable: usize,
@@ -51,6 +52,7 @@ impl Link {
             overtaker,
             moved_at,
             has_been_asked,
+            is_device: false,
             patience: FIRST_PATIENCE,
             losable: 0,
         }
@@ -68,6 +70,7 @@ impl Fetcher {
     pub fn note_device(&mut self, conn: ConnId) {
         let link = self.links.entry(conn).or_insert_with(Link::new);
         link.patience = link.patience.max(DEVICE_PATIENCE);
+        link.is_device = true;
     }
 
     /// [`Fetcher::received`], from a source that may answer on another connection than it was asked on. `is_its` says
@@ -97,6 +100,7 @@ impl Fetcher {
 
     /// Takes in a `Piece`, a `Part` or a `Missing`. Anything that was not asked for on this connection is dropped.
     pub fn received(&mut self, conn: ConnId, message: PayloadMessage, now: Now) {
+        self.now = now;
         let (request, bytes) = match message {
             PayloadMessage::Part { request, bytes } => (request, Some(bytes)),
             PayloadMessage::Missing { request } => (request, None),
@@ -111,6 +115,9 @@ impl Fetcher {
         match bytes.as_ref().map(|_| flight.expected_bytes()) {
             Some(bytes) => link.window.answered(flight, bytes, now),
             None => link.window.lost(flight),
+        }
+        if let Some(pacing) = self.unsynced.pacing.as_mut().filter(|_| bytes.is_none()) {
+            pacing.note_missing(request);
         }
         // A source that answers in order and passes over an earlier request only lacks room. That request goes on, and its
         // answer leads to the next.
@@ -178,6 +185,9 @@ impl Fetcher {
     /// Forgets a connection. Fetches left without a source keep their progress, and wait for [`Fetcher::want`].
     pub fn closed(&mut self, conn: ConnId) {
         self.lanes.remove(&conn);
+        if let Some(pacing) = &mut self.unsynced.pacing {
+            pacing.peers.remove(&conn);
+        }
         let requests = self.links.remove(&conn).map(|link| link.requests).unwrap_or_default();
         let mut affected = BTreeSet::new();
         for (attempt, part, _) in requests.into_values() {
@@ -198,8 +208,8 @@ impl Fetcher {
         }
     }
 
-    /// Fills a link's window from its queue.
-    pub(super) fn ask(&mut self, conn: ConnId, now: Now) {
+    /// Makes the next request from a link's queue, and says whether there was room for one.
+    pub(super) fn ask(&mut self, conn: ConnId, now: Now) -> bool {
         while let Some(link) = self.links.get_mut(&conn)
             && !self.is_held
             && self.unsynced.has_room()
@@ -213,7 +223,7 @@ impl Fetcher {
             let (has_room, has_next) = (link.window.has_room(), fetch.parts.as_ref().and_then(Parts::next).is_some());
             let may_ask = has_next && !fetch.paused && !fetch.cancelled && fetch.sources.front() == Some(&conn);
             if may_ask && !has_room && !link.lets_overtake(&fetch.key) {
-                return;
+                return false;
             }
             if may_ask && let Err(short_by) = self.budget.admit(&self.files, attempt, fetch) {
                 fetch.queued_on = None;
@@ -228,7 +238,7 @@ impl Fetcher {
                 continue;
             };
             fetch.asked += 1;
-            if fetch.asked % TURN_CHUNKS == 0 && !fetch.urgent {
+            if fetch.asked % TURN_CHUNKS == 0 && (!fetch.urgent || self.unsynced.pacing.is_some()) {
                 link.queue.pass_turn(true);
             }
             if link.requests.is_empty() {
@@ -242,7 +252,12 @@ impl Fetcher {
             link.requests.insert(self.serial, (attempt, part, flight));
             let message = PayloadMessage::Want { request: self.serial, key: fetch.key.clone(), part };
             self.outputs.push_back(Output::Send { conn, message });
+            if let Some(pacing) = &mut self.unsynced.pacing {
+                pacing.note_asked(self.serial, part.bytes(&fetch.key), now);
+            }
+            return true;
         }
+        false
     }
 
     pub(super) fn give_up_on_silent_links(&mut self, now: Now) {

@@ -4,6 +4,7 @@ mod budget;
 mod claims;
 mod jobs;
 mod links;
+mod pacing;
 mod remains;
 mod trouble;
 mod unsynced;
@@ -23,6 +24,7 @@ use self::{
     budget::Budget,
     jobs::{Done, Running},
     links::Link,
+    pacing::Pacing,
     remains::Remains,
     trouble::Trouble,
     unsynced::Unsynced,
@@ -132,6 +134,8 @@ pub struct Fetcher {
     outputs: VecDeque<Output>,
     /// The last attempt or request number given out.
     serial: u64,
+    /// The time of the last call that gave one.
+    now: Now,
 }
 
 impl Fetcher {
@@ -160,7 +164,27 @@ impl Fetcher {
             is_held: false,
             outputs: VecDeque::new(),
             serial: 0,
+            now: Now::ZERO,
         }
+    }
+
+    /// [`Fetcher::new`] for a node, whose disk and links serve many spaces. It keeps the disk's queue short, and its urgent
+    /// fetches take turns by their shares.
+    pub fn on_node(files: Files) -> Self {
+        let mut fetcher = Self::new(files);
+        fetcher.unsynced.pacing = Some(Pacing::new());
+        fetcher
+    }
+
+    fn is_on_node(&self) -> bool {
+        self.unsynced.pacing.is_some()
+    }
+
+    /// Takes in whether others are filling the disk's queue. Gives whether this is, if requests are waiting for the disk.
+    pub fn share_disk(&mut self, is_shared: bool) -> Option<bool> {
+        let pacing = self.unsynced.pacing.as_mut()?;
+        pacing.is_shared = is_shared;
+        (!self.ready.is_empty() && !pacing.has_room(self.now)).then(|| pacing.gauge.is_wide())
     }
 
     /// Starts fetching a payload from `source`, or adds that source to its fetch. An `urgent` one goes ahead of others.
@@ -425,11 +449,13 @@ impl Fetcher {
     /// When [`Fetcher::poll`] has to be called again, if nothing else happens.
     pub fn next_wake(&self) -> Option<Now> {
         let pause = self.pauses.first().map(|(until, _)| *until);
-        [pause, self.watch_at, self.budget.next_look(), self.trouble.rests_until()].into_iter().flatten().min()
+        let paced = self.unsynced.pacing.as_ref().filter(|_| !self.ready.is_empty()).and_then(Pacing::next_wake);
+        [pause, paced, self.watch_at, self.budget.next_look(), self.trouble.rests_until()].into_iter().flatten().min()
     }
 
     /// The next output. Call it until `None` after any other call, after any job has run, and at the next wake.
     pub fn poll(&mut self, now: Now) -> Option<Output> {
+        self.now = now;
         if self.outputs.is_empty() {
             self.collect_jobs(now);
             if self.watch_at.is_some_and(|at| at <= now) {
@@ -442,11 +468,20 @@ impl Fetcher {
             }
             self.look_after_disk(now);
             self.publish();
-            while let Some(conn) = self.ready.pop_first() {
-                self.ask(conn, now);
+            while let Some(conn) = self.next_ready(now) {
+                if !self.ask(conn, now) {
+                    self.ready.remove(&conn);
+                }
             }
         }
         self.outputs.pop_front()
+    }
+
+    fn next_ready(&mut self, now: Now) -> Option<ConnId> {
+        match &mut self.unsynced.pacing {
+            Some(pacing) => pacing.has_room(now).then(|| pacing.next(&self.ready))?,
+            None => self.ready.first().copied(),
+        }
     }
 
     /// Lets those go on that the disk has held up, and makes room for those that it still does.
@@ -518,7 +553,7 @@ impl Fetcher {
             },
             Some(parts) if parts.is_complete() => {
                 if !std::mem::replace(&mut fetch.in_job, true) {
-                    self.unsynced.begin_sync(attempt);
+                    self.unsynced.begin_sync(attempt, self.now);
                     self.complete.push(attempt);
                 }
             }
@@ -526,9 +561,14 @@ impl Fetcher {
                 let Some(&conn) = fetch.sources.front().filter(|conn| fetch.queued_on != Some(**conn)) else { return };
                 fetch.queued_on = Some(conn);
                 let link = self.links.entry(conn).or_insert_with(Link::new);
-                match fetch.urgent {
-                    true => link.queue.add_urgent(attempt),
-                    false => link.queue.add(Share::of(&fetch.key), attempt, under_way),
+                match &mut self.unsynced.pacing {
+                    None if fetch.urgent => link.queue.add_urgent(attempt),
+                    pacing => {
+                        link.queue.add(Share::of(&fetch.key, fetch.urgent), attempt, under_way);
+                        if let Some(pacing) = pacing.as_mut().filter(|_| !link.is_device) {
+                            pacing.peers.insert(conn);
+                        }
+                    }
                 }
                 self.ready.insert(conn);
             }

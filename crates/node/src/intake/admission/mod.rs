@@ -55,6 +55,8 @@ pub(crate) struct Admission {
     shut_out: BTreeMap<(ConnId, SpaceId), Now>,
     /// How many offers have left `long` since the last heartbeat.
     freed_places: usize,
+    /// Whether large payloads are filling the disk's queue.
+    is_disk_shared: bool,
 }
 
 /// What an admitted offer counts for on the way to each co-owner.
@@ -150,7 +152,8 @@ impl Admission {
         let (links, is_backlogged) = (replication.links(), self.is_backlogged(now));
         for shipper in links.shippers.values() {
             if let Some(drain) = self.drains.get_mut(&shipper.conn) {
-                drain.acknowledged(shipper.acked.min(log.synced()), || replication.is_any_peer_queueing(now), now);
+                let is_shared = || self.is_disk_shared || replication.is_any_peer_queueing(now);
+                drain.acknowledged(shipper.acked.min(log.synced()), is_shared, now);
                 if beat && is_backlogged {
                     drain.widen();
                 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use instep_model::{NodeIndex, SpaceId};
+use instep_payload::Fetcher;
 use instep_wire::{ConnId, Now};
 
 use super::{Admission, Cargo, Drain};
@@ -38,6 +39,7 @@ impl Admission {
             kib_per_s: self.bytes_per_s().div_ceil(1024),
             senders: (self.long.senders + self.shut_out.len()) as u64,
             is_queueing: self.held_since.is_some() && self.drains.values().any(is_wide),
+            has_slow_uploads: false,
         }
     }
 }
@@ -122,6 +124,26 @@ impl Intake {
             self.send_on(space, conn);
         }
         replication.workload = self.admission.workload();
+    }
+
+    /// Has the devices wait whose large payloads are held up here, if they would be at a co-owner too. Otherwise they go on by
+    /// themselves. Call it on each heartbeat, after [`Intake::let_in`].
+    pub fn tell_of_uploads(&mut self, ledger: &Ledger, replication: &mut Replication, fetcher: &mut Fetcher, now: Now) {
+        let held_up = fetcher.share_disk(replication.workload.is_queueing || replication.is_any_peer_queueing(now));
+        let is_slow = held_up.is_some() || self.uploads.asked().any(|(_, asked)| now >= asked + HEARTBEAT);
+        self.admission.is_disk_shared = held_up == Some(true);
+        replication.workload.is_queueing |= self.admission.is_disk_shared;
+        replication.workload.has_slow_uploads = is_slow;
+        for (conn, space) in if is_slow { self.uploads.senders() } else { Default::default() } {
+            let place = ledger.place(space);
+            let heard = replication.links().sources(ledger.me(), &place).filter(|it| it.is_lively(now));
+            if heard.filter_map(|follower| follower.pong.as_ref()).any(|pong| pong.workload.has_slow_uploads)
+                && self.admission.held_of(space, conn).next().is_none()
+                && !self.admission.shut_out.contains_key(&(conn, space))
+            {
+                self.answers.replies.wait(conn, space, u64::MAX);
+            }
+        }
     }
 
     /// Sends a connection on to the next owner, with all that it has in line for a space.
