@@ -159,3 +159,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn spaces_leave_two_full_disks_and_go_to_none() {
+    let map = ClusterMap::grouped(&admin(), even(9, 3).nodes).unwrap();
+    let mut usage = usage_of(&map, [(1 << 51, 0)].into_iter().chain([(1000, 0); 36]));
+    let full = map.owners(&named(0));
+    usage.disks.extend(full.map(|node| (node, DiskUse { spare_bytes: 0, ..ROOMY })));
+    let full_owners = |owners: [NodeIndex; 3]| owners.iter().filter(|owner| full.contains(owner)).count();
+    let stopped = |map: &ClusterMap| Vec::from_iter((1..37).map(named).filter(|it| full_owners(map.owners(it)) >= 2));
+    assert!(!stopped(&map).is_empty());
+    for space in stopped(&map) {
+        assert_eq!(map.best_group_for(&space, &usage).map(full_owners), Some(0));
+    }
+    assert_eq!(stopped(balancing(&map, &usage).last().unwrap()), []);
+}

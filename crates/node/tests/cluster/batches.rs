@@ -23,13 +23,13 @@ fn encoded(records: &[Record], mut bytes: Vec<u8>) -> Vec<u8> {
 
 impl Cluster {
     /// New objects, each with an edit.
-    fn batch(&mut self, space: SpaceId, objects: usize, len: usize) -> Vec<Record> {
+    pub fn batch(&mut self, space: SpaceId, objects: usize, len: usize) -> Vec<Record> {
         let created: Vec<_> = (0..objects).map(|_| self.client.create(&writer(), space, len)).collect();
         let edits: Vec<_> = created.iter().map(|record| self.client.edit(record, 10)).collect();
         [created, edits].concat()
     }
 
-    fn offer_batch(&mut self, node: usize, space: SpaceId, batch: &[Record]) -> ConnId {
+    pub fn offer_batch(&mut self, node: usize, space: SpaceId, batch: &[Record]) -> ConnId {
         if batch.len() > 500 {
             return self.offer_parts(node, space, batch, 0..batch.len());
         }
@@ -50,7 +50,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    fn await_verdict(&mut self, conn: ConnId, batch: &[Record]) -> Verdict {
+    pub fn await_verdict(&mut self, conn: ConnId, batch: &[Record]) -> Verdict {
         let last = &batch[batch.len() - 1];
         self.until("a verdict", seconds(10), |it| it.verdict(conn, last).is_some());
         self.verdict(conn, last).unwrap()

@@ -1,5 +1,6 @@
 //! Whole clusters in memory, on simulated disks and in virtual time.
 
+mod admission;
 mod answers;
 mod audit;
 mod batches;

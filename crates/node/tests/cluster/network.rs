@@ -82,7 +82,10 @@ pub struct Cluster {
     pub loses_deposits: bool,
     /// Each connection from the first node to the second passes one frame in 400 ms.
     pub slow: Option<(usize, usize)>,
+    /// The pieces of copies from this node pass at that pace.
+    pub slow_copies_from: Option<usize>,
     pub node_bytes: u64,
+    pub longest_node_frame: usize,
     /// How many messages they have got, by the number of the kind.
     pub node_messages: BTreeMap<u8, u64>,
     /// For a machine and a node's number, the machine that it finds at that node's address, if that is another.
@@ -109,7 +112,9 @@ impl Cluster {
             loses_shipments: None,
             loses_deposits: false,
             slow: None,
+            slow_copies_from: None,
             node_bytes: 0,
+            longest_node_frame: 0,
             node_messages: BTreeMap::new(),
             routes: BTreeMap::new(),
             cannot_dial: BTreeSet::new(),
@@ -361,7 +366,8 @@ impl Cluster {
             return;
         }
         let inbox = &mut self.ends.get_mut(&conn).unwrap().inbox;
-        let is_slow = self.slow.is_some() && from.zip(to) == self.slow;
+        let is_copy = inbox.iter().flatten().any(|frame| instep_node::is_piece(frame));
+        let is_slow = self.slow.is_some() && from.zip(to) == self.slow || is_copy && from == self.slow_copies_from;
         let count = if is_slow { self.now.as_millis().is_multiple_of(400).into() } else { inbox.len() };
         for frame in inbox.drain(..count).collect::<Vec<_>>() {
             let node = to.and_then(|to| self.machines[to].node.as_mut());
@@ -369,6 +375,7 @@ impl Cluster {
                 (Some(_), Some(frame))
                     if to == self.loses_shipments && frame.starts_with(SHIP) && frame.len() > 128 => {}
                 (Some(node), Some(frame)) => {
+                    self.longest_node_frame = self.longest_node_frame.max(from.map_or(0, |_| frame.len()));
                     self.node_bytes += from.map_or(0, |_| frame.len() as u64);
                     if let [0xff, kind, ..] = frame[..] {
                         *self.node_messages.entry(kind).or_default() += 1;
