@@ -207,7 +207,7 @@ mod tests {
     fn it_fills_any_link_and_keeps_the_queue_short_as_that_changes() {
         let (now, free_at, answers) = Default::default();
         let mut path = Path { gauge: Gauge::new(QUEUE, 8 << 20), now, free_at, answers };
-        for (mbit, ms) in [(100, 60), (20, 60), (1000, 2), (5, 2), (100, 2), (100, 300), (100, 30)] {
+        for (mbit, ms) in [(100, 60), (20, 60), (1000, 2), (100, 2), (5, 2), (100, 2), (100, 300), (100, 30)] {
             let delay = Duration::from_millis(ms);
             let (used, longest) = path.run(f64::from(mbit) * 125e3, delay);
             assert!(used > 0.9, "{mbit} Mbit/s, {ms} ms: {used}");

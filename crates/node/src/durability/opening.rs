@@ -119,7 +119,8 @@ fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, 
         keep_unfreed_spaces(&store, &mut ledger);
     }
 
-    let mut log = Log::new(store, config);
+    let &Config { shipment_bytes, unsaved_bytes, memory, .. } = config;
+    let mut log = Log::new(store, config.map.admin, crate::log::Budgets { shipment_bytes, unsaved_bytes, memory });
     let damaged = log.store.take_damage().contains(&Damage::Index);
     // First, since a new index no longer shows what has been lost.
     ledger_file.save(&ledger).map_err(Error::Ledger)?;

@@ -139,6 +139,8 @@ struct Load {
     /// The key at the other end of the connection.
     sender: DeviceId,
     waiting_bytes: usize,
+    /// The length of all its offers so far.
+    admitted_bytes: u64,
     turnaround: Turnaround,
 }
 
@@ -290,7 +292,7 @@ impl Intake {
         (arrival, pass): (Arrival, Pass),
         now: Now,
     ) {
-        let Arrival { from: from @ Remote { conn, id: sender }, space, standing, offered, cost, .. } = arrival;
+        let Arrival { from: from @ Remote { conn, id: sender }, space, standing, offered, cost, bytes, .. } = arrival;
         let load = self.loads.entry(conn).or_insert(Load { sender, ..Load::default() });
         let has_room = load.waiting_bytes + cost <= CONN_WAITING_BYTES
             && self.total.waiting_bytes + cost <= self.admission.most_bytes;
@@ -301,6 +303,7 @@ impl Intake {
             return self.answers.rebuff_all(conn, space, &offered, why);
         }
         load.waiting_bytes += cost;
+        load.admitted_bytes += bytes;
         self.total.waiting_bytes += cost;
         if !log.has_nothing_of(space) {
             self.offered.insert(space);

@@ -147,7 +147,7 @@ fn a_space_that_has_moved_away_stays_while_it_may_be_the_last_copy() {
     ];
     for give_reason in reasons {
         let store = instep_store::Store::open(instep_disk::SimDisk::new(0).shared(), instep_store::Config::node(0));
-        let (mut log, space) = (Log::new(store.unwrap(), map.admin, None, u64::MAX), SpaceId([1; 32]));
+        let (mut log, space) = (Log::new(store.unwrap(), map.admin, Default::default()), SpaceId([1; 32]));
         let mut plain = Ledger::new(key(0).id(), 0, crate::map::Layout::steady(map.clone(), true));
         plain.dropped.insert(space, log.store.log_note(b"").unwrap());
         let mut wary = plain.clone();

@@ -158,7 +158,7 @@ impl Log {
 #[test]
 fn nothing_is_kept_of_spaces_that_the_log_lacks() {
     let store = Store::open(instep_disk::SimDisk::new(0).shared(), store::Config::node(0)).unwrap();
-    let mut log = Log::new(store, DeviceId::default(), None, u64::MAX);
+    let mut log = Log::new(store, DeviceId::default(), Default::default());
     for space in (0..10).map(|number| SpaceId([number; 32])) {
         assert_eq!(log.members(space).unwrap().logged, Members::new(space, DeviceId::default()));
     }

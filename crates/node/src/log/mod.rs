@@ -28,7 +28,7 @@ use foldhash::HashMap;
 use foresight::{Foresight, Scouts};
 pub(crate) use fullness::Fullness;
 use instep_disk::Job;
-use instep_model::{Body, Change, SpaceId, TreeId, TypeName};
+use instep_model::{Body, Change, DeviceId, SpaceId, TreeId, TypeName};
 use instep_store::{
     self as store, Foreseen, Installed, Installing, Listed, Logged, Offset, Prior, Result, Store, Ties, WARMED_TREES,
 };
@@ -47,7 +47,7 @@ use unsaved::Unsaved;
 #[cfg(test)]
 pub(crate) use unsaved::blank_logged;
 
-use crate::{driver::Config, protocol::Batch};
+use crate::{memory::Memory, protocol::Batch};
 
 /// The metadata key of the offset before which the index has every record.
 const INDEXED: &[u8] = b"indexed";
@@ -63,6 +63,14 @@ pub(crate) struct Arrivals {
     pub payloads: Vec<(PayloadKey, Offset)>,
     /// The spaces in which what may be a part of a batch has been logged without the rest.
     pub remnants: Vec<SpaceId>,
+}
+
+/// The settings of these names.
+#[derive(Default)]
+pub(crate) struct Budgets {
+    pub shipment_bytes: usize,
+    pub unsaved_bytes: u64,
+    pub memory: Memory,
 }
 
 pub(crate) struct Log {
@@ -119,7 +127,7 @@ pub(crate) fn record_of(logged: &Logged, body: Body) -> Result<Record> {
 }
 
 impl Log {
-    pub fn new(store: Store, config: &Config) -> Self {
+    pub fn new(store: Store, admin: DeviceId, budgets: Budgets) -> Self {
         Self {
             spliced: Spliced::load_all(&store),
             store,
@@ -128,12 +136,12 @@ impl Log {
             unsaved_bytes: 0,
             fresh_changes: 0,
             lately: Lately::default(),
-            members: MemberCache::new(config.map.admin),
+            members: MemberCache::new(admin),
             members_edited_to: 0,
-            shipments: Shipments::new(config.shipment_bytes),
-            stage: Stage::new(config.memory),
+            shipments: Shipments::new(budgets.shipment_bytes),
+            stage: Stage::new(budgets.memory),
             tear: None,
-            most_unsaved_bytes: config.unsaved_bytes,
+            most_unsaved_bytes: budgets.unsaved_bytes,
             fullness: Fullness::Roomy,
             shares: Shares::default(),
             overdraft_bytes: 0,

@@ -33,7 +33,9 @@ impl Shares {
     /// Finds the large spaces, if the disk is near to where that matters. It goes through all.
     pub fn weigh(&mut self, room: Room) {
         self.large.clear();
-        if room.free_bytes / 4 < room.headroom_bytes() && self.bytes.len() > 1 {
+        // On a tiny disk the headroom is a larger part, and they would be stopped when it is half empty.
+        let is_tiny = room.headroom_bytes() > room.total_bytes / 10;
+        if room.free_bytes / 4 < room.headroom_bytes() && self.bytes.len() > 1 && !is_tiny {
             let (total, others) = (self.bytes.values().sum::<u64>(), self.bytes.len() as u64 - 1);
             // Where other programs have filled the disk, no space is to blame.
             let is_large = |bytes: u64| bytes > room.headroom_bytes() && bytes / LARGE > (total - bytes) / others;

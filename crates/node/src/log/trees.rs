@@ -149,7 +149,7 @@ fn a_dead_change_is_held_although_the_log_lacks_it_and_its_parent() {
     use instep_model::{Change, Kind, Payload, Root, SecretKey};
     let (key, space) = (SecretKey::from_seed([1; 32]), SpaceId([2; 32]));
     let store = store::Store::open(instep_disk::SimDisk::new(0).shared(), store::Config::node(0)).unwrap();
-    let mut log = Log::new(store, key.id(), None, u64::MAX);
+    let mut log = Log::new(store, key.id(), Default::default());
     let root = Root { space, ty: "photo".parse().unwrap(), author: key.id(), nonce: [3; 16] };
     let record = |change: Result<Change, _>| Record { ty: root.ty.clone(), nonce: None, change: change.unwrap() };
     let (parents, payload) = (Heads::one(ChangeId([4; 32])), Payload::Inline("late".into()));

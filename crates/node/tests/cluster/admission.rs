@@ -26,18 +26,18 @@ impl Cluster {
 }
 
 /// A cluster in which saves take so long that a window stays narrow.
-fn with_slow_co_owners() -> (Cluster, [SpaceId; 2]) {
+fn with_slow_co_owners(steps: u32) -> (Cluster, [SpaceId; 2]) {
     let mut cluster = Cluster::new(3);
     let spaces = ["crew", "office"].map(|name| cluster.create_space(name));
     for machine in &mut cluster.machines[1..] {
-        machine.turn_gap = 100 * STEP;
+        machine.turn_gap = steps * STEP;
     }
     (cluster, spaces)
 }
 
 #[test]
 fn a_revocation_and_another_spaces_write_overtake_a_backlog() {
-    let (mut cluster, [crew, office]) = with_slow_co_owners();
+    let (mut cluster, [crew, office]) = with_slow_co_owners(100);
     let backlog = cluster.offer_backlog(crew, 600);
     cluster.run(10 * STEP);
     assert!(cluster.status(0).strain.held_bytes > 5_000_000);
@@ -50,10 +50,9 @@ fn a_revocation_and_another_spaces_write_overtake_a_backlog() {
 
 #[test]
 fn spaces_get_equal_shares_however_many_devices_they_have() {
-    let (mut cluster, [crew, office]) = with_slow_co_owners();
+    let (mut cluster, [crew, office]) = with_slow_co_owners(10);
     let crowd = Vec::from_iter((0..4).map(|_| cluster.offer_backlog(crew, 120)));
     let single = cluster.offer_backlog(office, 120);
-    cluster.run(STEP);
     let visible = |it: &Cluster, (_, records): &(ConnId, Vec<Record>), space| {
         records.iter().filter(|record| it.shows(0, space, record)).count()
     };
@@ -133,7 +132,7 @@ fn a_runaway_space_stops_before_its_neighbours_and_can_still_be_revoked_in() {
     let mut cluster = Cluster::new(3);
     let [runaway, small] = ["runaway", "small"].map(|name| cluster.create_space(name));
     for machine in &cluster.machines {
-        machine.disk.set_capacity(Some(100 << 20));
+        machine.disk.set_capacity(Some(120 << 20));
     }
     let is_taken = |cluster: &mut Cluster, node| {
         let records = Vec::from_iter((0..100).map(|_| cluster.client.create(&writer(), runaway, 15_000)));

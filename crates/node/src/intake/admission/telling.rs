@@ -11,7 +11,7 @@ use crate::{
     intake::Intake,
     ledger::Ledger,
     links::HEARTBEAT,
-    protocol::Workload,
+    protocol::{Pong, Workload},
     replication::{Rebuff, Replication},
 };
 
@@ -20,12 +20,18 @@ const BRIEF: Duration = Duration::from_millis(100);
 /// A sender may keep as much on its way as it gets through in this time, which covers its link, the save and the next heartbeat.
 const WINDOW_TIME: Duration = HEARTBEAT.saturating_mul(3);
 const LEAST_WINDOW_BYTES: u64 = 32 << 10;
-/// A sender is sent on if a co-owner would give it this many times as much. It then has to send again what was held here,
+/// A sender is sent on to an idle co-owner that would give it this many times as much.
 const BETTER: u64 = 3;
-/// which is not worth it if that would be through within this time.
+/// It then has to send again what was held here, which is not worth it if that would be through within this time.
 const WORTH_MOVING: Duration = Duration::from_secs(1);
+/// Unless the co-owner is that much faster as a whole, it also has to be at most this part of what the sender has had saved.
+const RESENT_PART: u64 = 8;
 /// The most senders that are told to come back. Others go on to the next owner.
 const SHUT_OUT: usize = 16_384;
+
+fn window_bytes(bytes_per_s: u64) -> u64 {
+    ((bytes_per_s as f64 * WINDOW_TIME.as_secs_f64()) as u64).max(LEAST_WINDOW_BYTES)
+}
 
 impl Admission {
     fn bytes_per_s(&self) -> u64 {
@@ -44,7 +50,7 @@ impl Admission {
     }
 }
 
-/// A co-owner that would give one more sender far more than `bytes_per_s`, after those that were `sent_on` since it has spoken.
+/// A co-owner that holds nobody back, saves far more than `bytes_per_s`, and has not had a device `sent_on` since it has said so.
 fn better_owner(
     ledger: &Ledger,
     replication: &Replication,
@@ -53,13 +59,13 @@ fn better_owner(
     now: Now,
 ) -> Option<NodeIndex> {
     let place = ledger.place(space);
+    let is_better = |pong: &Pong| {
+        let Workload { kib_per_s, senders, .. } = pong.workload;
+        !pong.cannot_write && senders == 0 && kib_per_s.saturating_mul(1024) > BETTER * bytes_per_s
+    };
     let sound = replication.links().sources(ledger.me(), &place).filter(|it| it.can_answer(now, &place));
-    let shares = sound.filter_map(|follower| {
-        let workload = follower.pong.as_ref().filter(|pong| !pong.cannot_write)?.workload;
-        let newcomers = 1 + sent_on.iter().filter(|peer| **peer == follower.peer).count() as u64;
-        Some((workload.kib_per_s.saturating_mul(1024) / workload.senders.saturating_add(newcomers), follower.peer))
-    });
-    shares.max().filter(|(share, _)| *share > BETTER * bytes_per_s).map(|(_, peer)| peer)
+    let better = sound.filter(|follower| follower.pong.as_ref().is_some_and(is_better));
+    better.map(|follower| follower.peer).find(|peer| !sent_on.contains(peer))
 }
 
 impl Intake {
@@ -83,6 +89,17 @@ impl Intake {
         waits_here
     }
 
+    /// Tells a sender that joins the line of long offers at once, if it is plain that it will wait. It then sends less meanwhile.
+    pub(super) fn tell_newcomer(&mut self, conn: ConnId, space: SpaceId) {
+        let admission = &self.admission;
+        if admission.long.cost as f64 > admission.bytes_per_s() as f64 * WINDOW_TIME.as_secs_f64()
+            && !admission.shut_out.contains_key(&(conn, space))
+        {
+            let share = admission.bytes_per_s() / admission.long.senders.max(1) as u64;
+            self.answers.replies.wait(conn, space, window_bytes(share));
+        }
+    }
+
     /// Takes the steps of a heartbeat.
     pub(super) fn tell_of_lines(&mut self, ledger: &Ledger, replication: &mut Replication, now: Now) {
         let (admission, replies) = (&mut self.admission, &mut self.answers.replies);
@@ -94,15 +111,17 @@ impl Intake {
         for (space, conn, sender, parts) in admission.long.shares().chain(others) {
             let share = rate / parts.saturating_sub(moved.len() as u64).max(1);
             let through = |time: Duration| (share as f64 * time.as_secs_f64()) as u64;
+            let is_cheap = self.loads.get(&conn).is_some_and(|load| sender.bytes <= load.admitted_bytes / RESENT_PART);
+            let to_beat = if is_cheap { share } else { rate };
             if sender.bytes > through(WORTH_MOVING)
                 && admission.is_backlogged(now)
-                && let Some(peer) = better_owner(ledger, replication, (space, share), &better, now)
+                && let Some(peer) = better_owner(ledger, replication, (space, to_beat), &better, now)
             {
                 better.push(peer);
                 moved.push((space, conn));
             } else if admission.held_of(space, conn).next().is_some_and(|held| now >= held.since + BRIEF) {
                 if !admission.shut_out.contains_key(&(conn, space)) {
-                    replies.wait(conn, space, through(WINDOW_TIME).max(LEAST_WINDOW_BYTES));
+                    replies.wait(conn, space, window_bytes(share));
                 }
                 // A device of 0.10.0 knows no `Wait`, but takes this for an answer.
                 if let Some(batch) = admission.held_of(space, conn).find_map(|held| held.arrival.name) {

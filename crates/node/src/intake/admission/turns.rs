@@ -58,6 +58,9 @@ impl Intake {
             self.admission.short.push(held, bytes);
         } else {
             self.admission.long.push(held, bytes);
+            if self.admission.long.sender(space, from.conn).is_some_and(|sender| sender.offers().nth(2).is_none()) {
+                self.tell_newcomer(from.conn, space);
+            }
         }
     }
 
