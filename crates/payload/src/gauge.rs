@@ -14,6 +14,9 @@ const PROBE_BYTES: u64 = 16 << 10;
 /// A cache or a bucket of tokens makes a little work look fast. So the window is at most this many times what has lately been done.
 const GROWTH: u64 = 3;
 
+/// A full queue hides that a long path has become shorter. So it is let run dry after so many spans.
+const SPANS_BETWEEN_DRAINS: u32 = 8;
+
 /// When some work was begun, and how far the gauge was then.
 #[derive(Debug, Clone, Copy)]
 pub struct Start {
@@ -35,7 +38,7 @@ struct Lateness {
 /// Times work, and fits a window to it so that the queue stays short and is never empty.
 ///
 /// A [`Window`](crate::Window) asks for twice what a link holds. This allows a fixed time instead, which suits a disk too.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Gauge {
     queue: Duration,
     most_bytes: u64,
@@ -49,23 +52,15 @@ pub struct Gauge {
     done_at: Now,
     /// When the present span began, and what had been done by then.
     lately: (Now, u64),
+    /// When the queue was last short, or from when it is let run dry.
+    short_at: Now,
+    is_draining: bool,
 }
 
 impl Gauge {
     /// One that lets work wait in a `queue` for so long, besides half of the time that it takes by itself.
     pub fn new(queue: Duration, most_bytes: u64) -> Self {
-        let (base, lateness, awaited_bytes, done_bytes, done_at, lately) = Default::default();
-        Self {
-            queue,
-            most_bytes,
-            window_bytes: FIRST_WINDOW_BYTES,
-            base,
-            lateness,
-            awaited_bytes,
-            done_bytes,
-            done_at,
-            lately,
-        }
+        Self { queue, most_bytes, window_bytes: FIRST_WINDOW_BYTES, ..Self::default() }
     }
 
     /// How long an answer may take.
@@ -90,7 +85,7 @@ impl Gauge {
 
     /// Whether more may be begun.
     pub fn has_room(&self) -> bool {
-        self.awaited_bytes < self.window_bytes
+        self.awaited_bytes < self.window_bytes && (!self.is_draining || self.is_half_idle())
     }
 
     /// Whether it allows enough to make a queue.
@@ -136,7 +131,19 @@ impl Gauge {
         self.done_bytes += bytes;
         self.done_at = now;
         let took = now.saturating_sub(start.at);
-        self.base = Some(self.base.unwrap_or(LONGEST_BASE).min(took));
+        let base = self.base.unwrap_or(LONGEST_BASE).min(took);
+        self.base = Some(base);
+        if took <= base * 9 / 8 || self.is_draining && start.at >= self.short_at {
+            self.short_at = now;
+            // A whole window at once would wait for longer than a span.
+            if std::mem::take(&mut self.is_draining) {
+                self.window_bytes = (self.window_bytes / 2).max(LEAST_WINDOW_BYTES);
+                return;
+            }
+        } else if !self.is_draining && base > self.queue && now >= self.short_at + SPANS_BETWEEN_DRAINS * self.span() {
+            self.short_at = now;
+            self.is_draining = true;
+        }
         // Answers come in lumps, so the bytes are counted from one answer to another.
         let time = now.saturating_sub(start.done_at).max(Duration::from_millis(1));
         let fitting_bytes = (self.done_bytes - start.done_bytes) as f64 * self.span().div_duration_f64(time);

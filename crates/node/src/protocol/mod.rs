@@ -7,6 +7,7 @@ mod message;
 mod words;
 
 pub(crate) use message::{
-    Batch, Doubt, Follow, HeldAs, Inventory, MARK, Message, OwnClaims, PIECE_MARK, Pong, Reference, Round, StageName, Stake, TreeName, View, Workload,
+    Batch, Doubt, Follow, HeldAs, Inventory, MARK, Message, OwnClaims, PIECE_MARK, Pong, Reference, Round, StageName,
+    Stake, TreeName, View, Workload,
 };
 pub(crate) use words::{Said, Stamp, Words};

@@ -122,7 +122,17 @@ impl Replication {
         let (standing, stamp) = self.groups.standing_for(lane.0);
         let cannot_write = self.disk_failing_since().is_some() || log.fullness >= Fullness::Full;
         let (claims, deposits_open_from) = (self.claims.own(salvaged), Some(ledger.moment(deposits_open_from)));
-        let pong = Pong { number, standing, after: stamp, covers, cannot_write, claims, deposits_open_from, workload: self.workload, stopped_spaces: log.shares.stopped.clone(), };
+        let pong = Pong {
+            number,
+            standing,
+            after: stamp,
+            covers,
+            cannot_write,
+            claims,
+            deposits_open_from,
+            workload: self.workload,
+            stopped_spaces: log.shares.stopped.clone(),
+        };
         self.links.shippers.entry(lane).and_modify(|shipper| shipper.pinged(after, pong, absorbed));
     }
 

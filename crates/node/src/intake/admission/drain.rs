@@ -77,7 +77,7 @@ impl Drain {
     pub fn has_room(&self, cargo: Cargo) -> bool {
         match cargo {
             Cargo::Short => self.short_bytes < self.window_bytes().max(LEAST_SHORT_BYTES),
-            Cargo::Long => self.saves.awaited_bytes() < self.window_bytes(),
+            Cargo::Long => self.saves.has_room() && self.saves.awaited_bytes() < self.window_bytes(),
             Cargo::Slice => self.link.as_ref().is_none_or(Gauge::has_room),
             Cargo::Staged => self.saves.has_room(),
         }
