@@ -132,11 +132,13 @@ impl Gauge {
         self.done_at = now;
         let took = now.saturating_sub(start.at);
         let base = self.base.unwrap_or(LONGEST_BASE).min(took);
-        self.base = Some(base);
-        if took <= base * 9 / 8 || self.is_draining && start.at >= self.short_at {
+        let has_fallen = self.base.replace(base).is_some_and(|before| base < before * 3 / 4);
+        let is_short = if self.is_draining { start.at >= self.short_at } else { took <= base * 9 / 8 };
+        if is_short {
             self.short_at = now;
             // A whole window at once would wait for longer than a span.
-            if std::mem::take(&mut self.is_draining) {
+            if self.is_draining {
+                self.is_draining = has_fallen;
                 self.window_bytes = (self.window_bytes / 2).max(LEAST_WINDOW_BYTES);
                 return;
             }
