@@ -1,0 +1,24 @@
+# One estimator for each link
+
+## The problem
+
+Dials, stalls and hedging each had constants of their own, and light devices had copies of them. A box is 4 ms away and must not set the times for owners. Three faults came of what no part measured:
+
+| fault | cause | change |
+|---|---|---|
+| With owners 300 ms apart, 63% of saves took a third round trip for a minute | A verdict taught the device nothing once it had left that owner, so it went on leaving too early | The first owner's late verdict counts |
+| Two tablets in one region saved in 104 and 368 ms | The owner was drawn at random | If saves take 50 ms longer than the link, the other owners are dialled once, and offers go to the nearest. A cluster in one region costs no further dial |
+| A `sync` waited 5 s beside a node that was cut off from its peers | The wait for a barrier was judged by its pace, like answers | It is raced after 0.5 s, as the start of a stream is. A sounding passes a barrier too, so no new message was needed |
+
+Each has a scenario in the simulator's `stalls.rs`.
+
+## Named durations
+
+The device's links and uploads, with `wire`'s flow, race and failover, had 50. Ten have gone into one table, `Estimator::patience`, in which each time-out is a multiple of 50 ms plus what the link takes.
+That table and the choice of an owner have three of their own, and [yielding](yielding-to-delay.md) has ten. So there are 53, and that is a miss. The rest are memories and sizes, such as how long an unused connection stays.
+No time-out has grown. The wait for an echo after a change of network is 10 ms shorter.
+
+## What failed
+
+One rule for what is usual, for small saves and payloads alike: a wait may grow only by what a second owner has also needed. It never forgot, so a device stayed with the one slow owner after a time in which all were slow.
+And it learnt nothing where the first owner answered just after it was left. The limit of 30 s is back.
