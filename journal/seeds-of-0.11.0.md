@@ -43,6 +43,6 @@ Seeds from 13100000 and from 13200000 on, in a release build.
 | seed | symptom | cause |
 |---|---|---|
 | `--mixed` 13120723 | a tablet is in step, and lacks an object after 60 s | **The simulator's.** It looked like a wrong digest, but the object had been saved 0.4 s before. It was a sign-off that had waited for a minute after a restore, as the guarantees allow. The minute now begins after that wait |
-| `--zones` 13130081 | digests do not agree in time on a thin link | **[Open](bugs/a-waiting-sync-leaves-heads-half-of-the-minute.md)** |
+| `--zones` 13130081 | digests do not agree in time on a thin link | **[Fixed](bugs/a-waiting-sync-leaves-heads-half-of-the-minute.md)** |
 
 The changes of the simulator for 13020349 and 13120723 have no scenario of their own. Each of those seeds passes at its own commit with that change.

@@ -30,12 +30,6 @@ const SHORT_ROUND_BYTES: usize = 1 << 20;
 /// Once a space has not changed for this long, its writes count as stopped.
 pub(super) const QUIET: Duration = Duration::from_secs(2);
 
-/// When a space's writes count as stopped for a device whose `sync` waits. New heads give that more content to wait for,
-/// so a lull between bursts must not count. It still leaves half of the minute in which digests are promised to agree.
-pub(super) fn stopped_at(space: &Space, config: &Config) -> Now {
-    space.changed_at + QUIET.max(config.content_patience * 3 / 2)
-}
-
 #[derive(Debug, Clone, Copy)]
 pub(super) struct NextRound {
     pub at: Now,
@@ -351,10 +345,17 @@ impl Following {
         let since = self.content_owed_since.or(self.round.as_ref().map(|round| round.began));
         // Until its writes count as stopped, such a round would spend its precedence on content.
         let keeps_to_content = self.round.as_ref().is_some_and(|it| it.is_awaited && it.walk.aim == Aim::Content);
-        let quiet_at = |space| if keeps_to_content { stopped_at(space, config) } else { space.changed_at + QUIET };
+        let quiet_at = |space| if keeps_to_content { self.stopped_at(space, config) } else { space.changed_at + QUIET };
         since.is_some_and(|since| now >= since + self.content_patience(config))
             && self.has_round_due(now)
             && spaces.peek(self.space).is_some_and(|space| now >= quiet_at(space))
+    }
+
+    /// When a space's writes count as stopped for a device whose `sync` waits. New heads give that more content to wait for,
+    /// so a lull between bursts must not count. It leaves the heads their half of the minute in which digests are promised to
+    /// agree, and on a thin link a quarter more for what is ahead of them.
+    pub(super) fn stopped_at(&self, space: &Space, config: &Config) -> Now {
+        space.changed_at + QUIET.max(self.content_patience(config) * 3 / 2)
     }
 
     /// How long content goes ahead of the heads. On a thin link, dialling and subscribing take more of the minute in which

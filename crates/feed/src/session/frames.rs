@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use instep_wire::{End, Goal, Now, Stamp, ToDevice};
 
 use super::{
-    following::{ECHO, Following, NextRound, QUIET, stopped_at},
+    following::{ECHO, Following, NextRound, QUIET},
     pausing::Pause,
 };
 use crate::{
@@ -218,7 +218,7 @@ impl Following {
     /// only if no `sync` waits: on a thin link that would never have the content for the heads that it has.
     fn is_content_overdue(&mut self, turn: &Turn<'_, '_>, round: &Round) -> bool {
         let since = self.content_owed_since.unwrap_or(round.began);
-        let is_quiet = turn.now >= stopped_at(turn.space, turn.config);
+        let is_quiet = turn.now >= self.stopped_at(turn.space, turn.config);
         let is_overdue = turn.now >= since + self.content_patience(turn.config)
             && (is_quiet || !round.is_awaited)
             && self.signing.is_none();

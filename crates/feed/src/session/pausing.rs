@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use instep_wire::{Now, Withheld};
 
-use super::following::{Following, NextRound, QUIET, stopped_at};
+use super::following::{Following, NextRound, QUIET};
 use crate::{
     config::Config,
     history::{Detail, Entry},
@@ -68,7 +68,7 @@ impl Following {
             self.flushing = Some(Walk { passing: Some(passing), ..Walk::new(newest.clone(), Aim::Content) });
         }
         // Digests are promised to agree once writes have stopped, whatever content is owed.
-        let is_due = now >= (since + config.content_patience).max(stopped_at(space, config));
+        let is_due = now >= (since + self.content_patience(config)).max(self.stopped_at(space, config));
         // A relay that has changed owner answers no fetch until the device's heads are in the new owner's order.
         let is_out_of_order = self.rounded < space.reordered_at;
         let has_news = newest.offset > self.flushed;

@@ -211,6 +211,29 @@ fn digests_agree_within_the_minute_beside_content_on_a_link_with_round_trips_of_
     assert!(took <= secs(60), "the digests agree late: {took:?}");
 }
 
+#[test]
+fn digests_agree_within_the_minute_on_such_a_link_although_a_sync_waits_for_much_content() {
+    let (mut world, space, _) = cluster(Options::large(1));
+    let (writer, reader) = (world.join(space, &["order", "log"]), world.join(space, &["order"]));
+    world.set_link(reader, link(0.02, 4800));
+    world.drop_connections(reader, None);
+    world.settle();
+    world.isolate(reader);
+    world.drop_connections(reader, None);
+    fill(&mut world, writer, "order", 30, Some(8000));
+    fill(&mut world, writer, "log", 1480, None);
+    world.heal();
+    _ = world.start_sync(reader).unwrap();
+    for _ in 0..3 {
+        world.run_for(secs(10));
+        fill(&mut world, writer, "log", 1, None);
+    }
+    let agree = |world: &mut World| world.status(reader).digest == world.status(writer).digest;
+    let took = world.wait_until("the digests agree", secs(120), agree);
+    // A device with writes of its own takes one more round trip, to ask where they lie under the new heads.
+    assert!(took + secs(5) <= secs(60), "the digests agree late: {took:?}");
+}
+
 /// The way to a relay takes so long that the relay may have stopped by then, and be back by the time that the device is.
 #[test]
 fn a_device_is_not_sent_to_and_fro_between_its_owner_and_a_relay() {

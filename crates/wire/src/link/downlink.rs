@@ -238,7 +238,7 @@ pub(super) struct Credit {
     early_bytes: usize,
     /// When they were last seen, unless a frame has ended since.
     arriving_at: Option<Now>,
-    /// The most that has ever been allowed. A lower credit does not take back what the node has queued.
+    /// The most that the node may have queued or sent. A lower credit does not take that back.
     highest: u64,
     /// Since when frames have kept arriving slowly under a credit for a far faster link, and when one last did.
     backlog: Option<(Now, Now)>,
@@ -296,7 +296,8 @@ impl Credit {
             return None;
         }
         self.until = until;
-        self.highest = self.highest.max(until);
+        let ahead_bytes = NODE_QUEUE_BYTES + 2.0 * downlink.peak_bytes_per_s * round_trip.as_secs_f64();
+        self.highest = self.highest.min(self.received + ahead_bytes as u64).max(until);
         self.frame_bytes = frame_bytes;
         Some(ToNode::Credit { until, frame_bytes: frame_bytes as u32 })
     }

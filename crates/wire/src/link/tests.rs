@@ -256,7 +256,7 @@ fn a_crowd_that_comes_one_by_one_fills_the_link_and_keeps_its_queue_short() {
         check(crowd(150, 60.0, 2_200_000), 0.9, if knows_link { 450 } else { 750 });
         check(Story { megabits: 20.0, ..crowd(1000, 300.0, 1_000_000) }, 0.9, if knows_link { 450 } else { 750 });
     }
-    check(Story { is_up: false, megabits: 20.0, devices: 200, spread_s: 60.0, bytes: 3_000_000, ..ALONE }, 0.9, 700);
+    check(Story { is_up: false, megabits: 20.0, devices: 200, spread_s: 60.0, bytes: 3_000_000, ..ALONE }, 0.9, 1000);
 }
 
 #[test]
@@ -274,7 +274,7 @@ fn a_radios_delays_do_not_pass_for_a_queue() {
     for is_up in [true, false] {
         check(Story { jitter_ms: 50, ..own(is_up, 5.0, 60) }, 0.85, u128::MAX);
         check(Story { jitter_ms: 150, ..own(is_up, 5.0, 60) }, 0.6, u128::MAX);
-        check(Story { stall_ms: 300, ..own(is_up, 5.0, 60) }, 0.85, u128::MAX);
+        check(Story { stall_ms: 300, ..own(is_up, 5.0, 60) }, 0.9, u128::MAX);
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{Backoff, Now};
 /// The queue that bulk may cause is this share of the round trip, if that is more than the [`Target`]. A foreign TCP flow
 /// swings by less.
 const TARGET_SHARE: f64 = 0.5;
-/// So many times the mean leap of the delay comes on top, up to a bound.
+/// So many times the jitter comes on top, up to a bound.
 const JITTERS: f64 = 12.0;
 const MOST_JITTER_S: f64 = 1.0;
 /// A cut leaves this share of what the path holds without a queue.
