@@ -149,7 +149,8 @@ impl World {
         Watched { lasted: self.now - began, ..watched }
     }
 
-    fn has_as_saved(&self, tablet: Tablet, change: ChangeId) -> bool {
+    /// Whether a tablet has heard that its change is saved.
+    pub fn has_as_saved(&self, tablet: Tablet, change: ChangeId) -> bool {
         matches!(self.replica(tablet).save_state(tablet.space, change), Ok(SaveState::Saved))
     }
 }

@@ -10,6 +10,7 @@ mod calls;
 mod catching_up;
 mod comparing;
 mod copying;
+mod dead_boxes;
 mod dead_ends;
 mod deletions;
 mod device_folders;
