@@ -6,10 +6,10 @@ use instep_model::DeviceId;
 use instep_wire::{Now, ToDevice};
 
 use super::following::{Following, NextRound};
-use crate::space::Space;
+use crate::{space::Space, stream::STUB_BYTES};
 
-/// A stream that lacks no more changes than this takes less than the handshake that brought it here, or not much more.
-const FEW_CHANGES: u64 = 1024;
+/// A stream that lacks no more than this needs no place, so that small spaces do not wait behind a busy one.
+const LITTLE_BYTES: u64 = 64 << 10;
 /// A turn ends with its first round after this long. It has to last for a round, or on a thin uplink no stream would ever get in step.
 const TURN: Duration = Duration::from_secs(10);
 /// A turn ends after this long whatever its round does, so that no device can keep a place.
@@ -83,11 +83,7 @@ impl Following {
     /// Ends its turn if that is over, and has it wait if it has fallen behind.
     pub fn review_passage(&mut self, space: &Space, now: Now) -> Claim {
         let Passage::Shared(site, stage) = self.passage else { return Claim::Nothing };
-        let lacks_much = || {
-            let is_content_owed = self.tracks.iter().any(|track| track.trailing.is_some());
-            self.behind
-                && (is_content_owed || space.cuts.newest().is_some_and(|it| self.changes_to(space, it) > FEW_CHANGES))
-        };
+        let lacks_much = || self.behind && !self.lacks_little(space);
         let has_begun_a_round_after = |time| self.round.as_ref().is_none_or(|round| round.began >= time);
         let stage = match stage {
             Stage::Waiting { .. } => stage,
@@ -102,6 +98,18 @@ impl Following {
             Stage::Placed { .. } => Claim::Holds,
             Stage::Waiting { since, .. } => Claim::Wants { since, is_awaited: self.is_awaited },
         }
+    }
+
+    fn lacks_little(&self, space: &Space) -> bool {
+        let mut room_bytes = LITTLE_BYTES;
+        self.tracks.iter().zip(&space.types).all(|(track, history)| {
+            let (from, to) = (track.trailing.unwrap_or(track.heads), history.changed);
+            let mut bytes = history.estimate(from, to).saturating_mul(STUB_BYTES);
+            if track.selected && (1..=room_bytes).contains(&bytes) {
+                bytes += history.excerpt(from, to).iter().map(|entry| entry.content_bytes() as u64).sum::<u64>();
+            }
+            room_bytes.checked_sub(bytes).map(|left| room_bytes = left).is_some()
+        })
     }
 
     /// Gives a stream that waits a place.

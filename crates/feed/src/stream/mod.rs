@@ -8,6 +8,6 @@ mod track;
 mod turn;
 
 pub(crate) use lead::digest_and_leads;
-pub(crate) use round::{Round, Walk};
+pub(crate) use round::{Round, STUB_BYTES, Walk};
 pub(crate) use track::{Aim, Halt, Track};
 pub(crate) use turn::Turn;

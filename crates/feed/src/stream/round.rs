@@ -8,7 +8,7 @@ use super::track::Aim;
 use crate::space::{FLUSH, Mark};
 
 /// About what one entry of a skipped type takes in a frame.
-const STUB_BYTES: u64 = 40;
+pub(crate) const STUB_BYTES: u64 = 40;
 /// The size of a paced round's pieces, and the least that it sends at each flush.
 const PACED_BYTES: usize = 16 << 10;
 /// A paced round is spread over this many flushes at most. The oldest head in it waits for a beat and these.

@@ -63,7 +63,15 @@ impl Depot {
             self.tick();
             longest = longest.max(open.first().map_or(Duration::ZERO, |(.., at)| self.world.now() - *at));
             open.retain(|(tablet, change, _)| !self.world.has_as_saved(*tablet, *change));
-            if tick % 50 == 49 { eprintln!("t={} longest {longest:?} in step {} down {:?}", tick / 10, self.crew.iter().filter(|it| self.world.status(**it).in_step).count(), self.world.carried_down(self.site)); longest = Duration::ZERO; }
+            if tick % 50 == 49 {
+                eprintln!(
+                    "t={} longest {longest:?} in step {} down {:?}",
+                    tick / 10,
+                    self.crew.iter().filter(|it| self.world.status(**it).in_step).count(),
+                    self.world.carried_down(self.site)
+                );
+                longest = Duration::ZERO;
+            }
         }
         longest
     }
@@ -77,7 +85,9 @@ fn probe() {
         let last = depot.crew[CREW - 1];
         let token = depot.world.start_sync(last).unwrap();
         let began = depot.world.now();
-        while !depot.world.has_synced(last, token) && depot.world.now() < began + secs(120) { depot.tick(); }
+        while !depot.world.has_synced(last, token) && depot.world.now() < began + secs(120) {
+            depot.tick();
+        }
         eprintln!("sync {:?}", depot.world.now() - began);
         depot.world.start(depot.the_box);
         let began = depot.world.now();
