@@ -83,7 +83,7 @@ impl Following {
     /// Ends its turn if that is over, and has it wait if it has fallen behind.
     pub fn review_passage(&mut self, space: &Space, now: Now) -> Claim {
         let Passage::Shared(site, stage) = self.passage else { return Claim::Nothing };
-        let lacks_much = || self.behind && !self.lacks_little(space);
+        let lacks_much = || !self.keeps_up(now) && !self.lacks_little(space);
         let has_begun_a_round_after = |time| self.round.as_ref().is_none_or(|round| round.began >= time);
         let stage = match stage {
             Stage::Waiting { .. } => stage,
@@ -98,6 +98,12 @@ impl Following {
             Stage::Placed { .. } => Claim::Holds,
             Stage::Waiting { since, .. } => Claim::Wants { since, is_awaited: self.is_awaited },
         }
+    }
+
+    /// Its beats alone do not show that: they come in time while its content trails.
+    fn keeps_up(&self, now: Now) -> bool {
+        let is_round_late = self.round.as_ref().is_some_and(|round| now > round.began + 2 * self.beat);
+        !self.behind && self.content_owed_since.is_none() && !is_round_late
     }
 
     fn lacks_little(&self, space: &Space) -> bool {

@@ -312,13 +312,13 @@ impl Stream {
             Phase::Idle | Phase::Dialling(_) => {}
             Phase::Opening(_) | Phase::Following(_) => core.net().review_opening(self.space, received, is_through),
         }
-        self.watch_for_stall(core, is_awaited);
+        self.watch_for_stall(core, local, is_awaited);
         if let Some(node) = self.following().filter(|following| !following.covers(0)).map(Following::node) {
             self.route.stand_by(core, node);
         }
     }
 
-    fn watch_for_stall(&mut self, core: &mut Core, is_awaited: bool) {
+    fn watch_for_stall(&mut self, core: &mut Core, local: &Local, is_awaited: bool) {
         let Some(subscription) = self.phase.subscription() else { return self.route.stall.suspend() };
         let is_flowing = self.following().is_none_or(Following::is_flowing);
         if !is_flowing && !is_awaited {
@@ -336,7 +336,9 @@ impl Stream {
         };
         let is_queued = self.following().is_some_and(|following| following.is_queued(core.clock.now))
             || self.is_gated(core.clock.now);
-        let debt = (is_flowing && has_room && !is_queued).then_some(debt);
+        // A site's uplink is as slow from any node, and a move would lose the stream its turn.
+        let shares_uplink = debt != Debt::Start && !self.is_at_site() && self.named_site(core, local).is_some();
+        let debt = (is_flowing && has_room && !is_queued && !shares_uplink).then_some(debt);
         let debtor = Debtor { node, conn, space: self.space, debt };
         let others = self.route.alternatives(node);
         let next = match core.net().watch_for_stall(&mut self.route.stall, debtor, &others) {
