@@ -56,3 +56,22 @@ The study's gate doubled its places each second while streams kept up. When a bo
 Instead only *catching up* needs a place, and there are two on each owner. A stream in step flows freely, and one that falls behind joins the line again. So there is no estimate of the link.
 
 A turn of a fixed length was a wrong first guess: with 200 tablets on a thin link, each would gain less in its turn than it lost while it waited, and no `sync` would ever return. A turn lasts until a round ends, and at most two minutes.
+
+The first gate let a stream pass while its beats came in time, or while it lacked at most 1,024 changes. Both were wrong. Beats come in time while content trails, so in the simulator 13 of 16 tablets
+flowed at once, and no `sync` returned in two minutes. And 1,024 changes can be 16 MB. A stream now passes only while its content keeps up too, or it lacks at most 64 KiB.
+Tablets also raced other owners because the shared uplink was slow, and lost their turns by moving. One that names a site no longer does.
+
+In the simulator, 16 tablets that take 1.1 Mbit/s each share 6 Mbit/s, and their box dies. These are single runs, with bulk that yields to delay. The first 5 s are left out: no stream flows then, and the longest save is
+1.8 or 0.8 s with any gate.
+
+| places on each owner | queue | longest save in the first minute | a `sync` begun after it |
+|---|---|---|---|
+| no limit | 2 s | 5.7 s | 3 s, on a tablet that had kept up |
+| 2 | 2 s | 0.6 s | the same |
+| 1 | 2 s | 0.4 s | 99 s |
+| no limit | 50 ms | 3.1 s | not in 120 s |
+| 2 | 50 ms | 0.9 s | 72 s |
+| 1 | 50 ms | 0.7 s | 63 s |
+
+One place is a little better for saves. Two were kept, since a single tablet on bad Wi-Fi would otherwise hold up an owner's whole line for two minutes.
+One gate for all three owners would give a `sync` three times the rate. It needs all of a site's tablets on one owner, and was not built.

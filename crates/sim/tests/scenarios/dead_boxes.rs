@@ -1,21 +1,20 @@
-//! A depot's box dies, and its tablets would need three times the uplink to stay in step.
+//! A depot's box dies, and its tablets all turn to the owners' gates.
 
 use std::time::Duration;
 
-use instep_model::TypeName;
-use instep_replica::Target;
-use instep_sim::{Crash, Host, Link, Options, Site, Tablet, Uplink, World, ms, secs};
+use instep_replica::{Problem, Target};
+use instep_sim::{Crash, Host, Link, Options, Tablet, Uplink, World, ms, secs};
 
 use crate::cluster;
 
 const CREW: usize = 16;
-/// Each tablet takes about 0.18 Mbit/s for the heads of so many changes.
-const CHANGES_PER_TICK: usize = 25;
+/// With these, each tablet takes 1.1 Mbit/s.
+const CHANGES_PER_TICK: usize = 2;
+const CHANGE_BYTES: usize = 7000;
 const TICK: Duration = ms(100);
 
 struct Depot {
     world: World,
-    site: Site,
     the_box: Host,
     office: Tablet,
     crew: Vec<Tablet>,
@@ -27,14 +26,14 @@ impl Depot {
         let (mut world, space, _) = cluster(Options::large(1));
         let site = world.add_site(Uplink::new(20.0, 5.0, ms(30)));
         let the_box = world.add_box(site, &[space]);
-        let office = world.join(space, &["log"]);
+        let office = world.join(space, &["order"]);
         let crew = Vec::from_iter((0..CREW).map(|_| world.join(space, &["order"])));
         for tablet in &crew {
             world.move_to(*tablet, Some(site));
             world.set_link(*tablet, Link { delay: ms(1), ..Link::WIFI });
             world.reconnect(*tablet);
         }
-        let mut depot = Self { world, site, the_box, office, crew };
+        let mut depot = Self { world, the_box, office, crew };
         depot.wait_for_the_box(secs(60));
         depot.world.set_uplink(site, uplink);
         depot.world.crash(the_box, Crash::Kill);
@@ -47,7 +46,7 @@ impl Depot {
     }
 
     fn tick(&mut self) {
-        let write = (Target::Create("log".parse::<TypeName>().unwrap()), None);
+        let write = (Target::Create("order".parse().unwrap()), Some(CHANGE_BYTES));
         self.world.write_batch(self.office, vec![write; CHANGES_PER_TICK]).unwrap();
         self.world.run_for(TICK);
     }
@@ -63,35 +62,33 @@ impl Depot {
             self.tick();
             longest = longest.max(open.first().map_or(Duration::ZERO, |(.., at)| self.world.now() - *at));
             open.retain(|(tablet, change, _)| !self.world.has_as_saved(*tablet, *change));
-            if tick % 50 == 49 {
-                eprintln!(
-                    "t={} longest {longest:?} in step {} down {:?}",
-                    tick / 10,
-                    self.crew.iter().filter(|it| self.world.status(**it).in_step).count(),
-                    self.world.carried_down(self.site)
-                );
-                longest = Duration::ZERO;
-            }
         }
         longest
     }
 }
 
 #[test]
-fn probe() {
-    for uplink in [Uplink::new(0.6, 0.5, secs(2)), Uplink::new(0.6, 0.5, ms(100)), Uplink::new(20.0, 5.0, ms(30))] {
-        let mut depot = Depot::new(uplink);
-        depot.work(600);
-        let last = depot.crew[CREW - 1];
-        let token = depot.world.start_sync(last).unwrap();
-        let began = depot.world.now();
-        while !depot.world.has_synced(last, token) && depot.world.now() < began + secs(120) {
-            depot.tick();
-        }
-        eprintln!("sync {:?}", depot.world.now() - began);
-        depot.world.start(depot.the_box);
-        let began = depot.world.now();
-        depot.wait_for_the_box(secs(300));
-        eprintln!("back {:?}", depot.world.now() - began);
+fn on_an_uplink_of_a_third_of_what_they_need_saves_stay_quick_and_a_sync_returns() {
+    let mut depot = Depot::new(Uplink::new(6.0, 2.0, secs(2)));
+    // They wait for a restart meanwhile, and dial the owners.
+    depot.work(50);
+    let longest = depot.work(450);
+    assert!(longest < ms(1500), "a save took {longest:?}");
+    let is_gated = |tablet: &&Tablet| depot.world.status(**tablet).problem == Some(Problem::Gated);
+    let gated = Vec::from_iter(depot.crew.iter().filter(is_gated).copied());
+    assert!(gated.len() >= CREW / 3, "{} wait", gated.len());
+    let (token, began) = (depot.world.start_sync(gated[0]).unwrap(), depot.world.now());
+    while !depot.world.has_synced(gated[0], token) {
+        assert!(depot.world.now() < began + secs(180), "its turn never comes, or never suffices");
+        depot.tick();
     }
+    depot.world.start(depot.the_box);
+    depot.wait_for_the_box(secs(120));
+}
+
+#[test]
+fn an_uplink_that_has_room_takes_them_all_in_within_seconds() {
+    let mut depot = Depot::new(Uplink::new(100.0, 20.0, ms(30)));
+    depot.work(140);
+    assert!(depot.crew.iter().all(|tablet| depot.world.status(*tablet).in_step));
 }
