@@ -285,8 +285,8 @@ pub enum ToDevice {
         /// The subscription.
         channel: Channel,
     },
-    /// Comes each second while a stream waits for its turn on a [site's](crate::Opening::site) uplink. It still gets the members, and
-    /// answers to all but fetches. It holds until the next `Goal`, `Beat`, or `Feed` of another type.
+    /// Comes each second while a stream waits for its turn on a [site's](crate::Opening::site) uplink. It goes ahead of all streams,
+    /// whatever the credit. The device still gets the members, and the answers that its app waits for.
     Gated {
         /// The subscription.
         channel: Channel,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use instep_model::{DeviceId, SpaceId};
-use instep_wire::{Channel, ConnId};
+use instep_wire::{Channel, ConnId, ToDevice};
 
 use super::state::Feed;
 use crate::session::{Claim, Session};
@@ -99,10 +99,10 @@ impl Feed {
             let Some(stream) = self.session(conn, channel).and_then(Session::following_mut) else { continue };
             if number < free {
                 stream.admit(now);
-            } else if !stream.keep_waiting(waiting, now) {
-                continue;
+                self.schedule(conn);
+            } else if stream.keep_waiting(now) {
+                self.send(conn, &ToDevice::Gated { channel, waiting });
             }
-            self.schedule(conn);
         }
     }
 }

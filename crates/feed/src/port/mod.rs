@@ -379,6 +379,7 @@ impl Port {
                 | ToDevice::Located { .. }
                 | ToDevice::LookedUp { .. }
                 | ToDevice::Answer { .. }
+                | ToDevice::Gated { .. }
                 | ToDevice::Sounding(_)
                 | ToDevice::Ended { why: instep_wire::End::NotAMember | instep_wire::End::Deleted(_), .. }
                 | ToDevice::Map(_)

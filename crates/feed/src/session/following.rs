@@ -366,7 +366,7 @@ impl Following {
 
     pub fn has_round_due(&self, now: Now) -> bool {
         if self.is_held() {
-            return self.is_flowing() && self.has_gate_notice();
+            return self.is_flowing() && self.has_members_turn_due();
         }
         let is_next_due =
             self.pause.as_ref().is_some_and(Pause::has_news) || now >= self.next_round.at && !self.is_routine();

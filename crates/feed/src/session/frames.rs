@@ -84,7 +84,8 @@ impl Following {
     /// The next frame of the round, which begins if it is time.
     pub fn round_frame(&mut self, turn: &mut Turn<'_, '_>) -> Framed {
         if self.is_held() {
-            return Ok(self.take_gate_notice());
+            self.end_members_turn();
+            return Ok(None);
         }
         if let Some(what) = self.pause.as_mut().and_then(Pause::take_news).filter(|_| self.round.is_none()) {
             return Ok(Some(ToDevice::Withheld { channel: self.channel, what }));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_model::DeviceId;
-use instep_wire::{Now, ToDevice};
+use instep_wire::Now;
 
 use super::following::{Following, NextRound};
 use crate::{space::Space, stream::STUB_BYTES};
@@ -33,9 +33,9 @@ pub(super) enum Stage {
     Passing,
     Waiting {
         since: Now,
-        /// The length of the line, if the device is to be told that now, and when it next is.
-        notice: Option<u32>,
+        /// When the device is next told so. Each time, its stream also gets a turn for any new members.
         notice_at: Now,
+        is_turn_due: bool,
     },
     Placed {
         since: Now,
@@ -44,7 +44,7 @@ pub(super) enum Stage {
 
 impl Stage {
     fn waiting(now: Now) -> Self {
-        Self::Waiting { since: now, notice: None, notice_at: now }
+        Self::Waiting { since: now, notice_at: now, is_turn_due: false }
     }
 }
 
@@ -131,22 +131,24 @@ impl Following {
         }
     }
 
-    /// Keeps a stream waiting, in a line of this `length`. Says whether the device is to be told.
-    pub fn keep_waiting(&mut self, length: u32, now: Now) -> bool {
-        let Passage::Shared(_, Stage::Waiting { notice, notice_at, .. }) = &mut self.passage else { return false };
+    /// Keeps a stream waiting. Says whether the device is to be told.
+    pub fn keep_waiting(&mut self, now: Now) -> bool {
+        let Passage::Shared(_, Stage::Waiting { notice_at, is_turn_due, .. }) = &mut self.passage else { return false };
         let is_due = now >= *notice_at;
         if is_due {
-            (*notice, *notice_at) = (Some(length), now + NOTICE_EVERY);
+            *notice_at = now + NOTICE_EVERY;
+            *is_turn_due = true;
         }
         is_due
     }
 
-    pub(super) fn has_gate_notice(&self) -> bool {
-        matches!(self.passage, Passage::Shared(_, Stage::Waiting { notice: Some(_), .. }))
+    pub(super) fn has_members_turn_due(&self) -> bool {
+        matches!(self.passage, Passage::Shared(_, Stage::Waiting { is_turn_due: true, .. }))
     }
 
-    pub(super) fn take_gate_notice(&mut self) -> Option<ToDevice> {
-        let Passage::Shared(_, Stage::Waiting { notice, .. }) = &mut self.passage else { return None };
-        Some(ToDevice::Gated { channel: self.channel, waiting: notice.take()? })
+    pub(super) fn end_members_turn(&mut self) {
+        if let Passage::Shared(_, Stage::Waiting { is_turn_due, .. }) = &mut self.passage {
+            *is_turn_due = false;
+        }
     }
 }
