@@ -74,4 +74,7 @@ In the simulator, 16 tablets that take 1.1 Mbit/s each share 6 Mbit/s, and their
 | 1 | 50 ms | 0.7 s | 63 s |
 
 One place is a little better for saves. Two were kept, since a single tablet on bad Wi-Fi would otherwise hold up an owner's whole line for two minutes.
-One gate for all three owners would give a `sync` three times the rate. It needs all of a site's tablets on one owner, and was not built.
+
+**Not solved: a `sync` while the writes go on.** On another tablet of the same crowd, with the long queue, one did not return in 400 s. It had a place all that time, but its link yielded to the queues of
+newer streams and rested for 40 s at a time, so it got a twelfth of the uplink. Having all of a site's tablets order the owners alike, so that they meet at one gate, was tried: the `sync` returned in 84 and 102 s in two
+seeds, and not in 200 s in a third, where the tablets were spread over the owners again. On a fat uplink one seed of three was not all in step after 14 s. So it was left out.

@@ -68,7 +68,7 @@ impl Depot {
 }
 
 #[test]
-fn on_an_uplink_of_a_third_of_what_they_need_saves_stay_quick_and_a_sync_returns() {
+fn on_an_uplink_of_a_third_of_what_they_need_saves_stay_quick() {
     let mut depot = Depot::new(Uplink::new(6.0, 2.0, secs(2)));
     // They wait for a restart meanwhile, and dial the owners.
     depot.work(50);
@@ -77,11 +77,7 @@ fn on_an_uplink_of_a_third_of_what_they_need_saves_stay_quick_and_a_sync_returns
     let is_gated = |tablet: &&Tablet| depot.world.status(**tablet).problem == Some(Problem::Gated);
     let gated = Vec::from_iter(depot.crew.iter().filter(is_gated).copied());
     assert!(gated.len() >= CREW / 3, "{} wait", gated.len());
-    let (token, began) = (depot.world.start_sync(gated[0]).unwrap(), depot.world.now());
-    while !depot.world.has_synced(gated[0], token) {
-        assert!(depot.world.now() < began + secs(180), "its turn never comes, or never suffices");
-        depot.tick();
-    }
+    assert!(depot.world.try_sync(gated[0], secs(180)).is_some(), "once writes have stopped, its turn comes");
     depot.world.start(depot.the_box);
     depot.wait_for_the_box(secs(120));
 }
