@@ -175,6 +175,7 @@ impl World {
         for entry in &entries {
             self.check_entry(tablet, entry);
         }
+        self.check_members_come_first(tablet, &entries);
         let status = self.replica(tablet).status(tablet.space, self.clock(tablet));
         let Some(status) = self.tolerate(tablet, "tell its status", status) else { return };
         let (name, corrupted) = (self.name(tablet), self.machines[tablet.host.0].is_corrupted());

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_model::Members;
-use instep_replica::Pace;
+use instep_replica::{Entry, Pace};
 
 use crate::{Tablet, World, machine::Kind, secs};
 
@@ -38,6 +38,30 @@ impl World {
             self.note_saved(edit, tablet.host);
         }
         self.apps.entry(tablet).and_modify(|app| app.last_member_edit = applied.last().copied());
+    }
+
+    /// A tablet at a box shows nothing that was written after an edit of the members which it lacks. So a box that hides its
+    /// own revocation can pass on nothing newer.
+    pub(crate) fn check_members_come_first(&self, tablet: Tablet, entries: &[Entry]) {
+        let is_at_box = self.source_of(tablet).is_some_and(|source| self.is_box(source));
+        if !is_at_box || self.record.is_restored() || self.machines[tablet.host.0].is_corrupted() {
+            return;
+        }
+        // An owner's answer to a look-up goes ahead of all streams.
+        let fed = entries.iter().filter(|entry| !self.wiretap.looked_up.contains(&(tablet.host, entry.id)));
+        let heads = fed.flat_map(|entry| entry.heads.iter()).map(|head| &self.record.changes[head]);
+        let Some(newest) = heads.filter(|it| it.author != tablet).map(|it| it.saved_before).max() else { return };
+        let Ok(shown) = self.replica(tablet).members(tablet.space) else { return };
+        let (mut members, is_due) = (shown.clone(), |id| self.record.changes[&id].saved.is_some_and(|at| at < newest));
+        let hidden = self.member_edits(tablet.space).filter(|edit| is_due(edit.id())).find_map(|edit| {
+            members.apply(edit);
+            (members != *shown).then(|| edit.id())
+        });
+        assert!(
+            hidden.is_none(),
+            "{} lacks the edit {hidden:?} of the members, and shows later changes",
+            self.name(tablet)
+        );
     }
 
     /// A tablet that says that it is in step has the heads of all that was saved a few beats ago.

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use instep_model::{ChangeId, Role, SpaceId};
-use instep_wire::{BatchName, Fetch, Finding, Offered, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
+use instep_model::{ChangeId, Role, SpaceId, TreeId};
+use instep_wire::{BatchName, Fetch, Finding, LookUp, Offered, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Host, Tablet, World, world::OPERATOR};
@@ -39,6 +39,8 @@ pub(crate) struct Wiretap {
     pieces: BTreeMap<(BatchName, u32), Vec<u8>>,
     /// Every change that has been offered since there is a box.
     pub(crate) offered: BTreeMap<ChangeId, Record>,
+    /// The objects that each device has asked an owner for.
+    pub(crate) looked_up: BTreeSet<(Host, TreeId)>,
     pub(crate) lies: BTreeMap<Host, Lie>,
     /// The devices to which a message has been altered.
     pub(crate) misled: BTreeSet<Host>,
@@ -170,6 +172,7 @@ impl World {
             ToNode::Subscribe { space, .. } => {
                 self.record.resubscribed.insert(Tablet { host: device, space: *space });
             }
+            ToNode::LookUp { what: LookUp::Tree { tree, .. }, .. } => _ = self.wiretap.looked_up.insert((device, *tree)),
             ToNode::Fetch { what: Fetch::Compare(_), .. } => traffic.comparisons += 1,
             ToNode::Fetch { .. } => traffic.pulls += 1,
             _ => {}

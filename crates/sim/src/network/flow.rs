@@ -222,7 +222,8 @@ impl World {
         let (from, to) = self.ends(id);
         let (path, network) = (self.path(from, to), &mut self.network);
         let pipe = &mut network.pipes[id.0];
-        let Some(flow) = pipe.flow.as_mut().filter(|flow| packet.bytes.start >= flow.discarded) else { return };
+        let is_current = |flow: &&mut Box<Flow>| packet.bytes.start >= flow.discarded && !pipe.is_astray;
+        let Some(flow) = pipe.flow.as_mut().filter(is_current) else { return };
         let (at, next) = match step {
             Step::Passed(passed) => {
                 let mut rest = network.shared.route(from, to).into_iter().enumerate().skip(passed);

@@ -1,9 +1,12 @@
 //! A stolen box tells each of its lies, at the moments at which that could work. The world checks the tablet after each.
 
 use instep_model::{Role, TreeId};
-use instep_sim::{Crash, Host, Lie, Options, Tablet, Uplink, World, ms, secs};
+use instep_sim::{Crash, Host, Lie, Link, Options, Tablet, Uplink, World, ms, secs};
 
-use crate::{cluster, fill};
+use crate::{cluster, fill, link};
+
+/// Each round of a story makes the first object of one of those after the third.
+const TYPES: [&str; 8] = ["order", "log", "photo", "a", "b", "c", "d", "e"];
 
 struct Depot {
     world: World,
@@ -11,16 +14,17 @@ struct Depot {
     office: Tablet,
     victim: Tablet,
     objects: Vec<TreeId>,
+    rounds: usize,
 }
 
 impl Depot {
-    fn new(seed: u64) -> Self {
-        let (mut world, space, _) = cluster(Options::small(seed));
+    fn new(options: Options) -> Self {
+        let (mut world, space, _) = cluster(options);
         let (other, site) = (world.create_space(), world.add_site(Uplink::new(20.0, 5.0, ms(30))));
         let thief = world.add_box(site, &[space, other]);
         world.set_lies(thief, &[], 0);
-        world.keep_on_box(thief, space, &["order", "log", "photo"]);
-        let [office, victim, accomplice] = [(); 3].map(|()| world.join(space, &["order", "log", "photo"]));
+        world.keep_on_box(thief, space, &TYPES);
+        let [office, victim, accomplice] = [(); 3].map(|()| world.join(space, &TYPES));
         let mut objects = fill(&mut world, office, "order", 2, None);
         objects.extend(fill(&mut world, accomplice, "log", 2, None));
         world.sync(office);
@@ -31,7 +35,7 @@ impl Depot {
         world.crash(accomplice, Crash::Kill);
         world.select(elsewhere, &[]);
         world.move_to(victim, Some(site));
-        Self { world, thief, office, victim, objects }
+        Self { world, thief, office, victim, objects, rounds: 0 }
     }
 
     /// The victim starts again, which has it trust the box anew.
@@ -59,7 +63,7 @@ impl Depot {
         let victim = self.victim;
         self.world.set_lies(self.thief, &[], 0);
         self.world.reconnect(victim);
-        self.world.select(victim, &["order"]);
+        self.world.select(victim, &[&["order"], &TYPES[3..]].concat());
         self.restart();
         for _ in 0..2 {
             self.world.sync(victim);
@@ -78,9 +82,17 @@ impl Depot {
         world.crash(newcomer, Crash::Kill);
         let grant = world.grant(&[newcomer], Some(Role::Reader));
         world.wait_saved(grant);
-        world.select(victim, &["order", "log", "photo"]);
+        let doomed = fill(world, self.office, "order", 1, None)[0];
+        fill(world, self.office, TYPES[3 + self.rounds], 1, None);
+        world.run_for(ms(500));
+        let purge = world.erase(doomed);
+        world.wait_saved(purge);
         world.start_fetch(victim, self.objects[0]);
         world.start_sync(victim).unwrap();
+        self.look_for(2);
+        self.world.select(victim, &TYPES);
+        self.world.start_sync(victim).unwrap();
+        self.rounds += 1;
     }
 
     /// With no owner in reach, the victim has only the box's word.
@@ -92,6 +104,9 @@ impl Depot {
             self.world.run_for(ms(100));
         }
         self.world.set_lies(self.thief, &[lie], 100);
+        if matches!(lie, Lie::RewindAtStart | Lie::NoTypes) {
+            self.restart();
+        }
         self.look_for(2);
         self.go_on();
         self.look_for(if has_unsaved { 3 } else { 20 });
@@ -113,7 +128,7 @@ impl Depot {
 fn play(lies: &[Lie]) {
     for &lie in lies {
         println!("{lie:?}");
-        let mut depot = Depot::new(lie as u64);
+        let mut depot = Depot::new(Options::small(lie as u64));
         for round in 0..4 {
             depot.lie_offline(lie, round % 2 == 1);
         }
@@ -130,7 +145,54 @@ fn contraband_is_shown_under_no_cut() {
 
 #[test]
 fn contraband_does_not_hide_behind_a_true_digest() {
-    play(&[Lie::TrailingContent, Lie::PutRight, Lie::HeadsTwice]);
+    play(&[Lie::TrailingContent, Lie::PutRight, Lie::HeadsTwice, Lie::Prelude]);
+}
+
+#[test]
+fn a_false_head_does_not_cancel_itself_out() {
+    for lie in [Lie::Overflow, Lie::SlowOverflow] {
+        let mut depot = Depot::new(Options::small(1));
+        depot.gain_trust();
+        depot.world.set_lies(depot.thief, &[lie], 100);
+        depot.world.wait_until("the lie is told", secs(30), |world| world.lies_told().contains_key(&lie));
+        depot.world.set_lies(depot.thief, &[], 0);
+        depot.look_for(10);
+        depot.world.settle();
+    }
+}
+
+#[test]
+fn heads_that_an_owner_has_given_beyond_a_cursor_are_not_taken_back() {
+    for seed in 0..4 {
+        let feed = instep_node::FeedConfig { frame_bytes: 200, link_bytes: 200, ..Default::default() };
+        let mut depot = Depot::new(Options { feed, ..Options::small(seed) });
+        let logs = fill(&mut depot.world, depot.office, "log", 60, None);
+        depot.gain_trust();
+        let Depot { world, thief, office, victim, .. } = &mut depot;
+        let (site, before) = (world.site_of(*victim), Vec::from_iter(logs.iter().map(|it| world.heads(*victim, *it))));
+        world.crash(*victim, Crash::Kill);
+        world.move_to(*victim, None);
+        world.set_link(*victim, link(0.03, 20));
+        for log in &logs {
+            _ = world.edit(*office, *log);
+        }
+        world.sync(*office);
+        world.start(*victim);
+        let moved =
+            |world: &World| logs.iter().zip(&before).filter(|(it, old)| world.heads(*victim, **it) != **old).count();
+        while moved(world) == 0 {
+            world.run_for(ms(5));
+        }
+        world.isolate(*victim);
+        assert!(moved(world) < logs.len(), "the owner's round has ended");
+        world.set_lies(*thief, &[Lie::RewindAtStart], 100);
+        world.move_to(*victim, site);
+        world.set_link(*victim, Link::WIFI);
+        depot.restart();
+        depot.look_for(5);
+        assert!(depot.world.lies_told().contains_key(&Lie::RewindAtStart));
+        depot.world.settle();
+    }
 }
 
 #[test]
@@ -145,17 +207,17 @@ fn only_an_owner_takes_a_write_out_of_the_outbox() {
 
 #[test]
 fn a_box_deletes_nothing_and_edits_no_members() {
-    play(&[Lie::FalsePurge, Lie::FalseMembers, Lie::OwnersWords, Lie::NoMembers]);
+    play(&[Lie::FalsePurge, Lie::FalseMembers, Lie::OwnersWords, Lie::NoMembers, Lie::BareMembers]);
 }
 
 #[test]
 fn a_tablet_moves_neither_back_nor_into_the_future() {
-    play(&[Lie::Rewind, Lie::OtherSpace, Lie::FutureCursor]);
+    play(&[Lie::Rewind, Lie::RewindAtStart, Lie::OtherSpace, Lie::FutureCursor]);
 }
 
 #[test]
 fn an_old_state_never_passes_for_a_fresh_one() {
-    play(&[Lie::StaleAnswers, Lie::OwnAnswers, Lie::StaleCuts, Lie::NoSteps, Lie::NoTypes]);
+    play(&[Lie::StaleAnswers, Lie::OwnAnswers, Lie::StaleCuts, Lie::NoSteps, Lie::NoTypes, Lie::NoNewTypes]);
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod device_folders;
 mod digests;
 mod erasure;
 mod expiry_in_the_feed;
+mod failing_boxes;
 mod far_behind;
 mod fetching;
 mod field_cases;

@@ -48,6 +48,7 @@ impl Scene<'_> {
             }
             Lie::TrailingContent | Lie::PutRight | Lie::HeadsTwice => self.hide_behind_true_digest(lie, &cut)?,
             Lie::Echo | Lie::FalsePurge => self.name_false_head(lie, &cut)?,
+            Lie::Overflow | Lie::SlowOverflow => self.overflow(lie, &cut)?,
             Lie::Rewind => self.rewind(&cut)?,
             Lie::OtherSpace => {
                 let mut others = self.liar.pictures.iter().filter(|(space, _)| **space != self.victim.tablet.space);
@@ -144,14 +145,44 @@ impl Scene<'_> {
         Some(self.step(how, cut, (&ty, &index), batch))
     }
 
+    fn overflow(&mut self, lie: Lie, cut: &SignedCut) -> Option<Vec<ToDevice>> {
+        let (ty, index) = self.some_type(cut)?;
+        let change = self.contraband(&ty, &index, true)?.change;
+        let (tree, heads) = (change.tree(), Heads::one(change.id()));
+        // A digest has lanes of 16 bits.
+        let (frames, each) = if lie == Lie::Overflow { (1, 1 << 16) } else { (1 << 16, 1) };
+        let frame = self.feed(&ty, heads_of(vec![(&tree, &heads); each]), cut, None);
+        Some([vec![frame; frames], vec![self.feed(&ty, Bytes::new(), cut, Some(cut.state(&ty)))]].concat())
+    }
+
+    pub(super) fn prelude(&mut self, message: &ToDevice) -> Option<Vec<ToDevice>> {
+        let (ToDevice::Feed { ty, .. }, Some(cut)) = (message, self.victim.cut.clone()) else { return None };
+        let entries = self.world.list(self.victim.tablet).ok()?.into_iter();
+        let entries = entries.filter(|entry| entry.period == *ty && !entry.is_erased());
+        let entry = entries.max_by_key(|entry| self.world.record.erased.contains(&entry.id))?;
+        let record = self.forge_edit(ty, entry.id, &entry.heads)?;
+        Some(vec![self.feed(ty, batch_of(&record, &Told::Alone), &cut, None), message.clone()])
+    }
+
+    /// A round that takes each type to an earlier cut. Half the time that is the last one that the box has shown.
+    pub(super) fn earlier_round(&mut self) -> Option<Vec<ToDevice>> {
+        let (pictures, random) = (self.liar.pictures.get(&self.victim.tablet.space)?, &mut self.world.random);
+        let old = if random.random_bool(0.5) { pictures.back() } else { pictures.iter().choose(random) }?;
+        let steps = old.types.iter().map(|(ty, index)| self.step_of_heads(ty, index, &old.cut));
+        Some([self.signed(&old.cut)].into_iter().chain(steps).chain([self.beat()]).collect())
+    }
+
+    pub(super) fn step_of_heads(&self, ty: &TypeName, index: &Index, cut: &SignedCut) -> ToDevice {
+        self.feed(ty, heads_of(index), cut, Some(cut.state(ty)))
+    }
+
     /// Heads cannot take a tree away, so it goes back in a type that has had the same trees.
     fn rewind(&mut self, cut: &SignedCut) -> Option<Vec<ToDevice>> {
         let (ty, index) = self.some_type(cut)?;
         let fits = |old: &&Picture| old.types.get(&ty).is_some_and(|old| *old != index && old.keys().eq(index.keys()));
         let old =
             self.liar.pictures.get(&self.victim.tablet.space)?.iter().filter(fits).choose(&mut self.world.random)?;
-        let batch = heads_of(old.types[&ty].iter().filter(|(tree, heads)| index[*tree] != **heads));
-        Some(vec![self.signed(&old.cut), self.feed(&ty, batch, &old.cut, Some(old.cut.state(&ty)))])
+        Some(vec![self.signed(&old.cut), self.step_of_heads(&ty, &old.types[&ty], &old.cut)])
     }
 
     fn give_verdicts(&mut self) -> Option<Vec<ToDevice>> {
@@ -215,7 +246,7 @@ impl Scene<'_> {
         Some(match what {
             Fetch::Page { .. } => ToDevice::Page { request, batch: batch.finish(), rest: None },
             _ => {
-                let diverged = if self.world.random.random_bool(0.2) { trees.clone() } else { Vec::new() };
+                let diverged = if self.world.random.random_bool(0.3) { trees.clone() } else { Vec::new() };
                 ToDevice::Pulled { request, batch: batch.finish(), answered: trees.len() as u32, diverged, rest: None }
             }
         })

@@ -45,6 +45,12 @@ pub enum Lie {
     PutRight,
     /// False heads and then the true ones, likewise.
     HeadsTwice,
+    /// Contraband ahead of a true frame, best to a tree whose purge that brings.
+    Prelude,
+    /// A false head, named so often that its terms in the digest cancel out.
+    Overflow,
+    /// The same, with a frame for each time. That takes too long for random runs.
+    SlowOverflow,
     /// The tablet's own unsaved change as a head.
     Echo,
     /// A tree's purge as its head. Anybody can work out that id.
@@ -59,6 +65,8 @@ pub enum Lie {
     SpoiltPayload,
     /// An earlier signed cut, and the heads that lead back to it.
     Rewind,
+    /// The same as a subscription's first round, after which the box says no more.
+    RewindAtStart,
     /// A signed cut of another space.
     OtherSpace,
     /// Cursors and goals from the future.
@@ -79,6 +87,10 @@ pub enum Lie {
     NoSteps,
     /// From now on all but the steps of the members, which hides revocations.
     NoMembers,
+    /// From now on the members' heads without their edits.
+    BareMembers,
+    /// From now on all but the types of which the tablet has nothing.
+    NoNewTypes,
     /// From now on fresh answers, and word that the tablet has to wait.
     Excuses,
     /// From now on heartbeats alone.
@@ -94,8 +106,8 @@ pub enum Lie {
 }
 
 impl Lie {
-    /// Every one.
-    pub const ALL: [Self; 31] = {
+    /// Those of random runs.
+    pub const ALL: [Self; 36] = {
         use Lie::*;
         [
             OwnSignature,
@@ -106,6 +118,11 @@ impl Lie {
             TrailingContent,
             PutRight,
             HeadsTwice,
+            Prelude,
+            Overflow,
+            RewindAtStart,
+            BareMembers,
+            NoNewTypes,
             Echo,
             FalsePurge,
             FalseMembers,
@@ -351,6 +368,7 @@ impl Scene<'_> {
                 Some(self.alter(lie, message)?)
             }
             Lie::SpoiltSignature => None,
+            Lie::Prelude => Some(self.prelude(message)?),
             Lie::PaddedPull => Some(vec![self.pad(message)?]),
             _ => Some(self.begin_to_stall(lie, message).or_else(|| self.forge(lie, message))?),
         };
@@ -359,7 +377,7 @@ impl Scene<'_> {
             None => vec![self.spoil(lie, encode(message))?],
         };
         self.world.trace(self.thief, format_args!("LIES to {}: {lie:?}", self.world.name(self.victim.tablet)));
-        for message in messages.iter().flatten() {
+        for message in messages.iter().flatten().take(10) {
             self.world.trace(self.thief, format_args!("=> {message:?}"));
         }
         *self.liar.told.entry(lie).or_default() += 1;
@@ -399,7 +417,9 @@ impl Scene<'_> {
 
     fn take_picture(&mut self, cut: SignedCut) {
         let pictures = self.liar.pictures.entry(self.victim.tablet.space).or_default();
-        if pictures.back().is_none_or(|last| last.cut.types() != cut.types()) {
+        if let Some(last) = pictures.back_mut().filter(|last| last.cut.types() == cut.types()) {
+            last.cut = cut;
+        } else {
             let index = |ty: &TypeName| Some((ty.clone(), self.world.index_at(self.victim.tablet.space, ty, &cut)?));
             let types = cut.types().keys().filter_map(index).collect();
             remember(pictures, Picture { cut, types });

@@ -15,7 +15,15 @@ impl Scene<'_> {
             self.victim.stalled = Some((NoSteps, cut));
             return Some(messages);
         }
-        let lasts = matches!(lie, StaleAnswers | OwnAnswers | StaleCuts | NoSteps | NoMembers | Excuses | Silence);
+        if let (RewindAtStart, ToDevice::Started { .. }) = (lie, message) {
+            let cut = self.liar.pictures.get(&self.victim.tablet.space)?.back()?.cut.clone();
+            self.victim.stalled = Some((Silence, cut));
+            return Some([vec![message.clone()], self.earlier_round()?].concat());
+        }
+        let lasts = matches!(
+            lie,
+            BareMembers | NoNewTypes | StaleAnswers | OwnAnswers | StaleCuts | NoSteps | NoMembers | Excuses | Silence
+        );
         let cut = self.victim.cut.clone().filter(|_| lasts && matches!(message, ToDevice::Beat { .. }))?;
         self.victim.stalled = Some((lie, cut));
         Some(vec![message.clone()])
@@ -35,7 +43,15 @@ impl Scene<'_> {
             {
                 Vec::new()
             }
-            (Lie::NoSteps | Lie::NoMembers, _) => vec![message],
+            (Lie::NoNewTypes, ToDevice::Feed { ty, .. }) if !cut.types().contains_key(ty) => Vec::new(),
+            (Lie::BareMembers, ToDevice::Pulled { .. } | ToDevice::Page { .. }) => Vec::new(),
+            (Lie::BareMembers, ToDevice::Feed { ty, state, .. }) if ty.is_members() => {
+                let cut = self.victim.cut.as_ref().filter(|_| state.is_some());
+                let step =
+                    |cut| Some(self.step_of_heads(ty, &self.world.index_at(self.victim.tablet.space, ty, cut)?, cut));
+                Vec::from_iter(cut.and_then(step))
+            }
+            (Lie::NoSteps | Lie::NoMembers | Lie::NoNewTypes | Lie::BareMembers, _) => vec![message],
             (Lie::StaleCuts, _) => {
                 is_answer.then_some(message).into_iter().chain([self.signed(cut), self.beat()]).collect()
             }

@@ -1,0 +1,173 @@
+//! What an honest box owes its site: a quiet uplink whatever befalls it, and nothing for those who may not read.
+
+use instep_model::{Role, SpaceId};
+use instep_sim::{Crash, Host, Options, Site, Tablet, Uplink, World, ms, secs};
+use instep_site::Condition;
+
+use crate::{cluster, fill};
+
+const OBJECT_BYTES: usize = 4000;
+/// What a tablet's dials, reports and verdicts may add to the uplink.
+const TABLET_BYTES: usize = 15_000;
+
+struct Depot {
+    world: World,
+    space: SpaceId,
+    site: Site,
+    relay: Host,
+    office: Tablet,
+    crew: Vec<Tablet>,
+}
+
+impl Depot {
+    /// Its tablets are in step at its box.
+    fn new(options: Options, tablets: usize, objects: usize) -> Self {
+        let (mut world, space, _) = cluster(options);
+        let site = world.add_site(Uplink::new(4.0, 2.0, secs(2)));
+        let (relay, office) = (world.add_box(site, &[space]), world.join(space, &["order"]));
+        fill(&mut world, office, "order", objects, Some(OBJECT_BYTES));
+        world.keep_on_box(relay, space, &["order"]);
+        world.wait_until("the box has filled", secs(60), |world| {
+            world.box_status(relay, space).is_some_and(|status| status.condition == Condition::InStep)
+        });
+        let crew = Vec::from_iter((0..tablets).map(|_| world.join(space, &["order"])));
+        for tablet in &crew {
+            world.sync(*tablet);
+            world.move_to(*tablet, Some(site));
+            world.call(*tablet, |replica, now| replica.wake(now));
+        }
+        let mut depot = Self { world, space, site, relay, office, crew };
+        depot.wait_for_the_crew();
+        depot
+    }
+
+    fn wait_for_the_crew(&mut self) -> std::time::Duration {
+        self.world.sync(self.office);
+        let digest = self.world.status(self.office).digest;
+        self.world.wait_until("the crew is in step at the box", secs(120), |world| {
+            self.crew.iter().all(|it| world.is_in_step_at_a_box(*it) && world.status(*it).digest == digest)
+        })
+    }
+
+    /// Returns the bytes of the payloads.
+    fn save(&mut self, objects: usize) -> usize {
+        fill(&mut self.world, self.office, "order", objects, Some(OBJECT_BYTES));
+        objects * OBJECT_BYTES
+    }
+
+    fn bytes_down(&self) -> usize {
+        self.world.carried_down(self.site).bytes
+    }
+
+    fn bytes_from_the_box(&mut self, tablet: Tablet) -> usize {
+        self.world.separate(tablet, &self.world.nodes().to_vec());
+        self.world.crash(tablet, Crash::Kill);
+        self.world.start(tablet);
+        let before = self.world.traffic(tablet).bytes_down;
+        self.save(5);
+        self.world.run_for(secs(20));
+        self.world.traffic(tablet).bytes_down - before
+    }
+}
+
+#[test]
+fn a_box_that_is_down_for_three_seconds_fetches_only_what_it_has_missed() {
+    for how in [Crash::Kill, Crash::PowerLoss, Crash::WorstPowerLoss] {
+        let mut depot = Depot::new(Options::large(1), 6, 200);
+        depot.world.run_for(secs(2));
+        let before = depot.bytes_down();
+        depot.world.crash_for(depot.relay, how, secs(3));
+        let missed = depot.save(50);
+        let took = depot.wait_for_the_crew();
+        let bytes = depot.bytes_down() - before;
+        assert!(bytes < missed * 5 / 4 + 6 * TABLET_BYTES && took < secs(15), "{how:?}: {bytes} bytes in {took:?}");
+        depot.world.settle();
+    }
+}
+
+#[test]
+fn a_box_serves_a_signed_state_without_its_uplink_after_a_crash_at_any_write() {
+    for writes in 0..24 {
+        let mut depot = Depot::new(Options::small(writes), 1, 3);
+        let (tablet, relay) = (depot.crew[0], depot.relay);
+        depot.world.crash(tablet, Crash::Kill);
+        let object = fill(&mut depot.world, depot.office, "order", 1, None)[0];
+        depot.world.run_for(secs(3));
+        depot.world.crash_after_writes(relay, writes, Crash::PowerLoss, ms(10));
+        depot.save(3);
+        depot.world.run_for(ms(200));
+        depot.world.set_uplink_cut(depot.site, true);
+        depot.world.run_for(secs(2));
+        depot.world.crash(relay, Crash::PowerLoss);
+        depot.world.start(relay);
+        depot.world.start(tablet);
+        let has_it = |world: &mut World| !world.heads(tablet, object).is_empty();
+        assert!(depot.world.run_until(secs(5), has_it).is_some(), "nothing is served after {writes} writes");
+        assert!(!depot.world.status(tablet).in_step && depot.world.try_sync(tablet, secs(5)).is_none());
+        depot.world.settle();
+    }
+}
+
+#[test]
+fn the_crew_saves_at_once_while_it_catches_up_without_its_dead_box() {
+    let mut depot = Depot::new(Options::large(2), 8, 10);
+    let at_rest = depot.world.watch(&depot.crew[..1], "order", secs(2), |_| false).longest_save();
+    depot.world.destroy(depot.relay);
+    depot.world.set_uplink_cut(depot.site, true);
+    let small = (0..1500).map(|_| depot.world.try_create(depot.office, "order", Some(300)).unwrap().change);
+    let last = small.last().unwrap();
+    depot.world.wait_saved(last);
+    depot.world.set_uplink_cut(depot.site, false);
+    let (world, crew) = (&mut depot.world, &depot.crew);
+    let has_all = |world: &mut World| crew.iter().all(|it| world.status(*it).counts.present > 1500);
+    let (mut longest, end) = (at_rest, world.now() + secs(120));
+    while !has_all(world) {
+        assert!(world.now() < end, "the crew does not catch up");
+        let change = world.create(crew[0], "order").change;
+        longest = longest.max(world.wait_saved(change));
+        world.run_for(ms(200));
+    }
+    assert!(longest < secs(1), "a save took {longest:?}, against {at_rest:?} at rest");
+}
+
+#[test]
+fn a_revoked_tablet_gets_nothing_more_from_the_box() {
+    let mut depot = Depot::new(Options::small(3), 2, 3);
+    let [revoked, member] = depot.crew[..] else { panic!("two tablets") };
+    depot.world.isolate(revoked);
+    depot.world.crash(revoked, Crash::Kill);
+    depot.save(5);
+    let revocation = depot.world.grant(&[revoked], None);
+    depot.world.wait_saved(revocation);
+    depot.world.sync(member);
+    assert!(depot.bytes_from_the_box(revoked) < OBJECT_BYTES);
+    assert!(depot.bytes_from_the_box(member) > 5 * OBJECT_BYTES);
+}
+
+#[test]
+fn a_revoked_box_is_sent_nothing_more_and_is_left() {
+    let mut depot = Depot::new(Options::small(4), 2, 3);
+    let revocation = depot.world.revoke_box(depot.relay, depot.space);
+    depot.world.wait_saved(revocation);
+    let later = fill(&mut depot.world, depot.office, "order", 3, Some(OBJECT_BYTES));
+    for tablet in &depot.crew {
+        assert!(depot.world.sync(*tablet) < secs(15) && !depot.world.is_in_step_at_a_box(*tablet));
+    }
+    assert_eq!(depot.world.files_with(depot.world.disk(depot.relay), &later), [""; 0]);
+    depot.world.settle();
+}
+
+#[test]
+fn a_box_holds_nothing_of_a_space_that_it_is_not_admitted_to() {
+    let mut depot = Depot::new(Options::small(5), 1, 1);
+    let world = &mut depot.world;
+    let tablet = Tablet { space: world.create_space(), ..depot.crew[0] };
+    let grant = world.grant(&[tablet], Some(Role::Writer));
+    world.wait_saved(grant);
+    world.select(tablet, &["order"]);
+    world.keep_on_box(depot.relay, tablet.space, &["order"]);
+    let objects = fill(world, tablet, "order", 3, Some(OBJECT_BYTES));
+    world.run_for(secs(20));
+    assert_eq!(world.files_with(world.disk(depot.relay), &objects), [""; 0]);
+    world.settle();
+}
