@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use instep_model::{ChangeId, Role, SpaceId, TreeId};
-use instep_wire::{BatchName, Fetch, Finding, LookUp, Offered, Record, ToDevice, ToNode, Verdict, decode, encode, limits};
+use instep_wire::{
+    BatchName, Fetch, Finding, LookUp, Offered, Record, ToDevice, ToNode, Verdict, decode, encode, limits,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Host, Tablet, World, world::OPERATOR};
@@ -172,7 +174,9 @@ impl World {
             ToNode::Subscribe { space, .. } => {
                 self.record.resubscribed.insert(Tablet { host: device, space: *space });
             }
-            ToNode::LookUp { what: LookUp::Tree { tree, .. }, .. } => _ = self.wiretap.looked_up.insert((device, *tree)),
+            ToNode::LookUp { what: LookUp::Tree { tree, .. }, .. } => {
+                _ = self.wiretap.looked_up.insert((device, *tree))
+            }
             ToNode::Fetch { what: Fetch::Compare(_), .. } => traffic.comparisons += 1,
             ToNode::Fetch { .. } => traffic.pulls += 1,
             _ => {}
