@@ -8,6 +8,7 @@ import drill_lies  # noqa: F401
 import lies  # noqa: F401
 import record
 import rules
+import site_lies  # noqa: F401
 from lying import LIES
 from rules.facts import Facts
 from rules.verdict import Verdict

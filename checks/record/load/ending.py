@@ -5,6 +5,7 @@ import shutil
 
 from load import lulls
 from load.app import TABLES, App
+from load.boxes import Box
 from load.client import Client
 from load.readers import Office
 from load.timers import Timers
@@ -45,7 +46,7 @@ def _search_for_erased_bytes(world: World) -> None:
     def left() -> list[tuple[str, str]]:
         owners = [node for node in world.nodes if all(node.space(space) for space in world.spaces)]
         found = []
-        for path in [path for process in [*owners, *world.devices] for path in process.data.rglob("*")]:
+        for path in [path for process in [*owners, *world.devices, *world.boxes] for path in process.data.rglob("*")]:
             with contextlib.suppress(OSError):
                 data, name = path.read_bytes(), str(path.relative_to(world.rig.folder))
                 found += [(name, object_id) for marker, object_id in markers.items() if marker in data]
@@ -53,6 +54,14 @@ def _search_for_erased_bytes(world: World) -> None:
 
     waited(lambda: not left(), 50, 8)
     world.record.add("bytes", markers=len(markers), left=left())
+
+
+def _look_at_box(world: World, box: Box) -> None:
+    def conditions() -> list[str]:
+        return [space["condition"] for space in box.status().get("spaces", []) if space["space"] in world.all_spaces]
+
+    waited(lambda: box.status() and set(conditions()) <= {"in_step"}, 60)
+    world.record.add("box at the end", who=box.name, answers=bool(box.status()), conditions=conditions())
 
 
 def keep_logs(world: World) -> None:
@@ -72,6 +81,8 @@ def play(world: World, timers: Timers, apps: list[App], offices: list[Office]) -
     if "timers" in world.parts:
         timers.run_all()
     lulls.await_agreement(world, timers)
+    for box in world.boxes:
+        _look_at_box(world, box)
     fresh = world.rig.device(FRESH, spaces=world.all_spaces, role="reader", waits=False)
     world.record.add("final")
     side_by_side(_read_all, [Client(world, fresh, space) for space in range(len(world.all_spaces))], 4)

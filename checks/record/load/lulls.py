@@ -89,7 +89,7 @@ def await_agreement(world: World, timers: Timers) -> None:
 
 
 def settle(world: World, timers: Timers, apps: list[App]) -> None:
-    for process in [*world.nodes, *world.devices]:
+    for process in [*world.nodes, *world.devices, *world.boxes]:
         world.revive(process)
     for app in apps:
         app.status()

@@ -9,7 +9,7 @@ USUAL = frozenset(
 )
 FURTHER = frozenset(
     "refusals thin flicker storm full tight rot damage power disaster churn crowd long bulk "
-    "keeps clocks admins interrupts hectic lost-cutoffs relays slow-copies aftermath follow".split()
+    "keeps clocks admins interrupts hectic lost-cutoffs relays slow-copies aftermath follow sites".split()
 )
 # A part, and those that it switches off, since together they would lose more than is promised to be survived.
 EXCLUDES = {"disaster": {"maps", "losses", "scratch"}, "power": {"maps", "losses"}}

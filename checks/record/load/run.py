@@ -5,10 +5,9 @@ from collections.abc import Callable
 from functools import partial
 from random import Random
 
-from load import admin, disasters, disk_faults, drills, ending, lulls, maps, node_faults
+from load import admin, disasters, disk_faults, drills, ending, firewall, lulls, maps, node_faults, site_faults
 from load.app import App
 from load.device_faults import DeviceFaults
-from load.drills import wires
 from load.options import Options
 from load.readers import Listener, Office, Syncer, Watcher
 from load.timers import Timers
@@ -75,6 +74,8 @@ def _start_faults(world: World, timers: Timers) -> None:
     ]
     if world.has_zones:
         plan.append(("nodes", partial(node_faults.outage, world), 3))
+    if not world.is_drilled:
+        plan += [("sites", partial(site_faults.outage, world), 4), ("sites", partial(site_faults.move, world), 3)]
     for part, step, pause in plan:
         if part in world.parts:
             world.pacing.repeat(step, pause)
@@ -87,8 +88,8 @@ def play(options: Options) -> int:
     # libfaketime names its semaphores for process ids, which repeat from run to run.
     shell("mount", "-t", "tmpfs", "shm", "/dev/shm")
     drills.check_names(options.drills)
-    if options.drills:
-        wires.mark_connections()
+    if options.drills or "sites" in options.parts:
+        firewall.mark_connections()
     world = World(options)
     try:
         world.start()

@@ -12,6 +12,7 @@ from random import Random
 
 from disks import Disk, Ext4
 from load import clocks, hanging
+from load.boxes import Box, Whereabouts
 from load.commands import Commands
 from load.options import Options
 from load.pacing import Pacing
@@ -19,9 +20,10 @@ from network import Link
 from processes import FIRST_NODE_PORT, HOST, Device, Node, Process
 from record import APPS, ARCHIVE, TYPES, Record
 from rig import Rig
-from waits import shell
+from waits import shell, until
 
 ROOMY_MIB = 4096
+SITES = 2
 WRITABLE = [kind for kind in TYPES if kind != "sign"]
 # Bystanders never write or sync, since either could mend what has gone wrong unnoticed.
 BYSTANDERS_SELECT = [["read"], ["order", "read"], ["order"]]
@@ -74,6 +76,8 @@ class World:
         self.bystanders: list[Device] = []
         # The devices of the drills that are in all spaces, and stay to the end.
         self.crew: list[Device] = []
+        self.boxes: list[Box] = []
+        self.whereabouts = Whereabouts()
         self.links: dict[Process, Link] = {}
         self.disks: dict[Process, Disk] = {}
         # The nodes that ought to run, and those of them that may exit since they are being removed.
@@ -105,6 +109,24 @@ class World:
             device.start()
         for number, types in enumerate(BYSTANDERS_SELECT):
             self.bystanders.append(self.rig.device(f"b{number}", types, self.spaces))
+        if "sites" in self.parts:
+            self._start_sites()
+
+    def _start_sites(self) -> None:
+        for number in range(SITES):
+            self.boxes.append(Box(self.rig.program, self.rig.folder / f"box{number}", self.rig.map, number))
+        self.rig.processes += self.boxes
+        for number, device in enumerate(self.devices + self.bystanders):
+            self.whereabouts.move(device, self.boxes[number % SITES])
+        for box in self.boxes:
+            self.admit(box)
+            box.start()
+
+    def admit(self, box: Box) -> None:
+        """To every space. It tries until that is done."""
+        words = ["site", "admit", box.id, "--reinstate", "--address", f"{HOST}:{box.port}", *self.rig.admin]
+        words += [f"--space={space}" for space in self.all_spaces]
+        until(lambda: self.commands.run("box admit", words, is_calm=True), f"{box.name} is admitted", 180, 1)
 
     def _start_nodes(self) -> None:
         places = [self.place(index) for index in range(self.options.nodes)]
@@ -199,6 +221,16 @@ class World:
     def lock(self, process: Process) -> threading.Lock:
         return self._busy.setdefault(process, threading.Lock())
 
+    @contextlib.contextmanager
+    def held(self, processes: Sequence[Process]) -> Iterator[list[Process]]:
+        """Gives those that are in no other fault, and keeps them from any."""
+        free = [process for process in processes if self.lock(process).acquire(blocking=False)]
+        try:
+            yield free
+        finally:
+            for process in free:
+                self.lock(process).release()
+
     def fault(self, what: str, processes: Sequence[Process], work: Callable[[], object]) -> None:
         """Does nothing if any of the processes is in another fault."""
         with contextlib.ExitStack() as held:
@@ -219,11 +251,11 @@ class World:
         if not process.is_running() and process not in self.leaving:
             log = process.log_file.read_text(errors="replace")[-600:]
             self.record.add("died", who=process.name, code=process.exit_code(), log=log)
-            assert isinstance(process, Node | Device)
+            assert isinstance(process, Node | Device | Box)
             process.start()
 
     @contextlib.contextmanager
-    def cut_off(self, devices: Sequence[Device], nodes: Sequence[Node], dice: Random) -> Iterator[None]:
+    def cut_off(self, devices: Sequence[Process], nodes: Sequence[Node], dice: Random) -> Iterator[None]:
         with self.firewall_lock:
             for device in devices:
                 self.rig.firewall.cut(device, nodes, dice.random() < 0.5)

@@ -20,6 +20,7 @@ from rules import (
     retention,
     rights,
     selections,
+    sites,
     starts,
     strictness,
     values,
@@ -42,7 +43,7 @@ PARTS: tuple[ModuleType, ...] = (
     operations,
     health,
 )
-PARTS += (demands, strictness, holdings, starts, reshaping, aftermath)
+PARTS += (demands, strictness, holdings, starts, reshaping, aftermath, sites)
 
 
 def judge(facts: Facts, parts: Sequence[ModuleType] = PARTS) -> Verdict:

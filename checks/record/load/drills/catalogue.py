@@ -15,6 +15,7 @@ from load.drills import (
     refills,
     relays,
     reshaping,
+    sites,
     upgrades,
 )
 from load.drills.stage import Stage
@@ -109,7 +110,7 @@ def any_drill(stage: Stage) -> None:
 
 
 SUITES: dict[str, list[Drill]] = {"opening": OPENING, "gentle": GENTLE, "disks": DISKS, "harsh": HARSH, "slow": SLOW}
-SUITES |= {"relays": RELAYS, "reshaping": list(reshaping.DRILLS)}
+SUITES |= {"relays": RELAYS, "reshaping": list(reshaping.DRILLS), "sites": list(sites.DRILLS)}
 SINGLES: list[Drill] = [any_gentle, any_drill, map_storm.map_storm, refills.scar_before_upgrade]
 SINGLES += [upgrades.upgrade_at_once, upgrades.upgrade_in_turn]
 BY_NAME = SUITES | {drill.__name__: [drill] for drills in (SINGLES, *SUITES.values()) for drill in drills}

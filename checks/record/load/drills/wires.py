@@ -4,11 +4,8 @@ import contextlib
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from processes import FIRST_NODE_PORT, Node, Process
-from waits import shell
-
-# Those that the rig gives to its processes, one each.
-GROUPS = range(20_000, 22_000)
+from load import firewall
+from processes import Node, Process
 
 
 class Cut(NamedTuple):
@@ -16,17 +13,6 @@ class Cut(NamedTuple):
     group: int
     port: str
     resets: bool
-
-
-def _table(name: str, priority: int, rules: Iterable[str]) -> None:
-    chain = "\n".join([f"chain out {{\ntype filter hook output priority {priority};", *rules, "}"])
-    shell("nft", "-f", "-", given=f"table ip {name} {{}}\ndelete table ip {name}\ntable ip {name} {{\n{chain}\n}}\n")
-
-
-def mark_connections() -> None:
-    """Each connection to a node gets the group of the process that has dialled it."""
-    marks = ", ".join(f"{group} : {group}" for group in GROUPS)
-    _table("marks", -160, [f"tcp dport {FIRST_NODE_PORT}-9999 ct mark set meta skgid map {{ {marks} }}"])
 
 
 def dials(callers: Iterable[Process], nodes: Iterable[Node], resets: bool = False) -> list[Cut]:
@@ -64,4 +50,4 @@ class Wires:
         for group, port, resets in set(self._cuts):
             verdict = "reject with tcp reset" if resets else "drop"
             rules.append(f"meta l4proto tcp ct mark {group} ct original proto-dst {port} {verdict}")
-        _table("wires", -150, rules)
+        firewall.table("wires", -150, rules)
