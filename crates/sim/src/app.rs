@@ -438,6 +438,8 @@ impl World {
                     self.check_has_saved(tablet, saved, false, "a sync that has ended");
                     self.check_batches_on(tablet);
                     self.apps.entry(tablet).and_modify(|app| app.synced = app.synced.max(saved));
+                } else {
+                    self.check_denial(tablet);
                 }
             }
             Event::SyncStuck { space, object, .. } => {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io::Read};
 
 use instep_model::{ChangeId, Prefix, Role, SpaceId, TreeId, TypeName, limits::INLINE_PAYLOAD_BYTES};
-use instep_replica::{Counts, Entry, Error, Result, SaveState, State};
+use instep_replica::{Counts, Entry, Error, Link, Result, SaveState, State};
 use instep_store::Stub;
 use instep_wire::Refusal;
 use memchr::memmem;
@@ -171,6 +171,7 @@ impl World {
             return;
         }
         self.check_members(tablet);
+        self.check_signatures_are_true(tablet);
         let Some(entries) = self.tolerate(tablet, "list", self.list(tablet)) else { return };
         for entry in &entries {
             self.check_entry(tablet, entry);
@@ -181,6 +182,9 @@ impl World {
         let (name, corrupted) = (self.name(tablet), self.machines[tablet.host.0].is_corrupted());
         if status.in_step && self.record.is_restored() && self.record.resubscribed.contains(&tablet) && !corrupted {
             self.check_cluster_has_heads(tablet, &entries);
+        }
+        if matches!(status.link, Link::Denied(_)) {
+            self.check_denial(tablet);
         }
         if corrupted && !status.index_complete {
             return;
@@ -286,7 +290,8 @@ impl World {
         self.check_heads_are_concurrent(tablet, entry);
         let revoked_since = self.record.lacks_since(tablet, Role::Reader);
         for head in entry.heads.iter().chain(entry.held_heads.iter()) {
-            let written = &self.record.changes[head];
+            let written =
+                self.record.changes.get(head).unwrap_or_else(|| panic!("{name} has {head:?}, which nobody wrote"));
             if written.author != tablet {
                 let secret = revoked_since.is_some_and(|since| written.saved_before >= since);
                 assert!(!secret, "{name} was sent {head:?}, which was written after its revocation was saved");

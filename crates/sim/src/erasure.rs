@@ -15,7 +15,7 @@ use crate::{Host, Tablet, World, deletions::FREED_WITHIN, record::Written, secs}
 /// So many bytes of a payload are its own, since all are made of random numbers.
 const MARKER_BYTES: usize = 24;
 
-fn files_with_markers(disk: &SimDisk, markers: &[Bytes]) -> Vec<String> {
+pub(crate) fn files_with_markers(disk: &SimDisk, markers: &[Bytes]) -> Vec<String> {
     let has_marker = |path: &String| {
         let bytes = disk.read(path).ok().flatten().unwrap_or_default();
         markers.iter().any(|marker| memmem::find(&bytes, marker).is_some())

@@ -320,7 +320,6 @@ impl World {
         for tablet in self.readers(space) {
             self.check_device(tablet);
             self.check_reported_losses(tablet);
-            self.check_signatures_are_true(tablet);
             let entries = self.list(tablet).expect("all damage is mended by now");
             let index = entries.into_iter().map(|entry| (entry.id, (entry.period, entry.heads))).collect();
             self.check_index(tablet.host, &index, &expected);

@@ -43,14 +43,19 @@ impl World {
     /// A tablet at a box shows nothing that was written after an edit of the members which it lacks. So a box that hides its
     /// own revocation can pass on nothing newer.
     pub(crate) fn check_members_come_first(&self, tablet: Tablet, entries: &[Entry]) {
-        let is_at_box = self.source_of(tablet).is_some_and(|source| self.is_box(source));
-        if !is_at_box || self.record.is_restored() || self.machines[tablet.host.0].is_corrupted() {
+        // An owner does not wait while the tablet compares its members.
+        let Some(from_owners) = self.saved_before_box(tablet) else { return };
+        if self.record.is_restored() || self.machines[tablet.host.0].is_corrupted() {
             return;
         }
         // An owner's answer to a look-up goes ahead of all streams.
         let fed = entries.iter().filter(|entry| !self.wiretap.looked_up.contains(&(tablet.host, entry.id)));
         let heads = fed.flat_map(|entry| entry.heads.iter()).map(|head| &self.record.changes[head]);
-        let Some(newest) = heads.filter(|it| it.author != tablet).map(|it| it.saved_before).max() else { return };
+        let Some(newest) =
+            heads.filter(|it| it.author != tablet && it.saved >= Some(from_owners)).map(|it| it.saved_before).max()
+        else {
+            return;
+        };
         let Ok(shown) = self.replica(tablet).members(tablet.space) else { return };
         let (mut members, is_due) = (shown.clone(), |id| self.record.changes[&id].saved.is_some_and(|at| at < newest));
         let hidden = self.member_edits(tablet.space).filter(|edit| is_due(edit.id())).find_map(|edit| {
@@ -62,6 +67,16 @@ impl World {
             "{} lacks the edit {hidden:?} of the members, and shows later changes",
             self.name(tablet)
         );
+    }
+
+    /// Only a tablet that has lacked a role at some time, or whose space is deleted or restored, is told that it is denied.
+    pub(crate) fn check_denial(&self, tablet: Tablet) {
+        let (roles, joined) = (self.record.roles_of(tablet), self.apps[&tablet].saved_at_join);
+        let was_admitted =
+            roles.first().is_some_and(|(grant, _)| self.record.changes[grant].saved.is_some_and(|at| at < joined));
+        let is_member = was_admitted && roles.iter().all(|(_, role)| role.is_some());
+        let is_excused = self.record.is_restored() || self.record.deletions.contains_key(&tablet.space);
+        assert!(!is_member || is_excused, "{} has always been a member, and calls itself denied", self.name(tablet));
     }
 
     /// A tablet that says that it is in step has the heads of all that was saved a few beats ago.

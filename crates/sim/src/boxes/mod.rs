@@ -25,8 +25,17 @@ pub(crate) struct Boxes {
     /// Each with the types that it is told to hold from its start.
     all: BTreeMap<Host, Vec<(SpaceId, Selection)>>,
     liars: BTreeMap<Host, liar::Liar>,
-    /// The machine at which each tablet has last subscribed.
-    sources: BTreeMap<Tablet, Host>,
+    sources: BTreeMap<Tablet, Source>,
+}
+
+/// Where a tablet has subscribed.
+struct Source {
+    /// The last machine.
+    host: Host,
+    /// How many changes were saved when it last left an owner.
+    saved_at_owner: usize,
+    /// The last second in which it subscribed at a box, and how often.
+    attempts: (u64, u32),
 }
 
 impl World {
@@ -95,7 +104,12 @@ impl World {
 
     /// The node or box at which a tablet has last subscribed.
     pub fn source_of(&self, tablet: Tablet) -> Option<Host> {
-        self.boxes.sources.get(&tablet).copied()
+        self.boxes.sources.get(&tablet).map(|source| source.host)
+    }
+
+    /// If a tablet is at a box, how many changes were saved when it came there from an owner.
+    pub(crate) fn saved_before_box(&self, tablet: Tablet) -> Option<usize> {
+        self.boxes.sources.get(&tablet).filter(|it| self.is_box(it.host)).map(|it| it.saved_at_owner)
     }
 
     /// Whether a tablet is in step, and follows its space at a box.

@@ -8,13 +8,17 @@ use instep_site::Condition;
 use instep_wire::{ConnId, PayloadMessage, ToDevice, ToNode, decode};
 use memchr::memmem;
 
+use super::Source;
 use crate::{Host, Tablet, World};
+
+/// How often a tablet may subscribe at a box in a second.
+const MOST_ATTEMPTS: u32 = 50;
 
 impl World {
     /// Looks at a message from a device, to a node or a box.
     pub(crate) fn overhear_for_boxes(&mut self, device: Host, to: Host, message: &ToNode) {
         if let ToNode::Subscribe { space, .. } = message {
-            self.boxes.sources.insert(Tablet { host: device, space: *space }, to);
+            self.note_subscription(Tablet { host: device, space: *space }, to);
         }
         let is_write = matches!(
             message,
@@ -27,6 +31,15 @@ impl World {
         );
         assert!(!is_write || !self.is_box(to), "{} has sent a write to a box: {message:?}", self.name(device));
         self.tell_liars(device, to, message);
+    }
+
+    fn note_subscription(&mut self, tablet: Tablet, host: Host) {
+        let (second, last) = (self.now.as_secs(), self.boxes.sources.get(&tablet));
+        let saved_at_owner = self.saved_before_box(tablet).unwrap_or(self.record.saved.len());
+        let earlier = last.filter(|last| last.attempts.0 == second).map_or(0, |last| last.attempts.1);
+        let attempts = earlier + u32::from(self.is_box(host));
+        assert!(attempts <= MOST_ATTEMPTS, "{} subscribes at a box again and again", self.name(tablet));
+        self.boxes.sources.insert(tablet, Source { host, saved_at_owner, attempts: (second, attempts) });
     }
 
     /// Looks at a frame that a box sends to a device. That is before any lie.
@@ -97,6 +110,8 @@ impl World {
         };
         let mut tablets = Vec::from_iter(self.spaces.iter().flat_map(|space| self.readers(*space)));
         tablets.retain(|tablet| has_box(self, tablet) && !self.machines[tablet.host.0].is_corrupted());
+        // A box that takes seconds to answer is rightly taken for one that is far away.
+        tablets.retain(|tablet| !self.is_on_thin_link(tablet.host));
         for tablet in &tablets {
             self.crash(*tablet, crate::Crash::Kill);
             self.start(*tablet);

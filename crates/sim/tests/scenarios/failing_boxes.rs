@@ -60,7 +60,7 @@ impl Depot {
     }
 
     fn bytes_from_the_box(&mut self, tablet: Tablet) -> usize {
-        self.world.separate(tablet, &self.world.nodes().to_vec());
+        self.world.isolate(tablet);
         self.world.crash(tablet, Crash::Kill);
         self.world.start(tablet);
         let before = self.world.traffic(tablet).bytes_down;

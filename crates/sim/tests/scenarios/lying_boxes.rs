@@ -27,7 +27,9 @@ impl Depot {
         let [office, victim, accomplice] = [(); 3].map(|()| world.join(space, &TYPES));
         let mut objects = fill(&mut world, office, "order", 2, None);
         objects.extend(fill(&mut world, accomplice, "log", 2, None));
-        world.sync(office);
+        for unedited in ["order", "log"] {
+            fill(&mut world, office, unedited, 1, None);
+        }
         let elsewhere = Tablet { space: other, ..victim };
         for edit in [world.grant(&[accomplice], None), world.grant(&[elsewhere], Some(Role::Writer))] {
             world.wait_saved(edit);
@@ -154,6 +156,7 @@ fn a_false_head_does_not_cancel_itself_out() {
         let mut depot = Depot::new(Options::small(1));
         depot.gain_trust();
         depot.world.set_lies(depot.thief, &[lie], 100);
+        _ = depot.world.edit(depot.office, depot.objects[2]);
         depot.world.wait_until("the lie is told", secs(30), |world| world.lies_told().contains_key(&lie));
         depot.world.set_lies(depot.thief, &[], 0);
         depot.look_for(10);

@@ -1,6 +1,6 @@
 //! The fixed set of random runs.
 
-use instep_sim::{Holes, run_log_seed, run_map_seed, run_mixed_seed, run_seed, run_zone_seed};
+use instep_sim::{Holes, run_log_seed, run_map_seed, run_mixed_seed, run_seed, run_site_seed, run_zone_seed};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -72,6 +72,21 @@ fn the_first_seeds_that_mix_all_features_keep_every_promise() {
         }
     }
     assert!(counts.iter().all(|(_, count)| *count >= 5), "a feature has become rare: {counts:?}");
+}
+
+#[test]
+fn the_first_seeds_with_sites_keep_every_promise() {
+    let mut counts =
+        [("ServedByABox", 0), ("Site(Box", 0), ("Site(Move", 0), ("Lie(", 0), ("Erasure", 0), ("Cutoff", 0)];
+    for seed in 0..24 {
+        println!("to replay: cargo run --release -p instep-sim -- --sites --first {seed} --trace");
+        let faults = run_site_seed(seed, false).faults;
+        for (what, count) in &mut counts {
+            *count += faults.iter().filter(|(name, _)| name.starts_with(*what)).map(|(_, times)| times).sum::<u64>();
+        }
+    }
+    assert!(counts.iter().all(|(_, count)| *count >= 5), "a part of them has become rare: {counts:?}");
+    assert_eq!(run_site_seed(2, false), run_site_seed(2, false), "a seed with a liar does not replay");
 }
 
 /// Any change to the protocol alters a seed's course, so these no longer meet the faults that they once found. They are

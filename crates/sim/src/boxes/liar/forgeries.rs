@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use instep_model::{Change, Extension, Heads, Kind, Members, Root, TreeId, TypeName};
 use instep_wire::{
-    BatchWriter, Cursor, End, Fetch, Finding, HeadSum, PurgeCursor, Record, Refusal, SignedCut, Signer, ToDevice, Told,
-    TreeRef, TypeState, Verdict,
+    BatchWriter, End, Fetch, Finding, PurgeCursor, Record, Refusal, SignedCut, Signer, ToDevice, Told, TreeRef,
+    TypeState, Verdict,
 };
 use rand::{
     Rng,
@@ -17,13 +17,13 @@ use super::{
     moved_on,
 };
 
-fn batch_of(record: &Record, told: &Told) -> Bytes {
+pub(super) fn batch_of(record: &Record, told: &Told) -> Bytes {
     let mut batch = BatchWriter::default();
     put(&mut batch, record, told);
     batch.finish()
 }
 
-fn heads_of<'a>(trees: impl IntoIterator<Item = (&'a TreeId, &'a Heads)>) -> Bytes {
+pub(super) fn heads_of<'a>(trees: impl IntoIterator<Item = (&'a TreeId, &'a Heads)>) -> Bytes {
     let mut batch = BatchWriter::default();
     for (tree, heads) in trees {
         batch.heads(TreeRef::Id(*tree), heads);
@@ -46,9 +46,7 @@ impl Scene<'_> {
                 let how = self.some_way();
                 self.smuggle(how, &cut, index, &record)
             }
-            Lie::TrailingContent | Lie::PutRight | Lie::HeadsTwice => self.hide_behind_true_digest(lie, &cut)?,
             Lie::Echo | Lie::FalsePurge => self.name_false_head(lie, &cut)?,
-            Lie::Overflow | Lie::SlowOverflow => self.overflow(lie, &cut)?,
             Lie::Rewind => self.rewind(&cut)?,
             Lie::OtherSpace => {
                 let mut others = self.liar.pictures.iter().filter(|(space, _)| **space != self.victim.tablet.space);
@@ -68,7 +66,7 @@ impl Scene<'_> {
         *ways.choose(&mut self.world.random).expect("there are some")
     }
 
-    fn feed(&self, ty: &TypeName, batch: Bytes, cut: &SignedCut, state: Option<TypeState>) -> ToDevice {
+    pub(super) fn feed(&self, ty: &TypeName, batch: Bytes, cut: &SignedCut, state: Option<TypeState>) -> ToDevice {
         let (channel, ty, cursor) = (self.victim.channel, ty.clone(), cut.seal().cut.clone().into());
         ToDevice::Feed { channel, ty, batch, cursor, behind: 0, state, is_for_goal: true, is_passing: false }
     }
@@ -102,29 +100,6 @@ impl Scene<'_> {
         }
     }
 
-    fn hide_behind_true_digest(&mut self, lie: Lie, cut: &SignedCut) -> Option<Vec<ToDevice>> {
-        let (ty, index) = self.some_type(cut)?;
-        let record = self.contraband(&ty, &index, lie != Lie::TrailingContent)?;
-        let (tree, state) = (record.change.tree(), Some(cut.state(&ty)));
-        if lie == Lie::TrailingContent {
-            let told = if self.world.random.random_bool(0.5) { Told::Nothing } else { Told::Among(HeadSum(0)) };
-            let mut feed = self.feed(&ty, batch_of(&record, &told), cut, state);
-            if let ToDevice::Feed { cursor: Cursor { heads, content, .. }, .. } = &mut feed {
-                *content = self.world.random.random_bool(0.5).then(|| heads.clone());
-            }
-            return Some(vec![feed]);
-        }
-        let mut batch = BatchWriter::default();
-        match lie {
-            Lie::PutRight => put(&mut batch, &record, &Told::Alone),
-            _ => batch.heads(TreeRef::Id(tree), &Heads::one(record.change.id())),
-        }
-        let first = self.world.random.random_bool(0.7).then(|| std::mem::take(&mut batch).finish());
-        batch.heads(TreeRef::Id(tree), &index[&tree]);
-        let first = first.map(|first| self.feed(&ty, first, cut, None));
-        Some(first.into_iter().chain([self.feed(&ty, batch.finish(), cut, state)]).collect())
-    }
-
     fn name_false_head(&mut self, lie: Lie, cut: &SignedCut) -> Option<Vec<ToDevice>> {
         let (ty, mut index) = self.some_type(cut)?;
         let (world, tablet) = (&mut *self.world, self.victim.tablet);
@@ -143,25 +118,6 @@ impl Scene<'_> {
         }
         let how = self.some_way();
         Some(self.step(how, cut, (&ty, &index), batch))
-    }
-
-    fn overflow(&mut self, lie: Lie, cut: &SignedCut) -> Option<Vec<ToDevice>> {
-        let (ty, index) = self.some_type(cut)?;
-        let change = self.contraband(&ty, &index, true)?.change;
-        let (tree, heads) = (change.tree(), Heads::one(change.id()));
-        // A digest has lanes of 16 bits.
-        let (frames, each) = if lie == Lie::Overflow { (1, 1 << 16) } else { (1 << 16, 1) };
-        let frame = self.feed(&ty, heads_of(vec![(&tree, &heads); each]), cut, None);
-        Some([vec![frame; frames], vec![self.feed(&ty, Bytes::new(), cut, Some(cut.state(&ty)))]].concat())
-    }
-
-    pub(super) fn prelude(&mut self, message: &ToDevice) -> Option<Vec<ToDevice>> {
-        let (ToDevice::Feed { ty, .. }, Some(cut)) = (message, self.victim.cut.clone()) else { return None };
-        let entries = self.world.list(self.victim.tablet).ok()?.into_iter();
-        let entries = entries.filter(|entry| entry.period == *ty && !entry.is_erased());
-        let entry = entries.max_by_key(|entry| self.world.record.erased.contains(&entry.id))?;
-        let record = self.forge_edit(ty, entry.id, &entry.heads)?;
-        Some(vec![self.feed(ty, batch_of(&record, &Told::Alone), &cut, None), message.clone()])
     }
 
     /// A round that takes each type to an earlier cut. Half the time that is the last one that the box has shown.

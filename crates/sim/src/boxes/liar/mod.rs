@@ -7,6 +7,7 @@
 mod contraband;
 mod forgeries;
 mod noise;
+mod riders;
 mod stalling;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,7 +20,7 @@ use instep_wire::{
 };
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::{Host, Tablet, World, ms, world::Event};
+use crate::{Host, Tablet, World, erasure::files_with_markers, ms, world::Event};
 
 /// An offset that no log reaches. A tablet that ever presents it has stored a cursor that nobody signed.
 const FUTURE: u64 = 1 << 50;
@@ -190,8 +191,8 @@ pub(super) struct Liar {
     look_ups: BTreeMap<Host, VecDeque<RequestId>>,
     heard: VecDeque<ToDevice>,
     held_back: BTreeMap<Host, ToDevice>,
-    /// The signatures that it has spoilt.
-    spoilt: Vec<[u8; 64]>,
+    /// Signatures that it has spoilt, and for whom.
+    spoilt: VecDeque<(Host, Bytes)>,
 }
 
 fn remember<T>(kept: &mut VecDeque<T>, item: T) {
@@ -249,11 +250,10 @@ impl World {
 
     /// No device has kept a change with a spoilt signature in place of the true one.
     pub(crate) fn check_signatures_are_true(&self, tablet: Tablet) {
-        for spoilt in self.boxes.liars.values().flat_map(|liar| &liar.spoilt) {
-            let has_it =
-                |path: &str, bytes: &[u8]| path.starts_with("store/") && memchr::memmem::find(bytes, spoilt).is_some();
-            assert!(!self.disk(tablet).any_durable(has_it), "{} has stored a wrong signature", self.name(tablet));
-        }
+        let spoilt = self.boxes.liars.values().flat_map(|liar| &liar.spoilt).filter(|(host, _)| *host == tablet.host);
+        let spoilt = Vec::from_iter(spoilt.map(|(_, signature)| signature.clone()));
+        let files = if spoilt.is_empty() { Vec::new() } else { files_with_markers(self.disk(tablet), &spoilt) };
+        assert_eq!(files, [""; 0], "{} has stored a wrong signature", self.name(tablet));
     }
 
     pub(super) fn tell_liars(&mut self, device: Host, to: Host, message: &ToNode) {
@@ -368,6 +368,9 @@ impl Scene<'_> {
                 Some(self.alter(lie, message)?)
             }
             Lie::SpoiltSignature => None,
+            Lie::TrailingContent | Lie::PutRight | Lie::HeadsTwice | Lie::Overflow | Lie::SlowOverflow => {
+                Some(self.ride(lie, message)?)
+            }
             Lie::Prelude => Some(self.prelude(message)?),
             Lie::PaddedPull => Some(vec![self.pad(message)?]),
             _ => Some(self.begin_to_stall(lie, message).or_else(|| self.forge(lie, message))?),

@@ -5,7 +5,7 @@ use instep_wire::{Goal, PayloadMessage, ToDevice};
 use memchr::memmem;
 use rand::{Rng, seq::IteratorRandom};
 
-use super::{FUTURE, Lie, Scene, moved_on};
+use super::{FUTURE, Lie, Scene, moved_on, remember};
 
 impl Scene<'_> {
     pub(super) fn alter(&mut self, lie: Lie, message: &ToDevice) -> Option<Vec<ToDevice>> {
@@ -68,7 +68,7 @@ impl Scene<'_> {
         let mut signatures = self.world.record.changes.values().filter_map(|written| written.signature);
         let at = signatures.find_map(|signature| memmem::find(&frame, &signature.0))?;
         let frame = self.flip(&frame, at..at + 64)?;
-        self.liar.spoilt.extend(frame[at..].first_chunk::<64>());
+        remember(&mut self.liar.spoilt, (self.victim.tablet.host, frame.slice(at..at + 64)));
         Some(frame)
     }
 }
