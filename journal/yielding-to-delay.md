@@ -64,6 +64,8 @@ At 20 Mbit/s the way down is unchanged, since a device that gets so much keeps i
 
 - **That a slow measured rate shows a thin link.** A crowd's queue makes the link look just as thin, and exempting such devices gave queues of 16 s. Two frames that leave together tell the two apart.
 - **That frames are as short as they are asked to be.** A record of 5 KB is one frame, which at 100 kbit/s looked like a standing queue, and halved the rate.
+- **That all offers can share the limit.** In shift-change at full size, tablets that write 14 KB a second got one frame for each round trip, and their saves took 102 s at p99. Only a backlog yields now.
+- **That rests can be bounded.** A device with a true base can rest for 40 s while new comers keep the queue long. But ending rests after 5, 15 or 25 s raised the queue of 150 devices from 340 ms to 1,670, 770 and 750.
 - **That a race can judge a stream that yields.** The sounding takes the room that the stream has left, and wins. It now has to be three times as good.
 
 ## Not done

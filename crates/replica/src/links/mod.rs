@@ -301,11 +301,12 @@ impl Links {
         self.estimators.nodes.bytes_per_s_down().filter(|_| self.is_thin()).map(|rate| rate as usize)
     }
 
-    /// Whether to send an offer now. Offers may go beyond the window, so that uploads never keep them out.
-    pub fn has_room(&self, conn: ConnId) -> bool {
+    /// Whether to send an offer now. Offers may go beyond the window, so that uploads never keep them out. They yield
+    /// to other devices only if there `is_backlog`.
+    pub fn has_room(&self, conn: ConnId, is_backlog: bool) -> bool {
         self.open.get(&conn).is_some_and(|link| {
             link.unsent < 256 << 10
-                && link.path.has_room(&self.estimators.nodes, if link.uploads.is_empty() { 1 } else { 2 })
+                && link.path.has_room(&self.estimators.nodes, if link.uploads.is_empty() { 1 } else { 2 }, is_backlog)
         })
     }
 

@@ -128,7 +128,8 @@ pub(crate) struct Outbox {
     pub types: BTreeMap<TypeName, TypeOverlay>,
     /// The changes that no node has reported saved.
     pub unsaved: BTreeSet<Seq>,
-    unsaved_bytes: u64,
+    /// The size of their records, and of their large payloads.
+    unsaved_bytes: [u64; 2],
     /// How many of the others were fetched.
     fetched: usize,
     batches: Batches,
@@ -296,7 +297,7 @@ impl Outbox {
         self.changes.extend(changes);
         self.seqs.extend(seqs);
         self.unsaved.extend(unsaved);
-        self.unsaved_bytes += unsaved_bytes;
+        self.count_unsaved(unsaved_bytes, u64::saturating_add);
         self.payloads.extend(payloads);
         self.names.extend(names);
         self.children.extend(children);
@@ -352,7 +353,7 @@ impl Outbox {
             self.fetched += 1;
         } else {
             self.unsaved.insert(seq);
-            self.unsaved_bytes += queued.whole_bytes();
+            self.count_unsaved(queued.sizes(), u64::saturating_add);
         }
         self.seqs.insert(queued.id, seq);
         self.names.insert((short(&queued.id.0), seq));
@@ -389,13 +390,24 @@ impl Outbox {
 
     /// The size of the unsaved changes, with their large payloads.
     pub fn unsaved_bytes(&self) -> u64 {
-        self.unsaved_bytes
+        self.unsaved_bytes.iter().sum()
+    }
+
+    /// The same without those.
+    pub fn unsaved_record_bytes(&self) -> u64 {
+        self.unsaved_bytes[0]
+    }
+
+    fn count_unsaved(&mut self, sizes: [u64; 2], count: fn(u64, u64) -> u64) {
+        self.unsaved_bytes = [0, 1].map(|at| count(self.unsaved_bytes[at], sizes[at]));
     }
 
     /// Stops counting a change as unsaved, and says whether it was.
     fn take_from_unsaved(&mut self, seq: Seq) -> bool {
         let was_unsaved = self.unsaved.remove(&seq);
-        self.unsaved_bytes -= if was_unsaved { self.changes[&seq].whole_bytes() } else { 0 };
+        if was_unsaved {
+            self.count_unsaved(self.changes[&seq].sizes(), u64::saturating_sub);
+        }
         was_unsaved
     }
 

@@ -37,9 +37,9 @@ pub(crate) struct Queued {
 }
 
 impl Queued {
-    /// The size of its record and its large payload.
-    pub fn whole_bytes(&self) -> u64 {
-        u64::from(self.bytes) + self.large.as_ref().map_or(0, |key| key.len)
+    /// The size of its record, and of its large payload.
+    pub fn sizes(&self) -> [u64; 2] {
+        [self.bytes.into(), self.large.as_ref().map_or(0, |key| key.len)]
     }
 
     pub(super) fn new(space: SpaceId, record: &Record, bytes: usize, commit: u64) -> Self {

@@ -10,6 +10,7 @@ use super::{
     Io, Uploader,
     choosing::{Choice, Round},
     offers::Stage,
+    sending::is_backlog,
 };
 use crate::{
     Result,
@@ -118,7 +119,7 @@ impl Uploader {
     pub(super) fn send_part(&mut self, io: &mut impl Io, outbox: &Outbox, saver: ConnId, last: Seq) -> Result<bool> {
         let sent = self.offers.sent(last).filter(|_| self.offers.is_unfinished(last));
         let Some((conn, parts)) = sent.and_then(|sent| Some((sent.conn, sent.parts()?))) else { return Ok(false) };
-        if conn != saver && !io.links().has_room(conn) {
+        if conn != saver && !io.links().has_room(conn, is_backlog(outbox)) {
             return Ok(false);
         }
         let (frame, reach) = self.make_part(io, outbox, last, parts)?;

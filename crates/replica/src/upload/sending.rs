@@ -28,6 +28,13 @@ const BUSY_BATCHES: usize = 32;
 const GATHERING_SHARE: u32 = 8;
 const LONGEST_GATHERING: Duration = Duration::from_millis(16);
 
+/// More unsaved records than this are a backlog. Fewer are the day's work, which must not fall behind for others' bulk.
+const BACKLOG_BYTES: u64 = 256 << 10;
+
+pub(super) fn is_backlog(outbox: &Outbox) -> bool {
+    outbox.unsaved_record_bytes() > BACKLOG_BYTES
+}
+
 impl Uploader {
     /// Offers a frame of what is durable and not yet on its way.
     pub fn offer(&mut self, io: &mut impl Io, outbox: &mut Outbox, facts: Facts) -> Result<()> {
@@ -48,7 +55,7 @@ impl Uploader {
             io.clock().again();
         }
         let links = io.links();
-        if !links.has_room(conn) {
+        if !links.has_room(conn, is_backlog(outbox)) {
             return Ok(());
         }
         let node = links.open[&conn].node;

@@ -113,6 +113,13 @@ fn a_crowds_photos_fill_a_bloated_uplink_and_hold_up_nobody() {
         world.set_pace(*tablet, instep_replica::Pace::Live).unwrap();
         longest = longest.max(world.watch(bystanders, "order", ms(600), |_| false).longest_save());
     }
+    let mut most_unsaved = 0;
+    for _ in 0..500 {
+        _ = world.try_create(bystanders[0], "order", Some(400)).unwrap();
+        world.run_for(ms(25));
+        most_unsaved = most_unsaved.max(world.status(bystanders[0]).unsaved);
+    }
+    assert!(most_unsaved <= 20, "a steady writer has fallen {most_unsaved} changes behind");
     let watched = world.bring_backlogs(crowd, bystanders, "order", secs(120));
     let (took, bytes) = (world.now() - began, world.carried_up(site).bytes - before);
     // The photos are 21.6 MB, or 35.8 s of the link with their packets' headers.

@@ -161,20 +161,20 @@ impl Path {
     pub fn frame_bytes(&self, link: &Estimator) -> usize {
         match self.up.limit_bytes() {
             None => link.uplink.frame_bytes(),
-            Some(0) => LEAST_FRAME_BYTES,
             Some(bytes) => (bytes / 8).max(YIELDING_FRAME_BYTES_UP).min(link.uplink.frame_bytes()),
         }
     }
 
-    /// Whether less than so many `windows` are on their way. One frame may always be.
-    pub fn has_room(&self, link: &Estimator, windows: usize) -> bool {
+    /// Whether less than so many `windows` are on their way. One frame may always be. Only for what `is_bulk` do they yield.
+    pub fn has_room(&self, link: &Estimator, windows: usize, is_bulk: bool) -> bool {
         let window_bytes = link.uplink.window_bytes(self.round_trip() + self.outflow.held_up);
-        self.outflow.has_room(windows * window_bytes.min(self.up.limit_bytes().unwrap_or(usize::MAX)))
+        self.outflow
+            .has_room(windows * window_bytes.min(self.up.limit_bytes().filter(|_| is_bulk).unwrap_or(usize::MAX)))
     }
 
     /// Whether to send more of a payload now.
     pub fn has_room_for_bulk(&self, link: &Estimator) -> bool {
-        !self.holds_bulk_up() && self.has_room(link, 1)
+        !self.holds_bulk_up() && self.has_room(link, 1, true)
     }
 
     /// Whether it sends no payloads for now, because others fill the link.
