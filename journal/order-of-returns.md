@@ -29,6 +29,26 @@ The places are then all taken while most radios stand idle. No number of places 
 
 Resting needs no number of places. Each tablet senses its own link, as Wi-Fi itself does, and what it is sent while it tries is not wasted.
 
+The product takes 35%, between the two that were modelled.
+
+## In the simulator
+
+45 tablets return a second apart to three radios of 4 Mbit/s, each 52,500 changes behind, while 140 changes a second go on. They run the product's code over simulated packets. Times are in seconds.
+
+| seed | fair sharing: median | longest | resting: median | longest |
+|---|---|---|---|---|
+| 1 | 32.8 | 64.6 | 32.6 | 42.5 |
+| 2 | 27.0 | 50.1 | 30.0 | 57.6 |
+| 3 | 29.5 | 58.4 | 27.7 | 38.2 |
+| 4 | 25.8 | 54.5 | 28.1 | 42.4 |
+
+So the longest falls from 57 to 45 s on average, and one seed of four is worse. The full workload has been played only with resting, and had a p99 of 58.7 s.
+
+## An old goal
+
+In that run work orders were current after 2.7 s at the median, but 46 s at p99. The slow ones had come within 5 s of the box's restart. Their barriers would have timed out before it had a fresh cut, which leaves them the old one as their goal,
+and then no type is current before the second round. A scenario in the simulator shows just that. Such a goal now moves as soon as the box has caught up. Waiting longer for the barrier would have delayed a van whose uplink is down.
+
 ## Rank
 
 A restart of the box forgets who came first. So returns are ranked by when they would end at 100,000 changes a second. Those that had got furthest are then first again, and a short return does not wait behind a join.

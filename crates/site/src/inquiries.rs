@@ -51,6 +51,10 @@ impl Inquiries {
         self.barrier_at.get_or_insert(now);
     }
 
+    pub fn current_at(&self) -> Now {
+        self.current_at.unwrap_or_default()
+    }
+
     /// Whether a barrier that was asked for `at` this time has passed.
     pub fn has_passed(&self, at: Now) -> bool {
         self.current_at.is_some_and(|current_at| current_at > at)
@@ -67,14 +71,16 @@ impl Inquiries {
         self.barrier_at.map(|at| at + GATHERING).or(spaced).filter(|_| self.sent.is_none())
     }
 
-    /// Passes on an answer that has come, and sends the next inquiry if it is due.
-    pub fn tend(&mut self, relayed: &mut Relayed<'_>, notices: &mut Vec<Notice>, now: Now) {
+    /// Passes on an answer that has come, and sends the next inquiry if it is due. Devices are asked to wait for the box only if its
+    /// copy `is_sound`.
+    pub fn tend(&mut self, relayed: &mut Relayed<'_>, is_sound: bool, notices: &mut Vec<Notice>, now: Now) {
         if let Some((request, answer)) = relayed.take_answer()
             && let Some(Sent { at, tree, challenges, .. }) = self.sent.take_if(|sent| sent.request == request)
         {
             // Devices leave a box that brings them nothing, unless it says why.
             let is_late = self.answered.first().is_some_and(|(_, asked_at)| now >= *asked_at + LATE);
-            let lacked = is_late.then(|| relayed.changes_behind().max(1));
+            let lacked =
+                (is_late && is_sound).then(|| relayed.changes_behind()).flatten().map(|changes| changes.max(1));
             for (leaf, ((conn, channel), (request, _))) in challenges.into_iter().enumerate() {
                 let answer = ToDevice::Answer { channel, request, answer: answer.into(), path: tree.path(leaf) };
                 notices.push(Notice::Send(conn, answer.into()));

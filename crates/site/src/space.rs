@@ -245,7 +245,7 @@ impl Space {
         {
             copy.close(means);
         }
-        self.inquiries.tend(relayed, &mut means.notices, now);
+        self.inquiries.tend(relayed, self.problem.is_none(), &mut means.notices, now);
         let cut = self.copy.as_ref().and_then(|copy| copy.served.last_cut());
         cut.is_some_and(|cut| self.inquiries.note_cut(cut.seal())) || has_new_cut
     }

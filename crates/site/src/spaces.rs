@@ -95,6 +95,10 @@ impl Source for Spaces {
         }
     }
 
+    fn current_at(&self, space: SpaceId) -> Option<Now> {
+        Some(self.all.get(&space).map_or(Now::ZERO, |space| space.inquiries.current_at()))
+    }
+
     fn carry(&mut self, id: SpaceId, device: DeviceId, selection: &Selection) -> Option<u64> {
         if self.all.get(&id).is_some_and(|space| space.carries(selection)) {
             return None;

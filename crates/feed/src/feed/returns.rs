@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use instep_store::Offset;
 use instep_wire::{Channel, ConnId, Now};
 
 use super::state::Feed;
@@ -26,10 +27,14 @@ const REST: Duration = Duration::from_millis(900);
 /// A return ranks by when it would have ended at this pace. So a short one need not wait for a join, and after a restart of the
 /// box those that had got furthest are first again.
 const CHANGES_PER_S: f64 = 100_000.0;
+/// A cut is old if the box does not know that it had all that was saved this long ago.
+const STALE: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct Return {
     rank: Now,
+    /// When it began, while its goal is an old cut, since the box was catching up itself.
+    stale_since: Option<Now>,
     /// What it had been sent at the last look, and whether it has flowed ever since.
     sent_bytes: usize,
     has_flowed: bool,
@@ -71,7 +76,8 @@ impl Feed {
         let changes = space.cuts.newest().map_or(0, |newest| stream.changes_to(space, newest));
         if space.has_signed_source && changes >= self.config.long_round_changes {
             let rank = self.now + Duration::from_secs_f64(changes as f64 / CHANGES_PER_S);
-            let begun = Return { rank, sent_bytes: 0, has_flowed: false, peak_bytes_per_s: 0.0 };
+            let stale_since = (self.now > space.cuts.current_at(Offset::MAX) + STALE).then_some(self.now);
+            let begun = Return { rank, stale_since, sent_bytes: 0, has_flowed: false, peak_bytes_per_s: 0.0 };
             self.returns.open.insert((conn, channel), begun);
             self.flush_by(self.now);
         }
@@ -108,6 +114,7 @@ impl Feed {
         for peak in ended {
             returns.note_end(peak);
         }
+        self.refresh_goals();
         crowded.sort_unstable();
         for &(_, conn, channel) in &crowded[crowded.len().div_ceil(2)..] {
             let until = now + self.returns.next_rest();
@@ -115,6 +122,25 @@ impl Feed {
                 stream.rest_until(until);
             }
             self.returns.open.entry((conn, channel)).and_modify(|it| it.has_flowed = false);
+            self.schedule(conn);
+        }
+    }
+
+    /// Moves on the goals that were old when their returns began. Otherwise no type would be current before a second round.
+    fn refresh_goals(&mut self) {
+        let mut moved = Vec::new();
+        for (&(conn, channel), it) in &mut self.returns.open {
+            if it.stale_since.is_some()
+                && let Some(session) = self.connections.get_mut(&conn).and_then(|it| it.sessions.get_mut(&channel))
+                && let Some(stream) = session.following_mut()
+                && let Some(space) = self.spaces.peek(stream.space)
+                && it.stale_since.take_if(|since| space.cuts.current_at(Offset::MAX) >= *since).is_some()
+            {
+                stream.aim_at_newest(space, self.now);
+                moved.push(conn);
+            }
+        }
+        for conn in moved {
             self.schedule(conn);
         }
     }

@@ -65,7 +65,9 @@ impl Feed {
     pub fn take_relayed_cut(&mut self, source: &impl Source, space: SpaceId, now: Now) {
         if let Some(space) = self.spaces.get(space) {
             // If the space is closed, its sessions are about to end.
-            space.take_cut(source, now).ok();
+            if space.take_cut(source, now).is_ok() {
+                space.vouch(source.current_at(space.id).unwrap_or(now));
+            }
         }
         self.is_stirred = true;
     }

@@ -53,6 +53,15 @@ impl Following {
         self.round.as_ref().map_or(0, |round| round.sent_bytes)
     }
 
+    /// Has its round go on to the newest cut, with the selected types first again.
+    pub fn aim_at_newest(&mut self, space: &Space, now: Now) {
+        if let Some((round, newest)) = self.round.as_mut().zip(space.cuts.newest()) {
+            round.aim_at(newest.clone(), Aim::Content);
+            round.is_to_share = round.is_long;
+            round.resumes_at = now;
+        }
+    }
+
     /// Has a long round leave its link to others for a while.
     pub fn rest_until(&mut self, time: Now) {
         if let Some(round) = self.round.as_mut().filter(|round| round.is_long) {

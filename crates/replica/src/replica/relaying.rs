@@ -75,9 +75,10 @@ impl Relayed<'_> {
         self.space().stream().channel()
     }
 
-    /// About how many saved changes it has yet to get.
-    pub fn changes_behind(&self) -> u64 {
-        self.replica.status(self.id, self.replica.core.clock.now).map_or(0, |status| status.changes_behind)
+    /// About how many saved changes it has yet to get, unless it has no room for them.
+    pub fn changes_behind(&self) -> Option<u64> {
+        let status = self.replica.status(self.id, self.replica.core.clock.now).ok()?;
+        (!status.storage_full).then_some(status.changes_behind)
     }
 
     /// The checked changes of a tree that wait for large payloads, parents first.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_model::{Role, SpaceId, TreeId};
-use instep_sim::{Crash, Host, Options, Site, Tablet, Uplink, World, ms, secs};
+use instep_sim::{Crash, DiskSpeed, Host, Options, Site, Tablet, Uplink, World, ms, secs};
 
 use crate::{cluster, fill, link};
 
@@ -16,21 +16,25 @@ struct Depot {
 }
 
 impl Depot {
-    /// The box holds orders. A round of a thousand changes counts as long.
+    /// The box holds sign-offs and orders. A round of a thousand changes counts as long.
     fn new(seed: u64) -> Self {
         let mut options = Options { check_each_step: false, ..Options::large(seed) };
         options.site.feed.long_round_changes = 1000;
+        Self::with(options)
+    }
+
+    fn with(options: Options) -> Self {
         let (mut world, space, _) = cluster(options);
         let site = world.add_site(Uplink::new(20.0, 5.0, ms(30)));
         let the_box = world.add_box(site, &[space]);
-        world.keep_on_box(the_box, space, &["order"]);
+        world.keep_on_box(the_box, space, &["signoff", "order"]);
         let office = world.join(space, &["order", "log"]);
         Self { world, space, site, the_box, office }
     }
 
-    /// Tablets that select orders, have been in step at the box, and are now switched off.
+    /// Tablets that select sign-offs and orders, have been in step at the box, and are now switched off.
     fn absentees(&mut self, count: usize) -> Vec<Tablet> {
-        let tablets = Vec::from_iter((0..count).map(|_| self.world.join(self.space, &["order"])));
+        let tablets = Vec::from_iter((0..count).map(|_| self.world.join(self.space, &["signoff", "order"])));
         for &tablet in &tablets {
             self.world.move_to(tablet, Some(self.site));
             self.world.call(tablet, |replica, now| replica.wake(now));
@@ -146,6 +150,103 @@ fn a_box_with_thirty_spaces_fetches_only_what_it_has_missed_after_a_restart() {
     depot.world.settle();
 }
 
+#[test]
+fn an_honest_box_adds_up_while_tablets_join_and_widen_it_between_its_cuts() {
+    for seed in 0..4 {
+        let mut options = Options { check_each_step: false, ..Options::large(seed) };
+        options.site.slice_items = 16;
+        let mut depot = Depot::with(options);
+        let mut objects = fill(&mut depot.world, depot.office, "log", 400, None);
+        objects.extend(fill(&mut depot.world, depot.office, "order", 400, None));
+        depot.await_box();
+        let fsync = ms([1, 20, 150, 400][seed as usize % 4]);
+        depot.world.set_disk_speed(depot.the_box, Some(DiskSpeed { bytes_per_second: 100_000_000, fsync }));
+        let mut tablets = Vec::new();
+        for step in 0..200 {
+            if step % 8 == seed as usize / 4 % 8 && tablets.len() < 12 {
+                let types: &[&str] =
+                    [&["order"][..], &["order", "log"], &[], &["log"]][(tablets.len() + seed as usize / 32) % 4];
+                let tablet = depot.world.add_device(depot.space);
+                let grant = depot.world.grant(&[tablet], Some(Role::Writer));
+                depot.world.wait_saved(grant);
+                depot.world.move_to(tablet, Some(depot.site));
+                depot.world.select(tablet, types);
+                tablets.push(tablet);
+            }
+            depot.edit(&objects[step * 67 % 780..][..step % 5 * (step % 3)]);
+            if step % 4 == 0 {
+                objects.push(depot.world.create(depot.office, ["order", "log"][step / 4 % 2]).object);
+            }
+            depot.world.run_for(ms(100));
+            for tablet in &tablets {
+                let obstacle = depot.world.status(*tablet).site.and_then(|site| site.obstacle).unwrap_or_default();
+                assert!(
+                    !obstacle.contains("digest") && !obstacle.contains("step"),
+                    "seed {seed}, {tablet:?}: {obstacle}"
+                );
+            }
+        }
+        depot.world.set_disk_speed(depot.the_box, None);
+        depot.world.wait_until("all are at the box", secs(60), |world| {
+            tablets.iter().all(|it| world.is_in_step_at_a_box(*it))
+        });
+        depot.world.settle();
+    }
+}
+
+#[test]
+fn a_return_that_began_at_an_old_cut_gets_its_first_type_as_soon_as_the_box_has_caught_up() {
+    let mut depot = Depot::new(5);
+    let logs = fill(&mut depot.world, depot.office, "log", 12_000, None);
+    let order = fill(&mut depot.world, depot.office, "order", 1, None)[0];
+    let tablet = depot.absentees(1)[0];
+    depot.edit(&logs);
+    depot.await_box();
+    depot.world.set_uplink_cut(depot.site, true);
+    depot.edit(&[order]);
+    depot.world.run_for(secs(6));
+    depot.world.set_link(tablet, link(0.15, 4));
+    depot.bring_back(tablet, |Depot { world, site, office, .. }, step| {
+        if step == 10 {
+            world.set_uplink_cut(*site, false);
+        }
+        assert!(step < 100 || world.heads(tablet, order) == world.heads(*office, order));
+    });
+}
+
+#[test]
+fn a_filled_type_is_whole_for_a_join_that_follows_a_return() {
+    let mut options = Options { check_each_step: false, ..Options::large(6) };
+    options.site.slice_items = 16;
+    let mut depot = Depot::with(options);
+    fill(&mut depot.world, depot.office, "log", 600, None);
+    depot.await_box();
+    // Its cursor lies among the attached histories, and the search for its changes begins within one of their records.
+    let returning = depot.world.join(depot.space, &["log"]);
+    depot.world.set_disk_speed(depot.the_box, Some(DiskSpeed { bytes_per_second: 100_000_000, fsync: ms(60) }));
+    depot.world.keep_on_box(depot.the_box, depot.space, &["order", "log"]);
+    depot.world.run_for(secs(3));
+    fill(&mut depot.world, depot.office, "log", 1, None);
+    depot.world.sync(returning);
+    depot.world.isolate(returning);
+    let (the_box, space) = (depot.the_box, depot.space);
+    let is_carried = |world: &mut World| world.box_status(the_box, space).is_some_and(|it| it.served == it.wanted);
+    assert!(!is_carried(&mut depot.world));
+    depot.world.wait_until("the box carries logs", secs(60), is_carried);
+    depot.world.reconnect(returning);
+    let joining = depot.world.add_device(depot.space);
+    let grant = depot.world.grant(&[joining], Some(Role::Writer));
+    depot.world.wait_saved(grant);
+    depot.world.set_link(joining, link(1.0, 4));
+    for tablet in [returning, joining] {
+        depot.world.move_to(tablet, Some(depot.site));
+        depot.world.select(tablet, &["log"]);
+        depot.world.call(tablet, |replica, now| replica.wake(now));
+        depot.world.wait_until("it is in step at the box", secs(8), |world| world.is_in_step_at_a_box(tablet));
+    }
+    depot.world.settle();
+}
+
 /// Has the tablets return so far `apart`, and gives how long each took.
 fn times_to_step(world: &mut World, tablets: &[Tablet], apart: Duration) -> Vec<Duration> {
     let (began, mut syncs, mut times) = (world.now(), Vec::new(), vec![None; tablets.len()]);
@@ -167,9 +268,8 @@ fn times_to_step(world: &mut World, tablets: &[Tablet], apart: Duration) -> Vec<
 #[test]
 fn on_a_crowded_radio_the_earliest_returns_go_first_and_the_radio_stays_busy() {
     let mut depot = Depot::new(4);
-    let logs = fill(&mut depot.world, depot.office, "log", 12_000, None);
-    let (tablets, radio) = (depot.absentees(7), depot.world.add_radio(1.0));
-    depot.edit(&logs);
+    let (tablets, radio) = (depot.absentees(7), depot.world.add_radio(8.0));
+    fill(&mut depot.world, depot.office, "order", 1500, Some(2400));
     depot.await_box();
     for tablet in &tablets {
         depot.world.use_radio(*tablet, radio);

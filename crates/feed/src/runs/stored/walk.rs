@@ -123,7 +123,7 @@ impl Walk {
                 return Ok(());
             }
             // On a box, a history may have been logged after its tree last changed.
-            if stub.changed > self.from || stub.held.last >= Some(self.from) {
+            if stub.changed > self.from || stub.held.last >= Some(stub.changed) {
                 self.next.extend(stub.held.last);
             }
         }
