@@ -262,8 +262,8 @@ impl Following {
             return;
         }
         let has_news = newest.offset > self.flushed;
-        if has_news && self.is_in_lockstep() && self.pause.is_none() {
-            self.next_round = NextRound::irregular(self.next_round.at.min(now));
+        if let Some(at) = self.lockstep_round_at().filter(|_| has_news && self.pause.is_none()) {
+            self.next_round = NextRound::irregular(self.next_round.at.min(at));
         }
         if let Some(round) = &mut self.round {
             round.flush(now);

@@ -115,6 +115,9 @@ impl Following {
     pub(super) fn begin_round(&mut self, space: &Space, goal: Arc<Mark>, now: Now) -> Round {
         self.flushing = None;
         self.flushed = goal.offset;
+        if let Some(signing) = &mut self.signing {
+            signing.round_at = now;
+        }
         let mut round = self.new_round(space, self.token, goal, now);
         if self.next_round.is_regular && !self.is_awaited && !self.is_in_lockstep() {
             round.pace(self.changes_to(space, &round.walk.goal), self.beat);
@@ -249,7 +252,7 @@ impl Following {
             self.next_round = match self.pause {
                 Some(_) => NextRound::irregular(now + QUIET),
                 None if self.is_in_lockstep() && turn.space.changed_since(goal.offset).next().is_some() => {
-                    NextRound::irregular(now)
+                    NextRound::irregular(self.lockstep_round_at().unwrap_or(now))
                 }
                 None => NextRound { at: due, is_regular: now < due },
             };

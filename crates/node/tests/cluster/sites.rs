@@ -112,7 +112,7 @@ fn admit_box(cluster: &mut Cluster, space: SpaceId, site: &SecretKey) {
 }
 
 #[test]
-fn a_box_gets_a_signed_cut_at_each_flush_with_news_and_few_in_between() {
+fn a_box_gets_a_signed_cut_soon_after_each_change_and_few_in_between() {
     let (mut cluster, space) = depot();
     let mut site = Reader::as_box(&mut cluster, 1, space, None);
     let mut plain = Reader::connect(&mut cluster, 1, space).subscribe(&mut cluster, 1000, Opening::default());
@@ -125,12 +125,21 @@ fn a_box_gets_a_signed_cut_at_each_flush_with_news_and_few_in_between() {
     }
     assert!(site.beats.is_sorted_by(|earlier, later| later.seal().reaches(&earlier.seal().cut)));
     site.beats.clear();
+    for _ in 0..100 {
+        cluster.write(0, space, 1, 10);
+        cluster.run(10 * STEP);
+    }
+    site.run(&mut cluster, 150 * STEP);
+    let times_ms = Vec::from_iter(site.beats.iter().map(|cut| cut.seal().time_ms));
+    assert!(times_ms.len() > 5 && times_ms.is_sorted_by(|earlier, later| earlier + 95 <= *later), "{times_ms:?}");
+    assert_eq!(site.beats.last().map(Reader::notes), Some(123));
+    site.beats.clear();
     site.run(&mut cluster, seconds(5));
     assert!((4..=6).contains(&site.beats.len()), "{}", site.beats.len());
     plain.read(&mut cluster);
     slow.read(&mut cluster);
     assert!(plain.has(|it| matches!(it, ToDevice::Beat { .. })));
-    assert_eq!(slow.beats.last().map(Reader::notes), Some(23));
+    assert_eq!(slow.beats.last().map(Reader::notes), Some(123));
 }
 
 #[test]
