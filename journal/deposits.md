@@ -36,7 +36,7 @@ A deposit is a record as far as payloads go, so the arguments for receipts and f
 ## The model
 
 The first world had passed with a payload all along, and I took that for a gap in its scopes. It has no rule for giving a payload up, so it was safe by waiting for good, and its check of progress excused that.
-`deposits` is a world of its own with the invariant above: 2.5 million states with old disks, and about as many with a change of owners. Without deposits it finds ways 2 and 3 in five and nine steps.
+`deposits` is a world of its own with the invariant above: 2.5 million states with old disks, and 2.3 million with a change of owners. Each of nine parts of the rule has its counterexample, the shortest in five steps.
 
 It found two things that I had not thought of:
 

@@ -21,4 +21,4 @@ A node that gains a space and cannot write no longer says that it is fit for the
 
 **Left.** Two new owners that have room for records but not for the last payloads, or that fill up within the fence, still hold the change up until one has room. The model of changes has no write-off, since that gives up the property which it checks.
 
-**Test.** `local_changes::two_dead_owners_of_a_space…`, `a_change_whose_two_new_owners…` and `a_change_can_still_be_withdrawn…` in `crates/node`.
+**Test.** The case `reshaping/removal_of_two_dead_owners_never_ends`, and `local_changes::two_dead_owners_of_a_space…`, `a_change_whose_two_new_owners…` and `a_change_can_still_be_withdrawn…` in `crates/node`.

@@ -19,4 +19,4 @@ Each also takes an author that never returns.
 
 **Fix.** The second holder keeps the payload as a [deposit](../deposits.md), which is passed on and waited for as a record's payload is. In way 5 the record lapses.
 
-**Test.** `payloads::deposits` in the simulator has ways 1, 2, 3 and 5, and the model `deposits` in `crates/rules` has all five. The seeds no longer excuse a shown change with fewer than two copies of its payload.
+**Test.** `payloads::deposits` in the simulator has ways 1, 2, 3 and 5, and the model `deposits` in `crates/rules` plays the faults of all five. The seeds no longer excuse a shown change with fewer than two copies of its payload.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use instep_model::ChangeId;
 use instep_sim::{Crash, DiskSpeed, Host, Link, Options, Tablet, World, ms, secs};
 
-use super::{MB, READING, copies, is_told, photo, restart, saved_photo, strand, wait_ready};
+use super::{MB, READING, copies, is_told, payload_files, photo, restart, saved_photo, strand, wait_ready};
 use crate::{cluster, dead_ends::album, spread_cluster};
 
 fn quick_to_pledge(seed: u64) -> (World, Tablet, [Host; 3]) {
@@ -130,12 +130,17 @@ fn its_second_copy_does_not_give_way_while_the_taker_is_absent() {
     let other = world.join(camera.space, &["photo"]);
     world.settle();
     log_alone(&mut world, camera, [a, c], 1, 10 * MB);
-    for (node, free) in [(b, 10 * MB), (c, 20 * MB)] {
-        world.set_free_bytes(node, Some(free as u64));
+    wait_pledged(&mut world, camera, [b, c]);
+    let deposit = payload_files(world.disk(b));
+    assert_eq!(deposit.len(), 1);
+    for node in [b, c] {
+        world.set_free_bytes(node, Some(10 * MB as u64));
     }
     world.separate(other, &[a]);
     photo(&mut world, other, 10 * MB);
-    world.run_for(secs(400));
+    let has_given_way =
+        |world: &mut World| [b, c].iter().any(|it| !payload_files(world.disk(*it)).contains(&deposit[0]));
+    assert_eq!(world.run_until(secs(400), has_given_way), None);
     world.destroy(other.host);
     for node in [b, c] {
         world.set_free_bytes(node, None);
