@@ -483,24 +483,30 @@ fn an_owner_whose_log_has_taken_an_erasure_and_whose_index_has_no_room_for_it_ca
     world.wait_until("the object goes", secs(60), |world| world.file_with_erased(owner).is_none());
 }
 
-/// A limit: no program can keep room from one that takes it the moment that it is freed.
+/// A limit: no program can keep room from one that takes it the moment that it is freed. On some seeds the node is quicker.
 #[test]
 fn one_beside_a_program_that_takes_all_room_at_once_is_not_ready_and_frees_the_space_when_that_stops() {
-    let (mut world, space, former) = moved_and_unpacked(Options { reserve_bytes: None, ..Options::large(11) });
-    world.set_free_bytes(former, Some(100_000_000));
-    world.run_for(secs(5));
-    for turn in 0..4000 {
-        if turn == 500 {
-            world.hold_jobs(former, None);
+    for seed in 9..13 {
+        let (mut world, space, former) = moved_and_unpacked(Options { reserve_bytes: None, ..Options::large(seed) });
+        world.set_free_bytes(former, Some(100_000_000));
+        world.run_for(secs(5));
+        let mut has_records = true;
+        for turn in 0..4000 {
+            if turn == 500 {
+                world.hold_jobs(former, None);
+            }
+            world.set_free_bytes(former, Some(0));
+            world.run_for(ms(10));
+            if has_records && payloads_on(&world, former, space) < 2 {
+                assert_eq!(world.file_with_content(former, space), None, "the payloads have gone first");
+                has_records = false;
+            }
         }
-        world.set_free_bytes(former, Some(0));
-        world.run_for(ms(10));
+        assert!(!world.node(former).status().ready, "it does not say that its disk is full");
+        world.set_free_bytes(former, Some(100_000_000));
+        world.wait_until("the payloads go", secs(120), |world| payloads_on(world, former, space) == 0);
+        assert_eq!(world.file_with_content(former, space), None);
     }
-    assert_eq!(payloads_on(&world, former, space), 2);
-    assert!(!world.node(former).status().ready, "it does not say that its disk is full");
-    world.set_free_bytes(former, Some(100_000_000));
-    world.wait_until("the payloads go", secs(120), |world| payloads_on(world, former, space) == 0);
-    assert_eq!(world.file_with_content(former, space), None);
 }
 
 #[test]

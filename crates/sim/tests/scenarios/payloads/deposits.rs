@@ -138,9 +138,11 @@ fn its_second_copy_does_not_give_way_while_the_taker_is_absent() {
     }
     world.separate(other, &[a]);
     photo(&mut world, other, 10 * MB);
-    let has_given_way =
-        |world: &mut World| [b, c].iter().any(|it| !payload_files(world.disk(*it)).contains(&deposit[0]));
-    assert_eq!(world.run_until(secs(400), has_given_way), None);
+    // A file that had given way would soon be fetched again.
+    for _ in 0..2000 {
+        world.run_for(ms(100));
+        assert_eq!([b, c].map(|node| payload_files(world.disk(node))), [deposit.clone(), deposit.clone()]);
+    }
     world.destroy(other.host);
     for node in [b, c] {
         world.set_free_bytes(node, None);
