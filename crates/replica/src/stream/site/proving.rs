@@ -99,6 +99,9 @@ impl AtSite {
                 } else if !draft.add_up(slice) {
                     return Ok(Ok(false));
                 }
+                if self.signed.as_ref().map(|cut| cut.state(ty)) != *state {
+                    return Ok(Err(Flaw::Unproven("it has given a state that is not the signed one")));
+                }
                 return Ok(self.end_step(core, (local, position), ty)?.map(|()| true));
             }
             _ => {}
