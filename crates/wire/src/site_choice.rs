@@ -104,10 +104,12 @@ impl SiteChoice {
 
     /// Takes in a subscription at the box.
     pub fn enter(&mut self, now: Now) {
+        // Only the time for which the device was free to use an owner is not held against the box.
+        let away = self.left_at.map_or(Duration::ZERO, |at| now.saturating_sub(at.max(self.owners_open_at())));
         self.entered_at = now;
         self.answered_at = if now < self.awaited_until() { now + RECOVERY - PATIENCE } else { now };
         self.worked_at = self.answered_at;
-        let away = self.left_at.take().map_or(Duration::ZERO, |at| now.saturating_sub(at));
+        self.left_at = None;
         self.waiting = Some(self.waiting.map_or((now, 0), |(since, bytes)| (now.min(since + away), bytes)));
     }
 
@@ -231,6 +233,18 @@ mod tests {
                     choice.enter(at(now));
                 }
             }
+        }
+    }
+
+    #[test]
+    fn the_pauses_between_short_subscriptions_count_as_waiting() {
+        let (mut choice, mut now) = (SiteChoice::default(), at(1));
+        choice.enter(now);
+        while now < choice.stale_at(Duration::ZERO) {
+            assert!(now <= at(151));
+            choice.note_unsubscribed(now);
+            now = choice.open_at(false);
+            choice.enter(now);
         }
     }
 

@@ -84,6 +84,11 @@ impl Inbox {
         self.bytes
     }
 
+    /// Whether it keeps more than so many different ones. The periods of a type share theirs.
+    pub(super) fn has_codebooks_over(&self, most: usize) -> bool {
+        self.codebooks.len() > most && BTreeSet::from_iter(self.codebooks.values().map(Arc::as_ptr)).len() > most
+    }
+
     pub(super) fn forget_codebooks(&mut self, types: &[TypeName]) {
         self.codebooks.retain(|ty, _| !types.contains(ty));
     }

@@ -8,6 +8,11 @@ use crate::{
     stream::{Phase, Stream, channel_of},
 };
 
+/// A box could make up types and codebooks, which take memory before anything is proven. An honest one reaches these numbers only
+/// through new periods, in a subscription of months.
+const NAMED_TYPES: usize = 16_384;
+const CODEBOOKS: usize = 512;
+
 /// A message from a box. Only [`Stream::hear_box`] can open it.
 #[derive(Debug)]
 pub(crate) struct Hearsay(ToDevice);
@@ -54,6 +59,15 @@ impl Stream {
                 self.start(core, local, own);
             }
             message @ (ToDevice::Signed { .. } | ToDevice::Feed { .. } | ToDevice::Beat { .. }) => {
+                if let ToDevice::Feed { ty, .. } = &message
+                    && !site.named_types.contains(ty)
+                {
+                    site.named_types.insert(ty.clone());
+                }
+                if site.named_types.len() > NAMED_TYPES || site.heard.has_codebooks_over(CODEBOOKS) {
+                    self.leave_box(core, Departure::Lost, "it has named too many types");
+                    return false;
+                }
                 shown(&message);
                 if matches!(message, ToDevice::Feed { .. }) && !is_beating {
                     choice.note(SiteSign::Work(bytes as u64), now);

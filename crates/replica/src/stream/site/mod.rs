@@ -22,7 +22,7 @@ mod spool;
 mod visiting;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
@@ -89,6 +89,7 @@ pub(super) struct AtSite {
     entered_at: Now,
     /// The feed, as the box has sent it.
     heard: Inbox,
+    named_types: BTreeSet<TypeName>,
     /// The last signed cut in that.
     signed: Option<Arc<SignedCut>>,
     drafts: BTreeMap<TypeName, Draft>,

@@ -208,6 +208,7 @@ impl Stream {
             reached,
             entered_at: now,
             heard: Default::default(),
+            named_types: Default::default(),
             signed: None,
             drafts: Default::default(),
             spool: Default::default(),
@@ -368,7 +369,8 @@ impl Stream {
             }
             Flaw::Gap | Flaw::TooLong => {
                 self.visits.takes_heads_first |= flaw == Flaw::TooLong;
-                self.end_session(core);
+                // A box could bring this about again and again.
+                self.leave_box(core, Departure::Lost, "it has to send its state again");
             }
         }
     }
