@@ -14,8 +14,9 @@ use instep_wire::{Channel, ConnId, ToDevice};
 use super::state::Feed;
 use crate::session::{Claim, Session};
 
-/// How many of a site's streams catch up at a time on one node. With two, one slow device does not hold up the line.
-const PLACES: usize = 2;
+/// How many of a site's streams catch up at a time on one node. Its devices are spread over three, and each further
+/// stream that starts lengthens the queue that saves wait in.
+const PLACES: usize = 1;
 /// A stream that a `sync` waits for goes ahead of the others, unless they have waited this much longer.
 const SYNC_LEAD: Duration = Duration::from_secs(600);
 

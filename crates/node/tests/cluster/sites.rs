@@ -253,25 +253,23 @@ fn the_tablets_of_a_site_catch_up_in_turns_and_a_sync_gets_the_next() {
     assert_eq!(served(&mut cluster, &mut strangers, seconds(1)).len(), 6, "only a site has a gate");
     admit_box(&mut cluster, space, &site);
     let mut crowd = stalled_crowd(&mut cluster, space, &site);
-    assert_eq!(served(&mut cluster, &mut crowd, seconds(3)), [0, 1].into());
-    assert!(crowd[2..].iter().all(|it| it.has(|it| matches!(it, ToDevice::Gated { waiting: 4, .. }))));
+    assert_eq!(served(&mut cluster, &mut crowd, seconds(3)), [0].into());
+    assert!(crowd[1..].iter().all(|it| it.has(|it| matches!(it, ToDevice::Gated { waiting: 5, .. }))));
 
     crowd[2].others.clear();
     let grant = cluster.client.set_role(space, &key(51), Some(Role::Reader));
     cluster.save(0, space, &[grant]);
-    assert_eq!(served(&mut cluster, &mut crowd, seconds(2)), [0, 1].into());
+    assert_eq!(served(&mut cluster, &mut crowd, seconds(2)), [0].into());
     assert!(crowd[2].has(|it| matches!(it, ToDevice::Feed { ty, .. } if ty.is_members())), "members always pass");
 
     crowd[0].send(&mut cluster, ToNode::Credit { until: u64::MAX, frame_bytes: 1 << 20 });
-    assert_eq!(served(&mut cluster, &mut crowd, seconds(2)), [0, 1, 5].into(), "one in step needs no place");
-    assert_eq!(
-        served(&mut cluster, &mut crowd, seconds(125)),
-        [0, 1, 2, 5].into(),
-        "a turn ends, and the sync gets another"
-    );
+    assert_eq!(served(&mut cluster, &mut crowd, seconds(2)), [0, 5].into(), "one in step needs no place");
+    crowd[5].send(&mut cluster, ToNode::Unsubscribe { channel: 1, has_left: false });
+    assert_eq!(served(&mut cluster, &mut crowd, seconds(100)), [0, 1, 5].into(), "the first to come is next");
+    assert_eq!(served(&mut cluster, &mut crowd, seconds(25)), [0, 1, 2, 5].into(), "no turn lasts for ever");
     for tablet in &crowd {
         tablet.send(&mut cluster, ToNode::Credit { until: u64::MAX, frame_bytes: 1 << 20 });
     }
     served(&mut cluster, &mut crowd, seconds(3));
-    assert!(crowd.iter().all(|it| it.has(|it| matches!(it, ToDevice::Beat { .. }))));
+    assert!(crowd[..5].iter().all(|it| it.has(|it| matches!(it, ToDevice::Beat { .. }))));
 }

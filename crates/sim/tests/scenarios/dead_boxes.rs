@@ -51,19 +51,21 @@ impl Depot {
         self.world.run_for(TICK);
     }
 
-    /// Has the tablets write in turn, for so many `ticks`. Returns the longest that a save has taken.
-    fn work(&mut self, ticks: usize) -> Duration {
-        let (mut open, mut longest) = (Vec::new(), Duration::ZERO);
+    /// Has the tablets write in turn, for so many `ticks`. Returns how long the saves have taken, or have so far, shortest first.
+    fn work(&mut self, ticks: usize) -> Vec<Duration> {
+        let (mut open, mut waits) = (Vec::new(), Vec::new());
         for tick in 0..ticks {
             let tablet = self.crew[tick / 3 % CREW];
             if tick % 3 == 0 {
                 open.push((tablet, self.world.create(tablet, "order").change, self.world.now()));
             }
             self.tick();
-            longest = longest.max(open.first().map_or(Duration::ZERO, |(.., at)| self.world.now() - *at));
-            open.retain(|(tablet, change, _)| !self.world.has_as_saved(*tablet, *change));
+            let ended = open
+                .extract_if(.., |(tablet, change, _)| tick + 1 == ticks || self.world.has_as_saved(*tablet, *change));
+            waits.extend(ended.map(|(.., at)| self.world.now() - at));
         }
-        longest
+        waits.sort();
+        waits
     }
 }
 
@@ -72,8 +74,10 @@ fn on_an_uplink_of_a_third_of_what_they_need_saves_stay_quick() {
     let mut depot = Depot::new(Uplink::new(6.0, 2.0, secs(2)));
     // They wait for a restart meanwhile, and dial the owners.
     depot.work(50);
-    let longest = depot.work(450);
-    assert!(longest < ms(1500), "a save took {longest:?}");
+    let waits = depot.work(450);
+    let (most, longest) = (waits[waits.len() * 9 / 10], waits[waits.len() - 1]);
+    // A stream that starts can fill the queue of 2 s once, before it yields.
+    assert!(most <= secs(1) && longest < secs(3), "nine saves in ten took {most:?}, and one {longest:?}");
     let is_gated = |tablet: &&Tablet| depot.world.status(**tablet).problem == Some(Problem::Gated);
     let gated = Vec::from_iter(depot.crew.iter().filter(is_gated).copied());
     assert!(gated.len() >= CREW / 3, "{} wait", gated.len());
