@@ -22,6 +22,9 @@ A tablet that is far behind proves one type at a time, so its first selected typ
 The first draft let a receiver match a frame to any of its recent signed cuts. A long round's goal would have been pushed out by the flushes beside it. Now the last signed cut on a channel proves what follows,
 and the sender repeats one when it switches. The receiver keeps one value.
 
+A box first got a round at every flush. At full size the uplink then carried 3.12 Mbit/s, against a target of 3. A round costs about 2 KB in the busy space, so it now gets one at every second flush.
+That should save 0.15 Mbit/s, for 30 ms more lag on average.
+
 A node signs a cut when it is first wanted, once for all boxes. A subscription that does not ask pays two bytes, once.
 
 ## Freshness
@@ -53,7 +56,7 @@ So any of those counts, in the map's restore epoch, and the box adds no trust.
 With a relay down for 3 s, 40 tablets filled a link of 6 Mbit/s, lost 36% of their packets, and had not recovered two minutes later.
 
 The study's gate doubled its places each second while streams kept up. When a box has just died, all its tablets are barely behind and keep up at first, so that would overshoot just when it matters.
-Instead only *catching up* needs a place, and there are two on each owner. A stream in step flows freely, and one that falls behind joins the line again. So there is no estimate of the link.
+Instead only *catching up* needs a place, and there is one on each owner. A stream in step flows freely, and one that falls behind joins the line again. So there is no estimate of the link.
 
 A turn of a fixed length was a wrong first guess: with 200 tablets on a thin link, each would gain less in its turn than it lost while it waited, and no `sync` would ever return. A turn lasts until a round ends, and at most two minutes.
 
@@ -73,8 +76,17 @@ In the simulator, 16 tablets that take 1.1 Mbit/s each share 6 Mbit/s, and their
 | 2 | 50 ms | 0.9 s | 72 s |
 | 1 | 50 ms | 0.7 s | 63 s |
 
-One place is a little better for saves. Two were kept, since a single tablet on bad Wi-Fi would otherwise hold up an owner's whole line for two minutes.
+Two places were kept at first, since with one a tablet on bad Wi-Fi can hold up an owner's line for two minutes. But that one seed was a lucky one. Eight seeds with the long queue, and the final links, gave:
 
-**Not solved: a `sync` while the writes go on.** On another tablet of the same crowd, with the long queue, one did not return in 400 s. It had a place all that time, but its link yielded to the queues of
+| places on each owner | nine saves in ten, at most | the longest save |
+|---|---|---|
+| no limit | 1.6 to 3.7 s | 2.9 to 9.4 s |
+| 2 | 0.5 to 1.6 s | 0.8 to 2.7 s |
+| **1** | 0.3 to 0.8 s | 0.4 to 2.1 s |
+
+So the target of 1 s at p99 is **missed in five seeds of eight.** In the one trace that was read, streams that had just begun their turns filled the queue for some seconds before they yielded.
+Frames of 16 KiB for a site's streams did not cure that: the longest saves were 0.4 to 1.7 s with one place, with and without them.
+
+**Not solved: a `sync` while the writes go on.** With two places, on another tablet of the same crowd, with the long queue, one did not return in 400 s. It had a place all that time, but its link yielded to the queues of
 newer streams and rested for 40 s at a time, so it got a twelfth of the uplink. Having all of a site's tablets order the owners alike, so that they meet at one gate, was tried: the `sync` returned in 84 and 102 s in two
 seeds, and not in 200 s in a third, where the tablets were spread over the owners again. On a fat uplink one seed of three was not all in step after 14 s. So it was left out.
