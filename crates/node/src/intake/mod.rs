@@ -119,6 +119,27 @@ struct Arrival {
     cost: usize,
 }
 
+impl Arrival {
+    /// Takes out its first batches, as many as have about so many `bytes`, unless that is all.
+    fn split_off_first(&mut self, bytes: u64) -> Option<Self> {
+        let (mut first, mut rest, mut taken) = (Offered::default(), Offered::default(), 0);
+        self.offered.batches().nth(1)?;
+        for batch in self.offered.batches() {
+            let is_first = taken < bytes;
+            taken += if is_first { length(batch) } else { 0 };
+            if is_first { &mut first } else { &mut rest }.push(batch.iter().cloned());
+        }
+        if rest.records.is_empty() || taken >= self.bytes {
+            return None;
+        }
+        let cost = (self.cost as u64 * taken / self.bytes) as usize;
+        self.offered = Arc::new(rest);
+        self.bytes -= taken;
+        self.cost -= cost;
+        Some(Self { offered: Arc::new(first), bytes: taken, cost, ..*self })
+    }
+}
+
 struct Waiting {
     pass: Pass,
     conn: ConnId,
@@ -260,7 +281,7 @@ impl Intake {
                 self.answers.replies.gathered(conn, space, batch, (batch.changes, 0));
                 // Its records have their room already.
                 let cost = weight(0, batch.changes as usize);
-                let bytes = all.records.iter().map(|record| (record.bulk() + RECORD_FRAME_BYTES) as u64).sum();
+                let bytes = length(&all.records);
                 let arrival = Arrival { from, space, standing, offered: all, name: Some(batch), bytes, cost };
                 return self.arrive(&mut Parts { log, ledger, replication, now }, arrival);
             }
@@ -483,6 +504,11 @@ fn look_ahead(log: &mut Log, space: SpaceId, queue: &mut VecDeque<Waiting>, shar
 /// The memory that so many waiting `changes` take, if their records have this many `bytes`.
 fn weight(bytes: usize, changes: usize) -> usize {
     bytes + changes * WAITING_OVERHEAD_BYTES
+}
+
+/// About how long these are when they are encoded.
+fn length(records: &[Record]) -> u64 {
+    records.iter().map(|record| (record.bulk() + RECORD_FRAME_BYTES) as u64).sum()
 }
 
 fn last_id(batch: &[Record]) -> ChangeId {

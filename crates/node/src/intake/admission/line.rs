@@ -113,6 +113,20 @@ impl Line {
         Some(&mut self.spaces.get_mut(&id)?.next()?.offers[0].0)
     }
 
+    /// Has the first batches of a space's next offer go by themselves, as many as have about so many `bytes`. It must not be begun.
+    pub fn split_next(&mut self, id: SpaceId, bytes: u64) {
+        let Some(space) = self.spaces.get_mut(&id) else { return };
+        let Some(&(finish, conn)) = space.order.first() else { return };
+        let Some(sender) = space.senders.get_mut(&conn) else { return };
+        let (rest, weight) = &mut sender.offers[0];
+        let Some(first) = rest.arrival.split_off_first(bytes) else { return };
+        *weight = rest.arrival.bytes;
+        let (weight, since) = (first.bytes, rest.since);
+        sender.offers.push_front((Held { arrival: first, since, stage: None }, weight));
+        space.order.remove(&(finish, conn));
+        space.order.insert((sender.finish(), conn));
+    }
+
     /// Counts so much of a space's next offer as served.
     pub fn serve(&mut self, id: SpaceId, bytes: u64) {
         let spaces = self.spaces.len() as u64;

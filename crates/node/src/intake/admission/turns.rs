@@ -6,7 +6,7 @@ use instep_model::{Role, SpaceId};
 use instep_rules::intake::{OfferKind, is_essential};
 use instep_wire::Now;
 
-use super::{Cargo, Held, Sinks, Way};
+use super::{Cargo, Drain, Held, Sinks, Way};
 use crate::{
     intake::{Arrival, Intake, weight},
     ledger::Ledger,
@@ -151,6 +151,15 @@ impl Intake {
     /// Takes the next step with a space's next long offer, unless it has to wait for room.
     fn serve_long(&mut self, node: &mut Parts<'_>, ready: &mut Ready, space: SpaceId, sinks: &Sinks) -> bool {
         let (admission, now) = (&mut self.admission, node.now);
+        // On a slow disk even one frame from each owner would hold up a save.
+        let widest = sinks.iter().filter_map(|conn| admission.drains.get(conn)).map(Drain::window_bytes).max();
+        let is_far_wider =
+            |held: &mut Held, window_bytes| held.stage.is_none() && held.arrival.bytes > 2 * window_bytes;
+        if let Some(window_bytes) = widest.filter(|_| admission.is_backlogged(now))
+            && admission.long.next(space).is_some_and(|held| is_far_wider(held, window_bytes))
+        {
+            admission.long.split_next(space, window_bytes);
+        }
         let Some(&mut Held { arrival: Arrival { from, bytes, .. }, stage, .. }) = admission.long.next(space) else {
             return false;
         };
