@@ -17,6 +17,9 @@ const QUEUE: Duration = Duration::from_millis(100);
 const MOST_BYTES: u64 = 8 << 20;
 /// Small writes always have this much, so that a crowd of them need not wait for the window to grow.
 const LEAST_SHORT_BYTES: u64 = 512 << 10;
+/// A batch is logged whole, so no answer is due until a slow disk could have written it, beside like ones from the co-owners.
+const SLOW_DISK_BYTES_PER_S: f64 = 200e3;
+const LONGEST_WRITE: Duration = Duration::from_secs(10);
 /// With so many offers unanswered, further ones join the last.
 const FLIGHTS: usize = 1024;
 
@@ -47,6 +50,8 @@ pub(super) struct Drain {
     /// The part of what that awaits which is small writes, and the part that is logged.
     short_bytes: u64,
     flights: VecDeque<Flight>,
+    /// When the long batches among those could be written.
+    written_at: Now,
     /// `None` until something is staged.
     link: Option<Gauge>,
     slices: VecDeque<(Start, u64)>,
@@ -55,8 +60,8 @@ pub(super) struct Drain {
 
 impl Default for Drain {
     fn default() -> Self {
-        let (short_bytes, flights, link, slices, answered_slices) = Default::default();
-        Self { saves: Gauge::new(QUEUE, MOST_BYTES), short_bytes, flights, link, slices, answered_slices }
+        let (short_bytes, flights, written_at, link, slices, answered_slices) = Default::default();
+        Self { saves: Gauge::new(QUEUE, MOST_BYTES), short_bytes, flights, written_at, link, slices, answered_slices }
     }
 }
 
@@ -83,8 +88,14 @@ impl Drain {
         }
     }
 
+    /// For how long an answer has been overdue.
+    pub fn silence(&self, cargo: Cargo, now: Now) -> Duration {
+        let excused_until = if cargo == Cargo::Slice { Now::ZERO } else { self.written_at };
+        self.gauge(cargo).silence(now).min(now.saturating_sub(excused_until))
+    }
+
     pub fn is_stalled(&self, cargo: Cargo, now: Now) -> bool {
-        self.gauge(cargo).silence(now) >= LULL
+        self.silence(cargo, now) >= LULL
     }
 
     /// Whether the link has fallen so far behind the other co-owner's that it had better be sent no slices.
@@ -100,6 +111,9 @@ impl Drain {
 
     /// Counts an offer. Follow this with [`Drain::logged`] or [`Drain::dropped`].
     pub fn admit(&mut self, cargo: Cargo, bytes: u64, now: Now) -> Start {
+        let writing =
+            Duration::from_secs_f64(bytes.saturating_sub(super::UNSTAGED_BYTES) as f64 / SLOW_DISK_BYTES_PER_S);
+        self.written_at = self.written_at.max(now + writing.min(LONGEST_WRITE));
         self.short_bytes += short_part(cargo, bytes);
         self.saves.begin(bytes, now)
     }
@@ -131,6 +145,9 @@ impl Drain {
         }
         if let Some(start) = newest {
             self.saves.end(start, bytes, is_shared, now);
+        }
+        if self.saves.awaited_bytes() == 0 {
+            self.written_at = Now::ZERO;
         }
     }
 

@@ -31,7 +31,7 @@ use staging::Stagings;
 pub(crate) use turns::Parts;
 
 use super::{Arrival, CONN_WAITING_BYTES};
-use crate::{log::Log, protocol::StageName, ready::Ready, replication::Replication};
+use crate::{links::LULL, log::Log, protocol::StageName, ready::Ready, replication::Replication};
 
 /// After offers have been held for this long without a break, they are a backlog and no burst.
 const SUSTAINED: Duration = Duration::from_millis(500);
@@ -99,7 +99,8 @@ impl Admission {
         let has_room = |conn: &ConnId| self.drains.get(conn).is_none_or(|drain| drain.has_room(cargo));
         let (mut open, full): (Sinks, Sinks) = sinks.iter().copied().partition(has_room);
         let is_any_draining = full.iter().any(|conn| !self.drains[conn].is_stalled(cargo, now));
-        if is_any_draining && cargo != Cargo::Short && self.is_backlogged(now) {
+        let is_any_heard = full.iter().any(|conn| self.drains[conn].gauge(cargo).silence(now) < LULL);
+        if is_any_heard && cargo != Cargo::Short && self.is_backlogged(now) {
             open.retain(|conn| self.drains.get(conn).is_none_or(|drain| drain.gauge(cargo).is_half_idle()));
         }
         match open.is_empty() && !sinks.is_empty() {

@@ -104,6 +104,9 @@ impl Intake {
     pub(super) fn tell_of_lines(&mut self, ledger: &Ledger, replication: &mut Replication, now: Now) {
         let (admission, replies) = (&mut self.admission, &mut self.answers.replies);
         let (rate, mut better, mut moved) = (admission.bytes_per_s(), Vec::new(), Vec::new());
+        // Without a crowd to explain it, the fault may be this node's, and a writer had better follow its own time-outs.
+        let is_overdue = |drain: &Drain| !drain.silence(Cargo::Long, now).is_zero();
+        let is_in_doubt = admission.long.senders <= 1 && admission.drains.values().all(is_overdue);
         let waiting = [&admission.short, &admission.sent].into_iter().flat_map(|line| line.shares());
         let others = waiting.filter(|(space, conn, ..)| admission.long.sender(*space, *conn).is_none());
         let newcomer = admission.long.senders as u64 + 1;
@@ -119,7 +122,9 @@ impl Intake {
             {
                 better.push(peer);
                 moved.push((space, conn));
-            } else if admission.held_of(space, conn).next().is_some_and(|held| now >= held.since + BRIEF) {
+            } else if !is_in_doubt
+                && admission.held_of(space, conn).next().is_some_and(|held| now >= held.since + BRIEF)
+            {
                 if !admission.shut_out.contains_key(&(conn, space)) {
                     replies.wait(conn, space, window_bytes(share));
                 }
