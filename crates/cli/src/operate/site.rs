@@ -166,7 +166,9 @@ async fn mark(client: &Client, space: &str, site: &Site) -> Result<()> {
     let id = space_id(client, space);
     let is_marked = async || Ok::<_, anyhow::Error>(client.members(id).await?.site(&site.device) == Some(site));
     if !is_marked().await? {
-        client.extend(id, &Extension::Site(site.clone())).await?;
+        let marked = client.extend(id, &Extension::Site(site.clone())).await;
+        marked
+            .context("it is a reader there, but its addresses are not saved; that takes instep 0.11.0 on all nodes")?;
         ensure!(is_marked().await?, "its earlier addresses were given at a later time than this machine's clock shows");
     }
     Ok(())
