@@ -25,6 +25,8 @@ const LAST_SITE_PAUSES: Backoff = Backoff::new(Duration::from_millis(500), Durat
 const RESTART_PAUSE: Duration = Duration::from_millis(400);
 /// No owner is subscribed at during this much of a dial to the last site.
 const HEAD_START: Duration = Duration::from_millis(500);
+/// Nor for this long if that dial has been refused, since the box is probably restarting.
+const REFUSED_WAIT: Duration = Duration::from_secs(4);
 /// The most challenges that wait for an answer, and the most answers that wait for a beat.
 const REMEMBERED: usize = 256;
 
@@ -42,7 +44,7 @@ pub enum AtOwner {
 }
 
 /// One address of one box.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Door {
     dialled_at: Now,
     tries: u32,
@@ -84,6 +86,8 @@ pub struct Visits {
     /// The box that was last in reach, and whether the network has changed since.
     last: Option<DeviceId>,
     may_have_moved: bool,
+    /// When its dial was first refused since then.
+    refused_at: Option<Now>,
     /// All boxes of a run have one address, so there is one dial at a time.
     dial: Option<((DeviceId, String), Handle)>,
     stay: Option<Stay>,
@@ -100,6 +104,7 @@ impl Visits {
             doors: BTreeMap::new(),
             last: None,
             may_have_moved: false,
+            refused_at: None,
             dial: None,
             stay: None,
             epoch: Instant::now(),
@@ -157,6 +162,7 @@ impl Visits {
     pub fn wake(&mut self) {
         self.choice.wake(self.now());
         self.may_have_moved = true;
+        self.refused_at = None;
         self.dial = None;
         self.doors.values_mut().for_each(|door| door.tries = 0);
         if self.stay.as_ref().is_some_and(|stay| !stay.connection.heard_at().is_some_and(is_recent)) {
@@ -224,7 +230,9 @@ impl Visits {
             self.dial = None;
             return leeway;
         }
-        leeway.min(self.look_for_box(is_restarting))
+        let is_refusing = self.refused_at.is_some_and(|at| !self.is_due(at + REFUSED_WAIT));
+        let leeway = leeway.min(self.look_for_box(is_restarting || is_refusing));
+        if is_refusing { leeway.min(Leeway::Dial) } else { leeway }
     }
 
     fn look_for_box(&mut self, is_restarting: bool) -> Leeway {
@@ -252,6 +260,7 @@ impl Visits {
         if connection.heard_at().is_some() {
             self.last = Some(key.0);
             self.may_have_moved = false;
+            self.refused_at = None;
             self.doors.insert(key, Door { dialled_at, tries: 0 });
             self.choice.enter(now);
             self.stay = Some(Stay::new(connection));
@@ -323,8 +332,14 @@ impl Visits {
         match heard {
             Ok(message) => self.hear(message?).map(News::Message),
             Err(Closed) => {
-                if self.dial.take().is_none() {
-                    self.leave(Departure::Lost);
+                match self.dial.take() {
+                    None => self.leave(Departure::Lost),
+                    Some((key, _)) => {
+                        let (Door { dialled_at, tries }, now) = (self.doors[&key], self.now());
+                        if Some(key.0) == self.last && tries == 1 && now < dialled_at + HEAD_START {
+                            self.refused_at.get_or_insert(now);
+                        }
+                    }
                 }
                 None
             }
