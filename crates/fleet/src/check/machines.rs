@@ -99,10 +99,8 @@ pub(super) fn sites(run: &Merged, outages: &Outages) -> Vec<Site> {
     let sum_up = |site: usize| {
         let sum =
             |time: &Range<Time>, of: fn(&BothWays<Counts>) -> u64| uplink_sum(run, site, time, |it| of(it) as f64);
-        let by_second = |of| {
-            let seconds = (0..=run.ended.as_secs()).map(|second| Time::from_secs(second)..Time::from_secs(second + 1));
-            seconds.map(|second| sum(&second, of).round() as u64).collect()
-        };
+        let seconds = || (0..=run.ended.as_secs()).map(|second| Time::from_secs(second)..Time::from_secs(second + 1));
+        let by_second = |of| seconds().map(|second| sum(&second, of).round() as u64).collect();
         let longest_wait_ms = |way: fn(&BothWays<Counts>) -> Counts| {
             let in_play = run.uplinks[site].iter().filter(|(reading, _)| reading.start < play.end);
             milliseconds(in_play.map(|(_, counts)| way(counts).longest_wait).max().unwrap_or_default())
@@ -112,10 +110,9 @@ pub(super) fn sites(run: &Merged, outages: &Outages) -> Vec<Site> {
         let packets = sum(&play, |it| it.down.packets + it.up.packets);
         let usage = run.box_usage.get(&site).copied().unwrap_or_default();
         let readings = |wanted| run.busy.iter().filter(move |(worker, ..)| *worker == wanted);
+        let cpu_s = Vec::from_iter(readings(Worker::Box(site)).map(|(_, time, cpu_s)| (time.clone(), *cpu_s)));
         Site {
-            box_peak_cores: readings(Worker::Box(site))
-                .map(|(_, time, cpu_s)| cpu_s / length_s(time))
-                .fold(0.0, f64::max),
+            box_peak_cores: seconds().map(|second| sum_in(&cpu_s, &second, |_, cpu_s| *cpu_s)).fold(0.0, f64::max),
             box_sent_bytes: readings(Worker::BoxSending(site)).map(|(.., bytes)| *bytes as u64).sum(),
             box_disk_bytes: usage.disk_bytes,
             box_outages: outages.sum_up(run, site),

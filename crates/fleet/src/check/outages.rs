@@ -17,8 +17,18 @@ const CALM: Duration = Duration::from_secs(5);
 struct Fault {
     site: usize,
     time: Range<Time>,
-    /// When the last change that was late since then was shown.
-    recovered: Time,
+    /// The content that was shown late since then, each from when it was saved.
+    late: Vec<Range<Time>>,
+}
+
+impl Fault {
+    /// When content was no longer late. What is late again after a calm has another cause.
+    fn recovered(&self) -> Time {
+        let mut late = self.late.clone();
+        late.sort_unstable_by_key(|late| late.start);
+        late.iter()
+            .fold(self.time.end, |until, late| if late.start <= until + CALM { until.max(late.end) } else { until })
+    }
 }
 
 /// The faults of boxes, in order of time.
@@ -36,12 +46,11 @@ impl Outages {
                 faults.extend((in_force[site] == 1).then_some(Fault {
                     site,
                     time: moment.at..moment.at,
-                    recovered: moment.at,
+                    late: Vec::new(),
                 }));
             } else if let Some(fault) = faults.iter_mut().rfind(|fault| fault.site == site) {
                 in_force[site] -= 1;
                 fault.time.end = moment.at;
-                fault.recovered = moment.at;
             }
         }
         Self(faults)
@@ -53,22 +62,30 @@ impl Outages {
             && let Some(site) = plan.place_at(device.index, saved).site()
             && let Some(fault) = self.0.iter_mut().rfind(|fault| fault.site == site && fault.time.start < saved + lag)
         {
-            fault.recovered = fault.recovered.max(saved + lag);
+            fault.late.push(saved..saved + lag);
         }
     }
 
     pub fn sum_up(&self, run: &Merged, site: usize) -> Vec<Outage> {
-        let sum_up = |Fault { time, recovered, .. }: &Fault| {
-            let (before, after) = (time.start.saturating_sub(CALM)..time.start, time.start..*recovered + CALM);
+        let sum_up = |fault: &Fault| {
+            let (time, recovered) = (&fault.time, fault.recovered());
+            let (before, after) = (time.start.saturating_sub(CALM)..time.start, time.start..recovered + CALM);
             let bytes_per_s = down_bytes(run, site, &before) / (before.end - before.start).as_secs_f64().max(1e-3);
             let usual_bytes = bytes_per_s * after.end.min(run.plan.duration()).saturating_sub(time.end).as_secs_f64();
             Outage {
                 at_s: time.start.as_secs_f64(),
                 down_ms: milliseconds(time.end - time.start),
-                current_ms: milliseconds(*recovered - time.start),
+                current_ms: milliseconds(recovered - time.start),
                 fetched_bytes: (down_bytes(run, site, &after) - usual_bytes).max(0.0) as u64,
             }
         };
         self.0.iter().filter(|fault| fault.site == site).map(sum_up).collect()
     }
+}
+
+#[test]
+fn an_outage_lasts_for_as_long_as_late_content_follows_on_it() {
+    let span = |from, to| Time::from_secs(from)..Time::from_secs(to);
+    let fault = Fault { site: 0, time: span(10, 13), late: vec![span(50, 53), span(17, 20), span(10, 18)] };
+    assert_eq!(fault.recovered(), Time::from_secs(20));
 }

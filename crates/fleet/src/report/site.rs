@@ -19,7 +19,7 @@ pub struct Site {
     pub box_cpu_s: f64,
     /// The most memory that its box had, likewise.
     pub box_peak_rss_mb: f64,
-    /// The most cores that its box used between two readings.
+    /// The most cores that its box used in a second.
     #[serde(default)]
     pub box_peak_cores: f64,
     /// What its box sent to devices.
@@ -52,7 +52,7 @@ pub struct Outage {
     pub at_s: f64,
     /// How long it lasted.
     pub down_ms: f64,
-    /// From its beginning until the box was back, and no real device in step there showed content over 2 s late any more.
+    /// From its beginning until the box was back, and no real device in step there showed content over 2 s late for 5 s.
     pub current_ms: f64,
     /// What came down the uplink until 5 s after that, less its earlier rate for as long as the box ran.
     pub fetched_bytes: u64,
