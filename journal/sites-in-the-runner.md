@@ -84,3 +84,20 @@ The office counts as a bystander, and makes most of the saves. So read the group
 
 One thing is not explained. In thin-depot the nodes went on sending to tablets that had left, at their full rate and without an acknowledgement, for about 15 s. The likely cause is a congestion window
 that had grown while the spaces were loaded over an uplink with no limit. It adds about 25 MB to that run's `down_bytes`, well before the crowd returns.
+
+## Boxes, and where the time goes
+
+A box is the shipped program inside its site's namespace, set up by the operator's commands. A wiped one is put back to its folder as `site init` left it. Its faults stay in the schedule of a run without boxes, so that the control draws the same nodes and devices.
+
+A tablet reaches the box over loopback, where the kernel would buffer megabytes ahead of the radio. Those sockets get the least buffer at which TCP keeps going, so that a box's choice of whom to serve reaches the air within a few pieces.
+
+Light devices used the operators' client, which gives credit but sends no marks, and paced uploads in code of their own. At full size their photos then took five times as long as real ones. They now run the product's `Path`, `Estimator` and `SiteChoice`,
+and the client is gone from them. Only the pauses between dials of a box are copies, since the product's are bound up with its links.
+
+A light device that starts in step has never been sent the members, which list the boxes. An empty cursor for them did not help, since a node takes such a device to be at the end. It pulls that tree once, before play.
+
+| to tell whether a tablet computes | outcome |
+|---|---|
+| CPU time of the runner's process | All real and light devices share it |
+| The library's own thread | Fsyncs, merges and the preparing of batches are on threads that come and go |
+| **A mark that threads inherit, and 25 looks a second at their states** | Chosen. The mark is a few nanoseconds of timer slack. A thread that is ready to run counts as computing, so the shares are too high on a full machine |

@@ -77,3 +77,77 @@ were idle. In half an hour each tablet got 23 MB of its 50, and those that had n
 
 Saves at the site took 13 s as a rule, so the full way down starves the way up too. The light tablets' photos are not to be trusted here. They still paced uploads in their own code, and took five times as long as the real ones.
 They now use the product's.
+
+## Through a box
+
+This is the first version in which all parts were there, with uploads that yield to delay. The nodes had 10 cores, the box 4 and the runner 18, and it was at most 30 ms late. It is one run, and it counts.
+A node died 20 s after the first return, and the box was down for 3 s from 45 s on.
+
+| seconds | time to step, p99 | the last is in step | all backlogs are saved |
+|---|---|---|---|
+| measured | 58.7 | 108.4 | 621.1 |
+| limit | 34.5 | 95.9 | 517.9 |
+
+The limit gives each device 50.3 MB for its absence, in order of arrival, and 1.74 Mbit/s once it is in step. The backlogs have 323.7 MB.
+
+| phase | devices | finished | from the first return: half | 90% | last | from its own: median | p99 |
+|---|---|---|---|---|---|---|---|
+| dial | all | 150 of 150 | 33.6 | 55.5 | 58.8 | 0.04 | 0.54 |
+| dial | real | 12 of 12 | 31.4 | 55.8 | 58.4 | 0.03 | 0.54 |
+| dial | light | 138 of 138 | 33.6 | 55.5 | 58.8 | 0.04 | 0.39 |
+| first type current | all | 150 of 150 | 35.6 | 64.0 | 100.8 | 2.67 | 46.0 |
+| first type current | real | 12 of 12 | 34.9 | 69.1 | 83.4 | 3.62 | 37.0 |
+| first type current | light | 138 of 138 | 35.6 | 63.9 | 100.8 | 2.57 | 46.0 |
+| content | all | 150 of 150 | 42.5 | 78.7 | 101.0 | 11.5 | 46.2 |
+| content | real | 12 of 12 | 55.1 | 78.0 | 84.1 | 18.4 | 37.7 |
+| content | light | 138 of 138 | 42.0 | 79.7 | 101.0 | 11.2 | 46.2 |
+| heads | all | 150 of 150 | 71.1 | 97.0 | 108.4 | 35.8 | 56.7 |
+| heads | real | 12 of 12 | 79.9 | 94.4 | 100.5 | 33.5 | 49.6 |
+| heads | light | 138 of 138 | 70.0 | 97.1 | 108.4 | 35.8 | 56.7 |
+| in step | all | 150 of 150 | 73.4 | 97.2 | 108.4 | 36.0 | 58.7 |
+| in step | real | 12 of 12 | 82.6 | 94.4 | 100.5 | 33.5 | 52.8 |
+| in step | light | 138 of 138 | 72.7 | 97.7 | 108.4 | 36.0 | 58.7 |
+| backlog saved | all | 150 of 150 | 553.0 | 608.4 | 621.1 | 515.0 | 605.6 |
+| backlog saved | real | 12 of 12 | 427.8 | 529.2 | 538.3 | 396.5 | 507.6 |
+| backlog saved | light | 138 of 138 | 556.5 | 609.3 | 621.1 | 522.9 | 605.6 |
+
+| single requests meanwhile, in seconds | n | median | p99 | longest |
+|---|---|---|---|---|
+| saves, in step | 524413 | 0.02 | 34.9 | 111.3 |
+| saves, in step at the site | 41455 | 3.59 | 101.6 | 111.3 |
+| saves, catching up | 17513 | 1.49 | 58.3 | 68.7 |
+| content lag, in step | 27787 | 0.10 | 7.11 | 8.04 |
+| content lag, in step at the site | 24774 | 0.10 | 7.18 | 8.04 |
+
+| until 90% were in step | computing | on disk | waiting | cores each | sending |
+|---|---|---|---|---|---|
+| nodes | 42% | 4% | 54% | 0.51 | 25.9 Mbit/s each |
+| boxes | 66% | 0% | 34% | 1.38 | 868.6 Mbit/s each |
+| real devices, while behind | 25% | 2% | 73% |  |  |
+| the uplink, down |  |  | 84% |  | 16% |
+| the uplink, up |  |  | 0% |  | 100% |
+| radios |  |  | 13% |  | 87% |
+| the busiest radio |  |  | 8% |  | 92% |
+
+| a return's mean, in seconds | n | back after | MB | hang-ups | waited | dialling | receiving | itself | full radio | full uplink, up | its box | own writes, last round |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| real, until 90% were in step | 12 | 33.1 | 53.3 | 1.0 | 31.0 | 0.11 | 4.22 | 0.33 | 22.9 | 0.71 | 2.14 | 0.63 |
+| light, until 90% were in step | 138 | 32.0 | 51.1 | 0.4 | 29.5 | 0.04 | 3.99 | 0.00 | 22.0 | 0.11 | 2.58 | 0.76 |
+| the first 90% | 135 | 29.8 | 52.2 | 0.4 | 27.9 | 0.04 | 4.07 | 0.03 | 20.2 | 0.13 | 2.61 | 0.79 |
+| the last 10% | 15 | 52.3 | 52.0 | 0.3 | 48.6 | 0.08 | 4.07 | 0.00 | 40.7 | 0.36 | 2.72 | 0.61 |
+
+The uplink carried 3.12 Mbit/s down on average, and 3.03 before the crowd. The box had at most 876 MB of memory, and 1.9 GB of disk at the end.
+
+**The bottleneck has moved to the radios,** which is where the limit has it. They were 87% busy, and three quarters of a return's wait was for others' bytes on its radio. The time to step is 1.7 times the limit, and the last tablet 1.13 times.
+A tablet took 52 to 54 MB, where 50 is the least, so little is left to gain in bytes. What is left is order: returns share a radio where the model serves them one by one. The box's restart also left all radios idle for 5 s.
+
+**The last were last because they came late,** 52 s after the first, into the longest queue. They got no more bytes than the others and lost no more connections. The slowest single returns are those that the restart caught half done: they fetched 9 to 13 MB twice,
+since a step that is not yet proven is thrown away.
+
+**Two things are far from their targets.**
+
+- Saves at the site took 3.6 s as a rule, and 102 s at p99. The uplink's queue was never over 0.44 s, so they waited on the tablets. Each real tablet writes 33 small changes a second, which is 115 kbit/s.
+  With 150 uploaders, a tablet that yields has less than that, and its small writes yielded with the photos. So its outbox grew for as long as it wrote. The small version of the workload had shown 0.5 s, since each tablet there writes a fifth as much.
+- Work orders were current after 2.7 s as a rule, but after 46 s at p99. Returns around the restart got 0.5 to 1 MB/s for all of their wait.
+
+Light and real tablets agree to within 4% in bytes, and their medians to within 8% in time to step. The light ones' photos took a quarter longer.
