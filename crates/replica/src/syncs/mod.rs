@@ -475,7 +475,8 @@ impl Syncs {
                 *owed = Owed::Nothing;
             } else if is_current && !matches!(owed, Owed::Nothing) {
                 core.clock.wake(waiter.looked_at + OWED_PAUSE);
-                if may_look {
+                // Payloads come one by one, and each pause after the last lets more of them get heads.
+                if may_look || matches!(owed, Owed::Trees(_)) && trees.downloads().awaits_payloads() {
                     owed.strike_off(core, trees, ty, followed.coming())?;
                 }
             }

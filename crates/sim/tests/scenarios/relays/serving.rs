@@ -264,8 +264,8 @@ fn a_relay_does_not_keep_pages_for_good_that_were_stale_when_it_got_them() {
         hot.widen_by_parts(&[reader]);
         hot.world.traffic(reader).pulls - before
     });
-    // The pages count too.
-    assert!(pulls[0] > 8 && pulls[4] == 8, "{pulls:?}");
+    // The pages count too. A relay that then turns to another owner gets that one's stale pages.
+    assert!(pulls[0] > 8 && pulls.contains(&8), "{pulls:?}");
 }
 
 #[test]
