@@ -37,14 +37,17 @@ What each part gains, by leaving it out:
 
 ## With real packets
 
-thin-depot, one run each. Others kept the machine's cores full in all but the first, so those do not count as benchmarks.
+thin-depot, one run each. Others kept the machine's cores full during most of them, so they are no benchmarks.
 
 | | time to step: median; longest | the last, from the first return | bystanders' saves, p99 | photos | the way down was busy |
 |---|---|---|---|---|---|
 | before | 117; 145 s | 149 s | 3.3 s | 118 s | 52% |
 | yielding | 20; 53 s | 54 s | 0.54 s | 129 s | 83% |
 | and only long rounds are bulk, a queue down has to stand for 0.4 s, and only doubters cut deep | 25; 39 s | 44 s | 0.54 s | 126 s | 85% |
+| 120 ms and 0.5 s down, a longer memory of jitter (62c399b5), and small writes that do not yield | 23; 44 s | 49 s | 2.1 s, with 1.6 s in the office | 124 s | 87% |
 | the target | 34 s | 45 s | 0.5 s | 135 s | |
+
+The longer targets and the memory gained nothing there, and the queue up rose from 563 to 767 ms, so both were taken back. The memory had given a radio that stalls 0.94 in place of 0.87.
 
 Each beat sends all 40 tablets their heads at once, which is a quarter of a second of that link. The second row took that for a standing queue. It also shrank the frames of tablets in step, which a ring then could not serve.
 
@@ -54,9 +57,9 @@ Each beat sends all 40 tablets their heads at once, which is a quarter of a seco
 |---|---|---|
 | steady | 0.99; 0.96 | 1.00; 0.96 |
 | a jitter of 50 ms each way | 0.99; 0.93 | 0.99; 0.95 |
-| a jitter of 150 ms | 0.99; 0.67 | 0.99; 0.88 |
-| a stall of up to 300 ms each second | 0.99; 0.94 | 0.99; 0.97 |
-| a foreign queue of 300 ms, up; of 2 s, down | 0.99; 0.60 | 0.60; 0.45 |
+| a jitter of 150 ms | 0.99; 0.63 | 0.99; 0.76 |
+| a stall of up to 300 ms each second | 0.99; 0.87 | 0.99; 0.93 |
+| a foreign queue of 300 ms, up; of 2 s, down | 0.99; 0.63 | 0.60; 0.45 |
 
 At 20 Mbit/s the way down is unchanged, since a device that gets so much keeps its whole credit. The foreign flow is only a delay in the model, so the row shows how long a device yields in vain.
 

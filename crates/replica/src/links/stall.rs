@@ -49,7 +49,7 @@ impl Net<'_> {
                 is_rival_up: rival.is_some(),
                 sounded_at: estimator.sounded_at(),
                 is_yielding: self.links.open[&conn].path.is_yielding(now),
-                is_thin: estimator.is_thin(),
+                is_thin: if debt == Some(Debt::Barrier) { estimator.is_very_thin() } else { estimator.is_thin() },
             };
             let asked_at = watch.asked_at().unwrap_or_default();
             match watch.remedy(signs, now) {

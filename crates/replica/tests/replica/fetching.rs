@@ -225,7 +225,8 @@ fn pending_after_a_sync_amid_photos(seed: u64) -> u64 {
     // These are saved three times as fast as the crew can fetch them.
     world.set_link(office, Link { bits_per_second: 60_000_000, ..Link::LAN });
     shoot(&mut world, 100);
-    assert!(world.sync(crew) < secs(3));
+    // What it is owed takes up to a second, and what gets heads meanwhile three times as long. All of them would take 12 s.
+    assert!(world.sync(crew) < secs(4));
     let present = world.status(crew).counts.present;
     // A sync ends with nothing pending, and holds the feed back for a moment.
     world.run_for(instep_sim::ms(100));

@@ -76,6 +76,11 @@ impl Estimator {
         self.round_trip > LONG_ROUND_TRIP || best.is_some_and(|rate| rate < THIN_BYTES_PER_S)
     }
 
+    /// Whether it is so thin that a sounding takes long, or long. A device that gets little may have measured too low a rate.
+    pub fn is_very_thin(&self) -> bool {
+        self.round_trip > LONG_ROUND_TRIP || self.assumed_bytes_per_s_down() < THIN_BYTES_PER_S / 4.0 && self.is_thin()
+    }
+
     /// The measured rate at which the device can send.
     pub fn bytes_per_s_up(&self) -> Option<f64> {
         self.uplink.bytes_per_s()

@@ -13,7 +13,7 @@ use crate::{Channel, NodeClock, Now, PayloadMessage, ToDevice, ToNode, limits::A
 
 /// On the way down, each beat brings a burst for all devices that are in step, which must not pass for a standing queue.
 const TARGET_UP: Target = Target { queue_s: 0.08, standing: Duration::from_millis(200) };
-const TARGET_DOWN: Target = Target { queue_s: 0.12, standing: Duration::from_millis(500) };
+const TARGET_DOWN: Target = Target { queue_s: 0.1, standing: Duration::from_millis(400) };
 /// A round of the feed is bulk once it has taken this long, and so is the one after it.
 const LONG_ROUND: Duration = Duration::from_secs(2);
 /// Yielding makes no frame shorter than this. Headers and marks add a twentieth on the way up, and on the way down a

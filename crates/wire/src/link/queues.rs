@@ -11,9 +11,8 @@ const EPOCH: Duration = Duration::from_secs(6);
 const EPOCH_ECHOES: u32 = 12;
 /// Marks that leave within this time of each other meet about the same queue.
 const CLOSE: Duration = Duration::from_millis(60);
-/// The jitter follows a rise within about this many such pairs, and a fall within this many. A radio stalls only now and then.
-const RISING_PAIRS: f64 = 16.0;
-const FALLING_PAIRS: f64 = 64.0;
+/// The jitter is a mean over about this many such pairs.
+const JITTER_PAIRS: f64 = 16.0;
 
 /// What one echo shows of one direction, in seconds.
 #[derive(Debug, Clone, Copy)]
@@ -21,7 +20,7 @@ pub(super) struct Reading {
     pub queue_s: f64,
     /// The round trip without the queue of either direction.
     pub base_s: f64,
-    /// By how much delays leap. A queue grows smoothly, but a radio's retries do not.
+    /// By how much delays leap, on average. A queue grows smoothly, but a radio's retries do not.
     pub jitter_s: f64,
     /// How long the shortest frame takes up the link.
     pub frame_s: f64,
@@ -59,8 +58,7 @@ impl Direction {
         let rise_s = delay_s - std::mem::replace(&mut self.last_delay_s, delay_s);
         if let Some(spacing) = spacing.filter(|spacing| *spacing < CLOSE) {
             let leap_s = (rise_s - spacing.as_secs_f64() - frame_s * frames.max(1.0)).max(0.0);
-            self.jitter_s +=
-                (leap_s - self.jitter_s) / if leap_s > self.jitter_s { RISING_PAIRS } else { FALLING_PAIRS };
+            self.jitter_s += (leap_s - self.jitter_s) / JITTER_PAIRS;
         }
         Reading { queue_s: delay_s - base_s, base_s, jitter_s: self.jitter_s, frame_s }
     }

@@ -274,7 +274,7 @@ fn a_radios_delays_do_not_pass_for_a_queue() {
     for is_up in [true, false] {
         check(Story { jitter_ms: 50, ..own(is_up, 5.0, 60) }, 0.85, u128::MAX);
         check(Story { jitter_ms: 150, ..own(is_up, 5.0, 60) }, 0.6, u128::MAX);
-        check(Story { stall_ms: 300, ..own(is_up, 5.0, 60) }, 0.9, u128::MAX);
+        check(Story { stall_ms: 300, ..own(is_up, 5.0, 60) }, 0.85, u128::MAX);
     }
 }
 
