@@ -62,5 +62,5 @@ They live in one type, `SiteChoice`, which the runner's light devices share.
 
 - A join at a site takes about 220 kB over the uplink, against a target of 50 kB. The tablet learns of the box from the members, and the owner's stream is on its way by then. Holding that stream would slow every join elsewhere, unless
   the owner went by the tablet's public address, which it does not.
-- The last site is remembered only while the process runs. A tablet that starts while its box is dead does not name the site, and so passes the owners' gate.
+- A tablet that has never reached its site's box cannot name the site, and so passes the owners' gate while that box is dead.
 - A pinned object of a skipped type comes from an owner, once for each tablet, and not at all while the uplink is down.

@@ -17,6 +17,8 @@ pub(crate) const OWNER_KEY: &[u8] = b"k";
 pub(crate) const MAP_KEY: &[u8] = b"m";
 /// The [`Pace`](crate::Pace), once the application has set one.
 pub(crate) const PACE_KEY: &[u8] = b"P";
+/// The key of the box of the site at which the device believes that it is. It is only a hint.
+pub(crate) const SITE_KEY: &[u8] = b"O";
 
 /// A family of keys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -85,6 +85,8 @@ impl Core {
             .flatten()
             .and_then(|pace| meta::decode(&pace).ok())
             .unwrap_or_default();
+        let mut links = Links::default();
+        links.sites.recall(undamaged(store.meta(meta::SITE_KEY))?.flatten().and_then(|site| meta::decode(&site).ok()));
         let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
         Ok(Self {
             stager: Stager { files: files.clone(), key: config.key.clone(), nonces, periods: Default::default() },
@@ -99,7 +101,7 @@ impl Core {
             lost_payloads: Mutex::default(),
             lately_saved: LatelySaved::default(),
             taken_back: BTreeMap::new(),
-            links: Links::default(),
+            links,
             clock: Clock { now, wake_at: Some(now) },
             salt: rng.random(),
             rng,

@@ -44,6 +44,8 @@ pub(crate) struct Sites {
     /// When its dial was first refused since then.
     refused_at: Option<Now>,
     searched_at: Now,
+    /// The last box, as the store has it.
+    stored: Option<DeviceId>,
 }
 
 /// A box that has answered.
@@ -67,6 +69,16 @@ impl Sites {
     /// The box of the site at which the device believes that it is.
     pub fn last(&self) -> Option<DeviceId> {
         self.last
+    }
+
+    /// Takes in the last box from before the device was opened.
+    pub fn recall(&mut self, stored: Option<DeviceId>) {
+        *self = Self { last: stored, stored, may_have_moved: true, ..Self::default() };
+    }
+
+    /// Whether the last box has changed since this was last asked.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::replace(&mut self.stored, self.last) != self.last
     }
 
     /// Takes in that the network has changed.

@@ -204,6 +204,16 @@ fn a_tablet_that_wakes_while_its_box_restarts_waits_for_it() {
 }
 
 #[test]
+fn so_does_one_that_starts_then() {
+    let mut depot = Depot::new(9);
+    depot.world.crash(depot.tablet, Crash::Kill);
+    depot.world.crash_for(depot.the_box, Crash::Kill, secs(3));
+    depot.world.start(depot.tablet);
+    depot.sync_at_the_box();
+    depot.world.settle();
+}
+
+#[test]
 fn a_tablet_with_no_box_in_reach_is_as_quick_and_uses_as_few_bytes() {
     let (mut world, space, _) = cluster(Options::small(8));
     let (plain, site) = (world.create_space(), world.add_site(Uplink::new(20.0, 5.0, ms(30))));

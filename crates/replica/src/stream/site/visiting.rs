@@ -10,6 +10,7 @@ use crate::{
     Pace, Result, SiteStatus,
     core::{Core, Level},
     links::{ReachedBox, SITE_NODE, Sighting},
+    meta,
     outbox::Local,
     stream::{Following, Line, Phase, Stream, phase::Subscription},
 };
@@ -180,7 +181,14 @@ impl Stream {
         if !core.clock.due(choice.open_at(self.route.has_every_owner_failed())) || choice.has_failed() && is_busy {
             return Ok(leeway);
         }
-        match core.net().look_for_box(members.sites(), is_awaited_back) {
+        let sighting = core.net().look_for_box(members.sites(), is_awaited_back);
+        if core.links.sites.take_change() {
+            match core.links.sites.last() {
+                Some(device) => core.store.put_meta(meta::SITE_KEY, &instep_wire::encode(&device))?,
+                None => core.store.remove_meta(meta::SITE_KEY)?,
+            }
+        }
+        match sighting {
             Sighting::Nothing => Ok(leeway),
             Sighting::Likely => Ok(leeway.min(Leeway::Dial)),
             Sighting::Reached(reached) => {
