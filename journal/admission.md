@@ -31,11 +31,30 @@ With devices that heed `Wait`, at a load of 110 and not optimised:
 | 100 Mbit/s, as photos of 300 KB | 1.05; 0.84 s | 1.00 | 29 s | 20 s |
 | disks of 125 MB/s, optimised | 0.26; 0.31 s | 1.00 | 10.8 s | the disk, 5.2 s |
 
+The same, optimised, from `checks/pressure` at a load of 100:
+
+| scene | longest save; `sync` | sent, over the backlog | all is saved | over the links' time |
+|---|---|---|---|---|
+| `backlog-20-mbit` | 0.37; 0.26 s | 1.00 | 31 s | 1.44 |
+| `backlog-long-batches` | 0.56; 0.47 s | 1.08 | 15 s | 1.42 |
+| `backlog-small-changes` | 0.64; 0.48 s | 0.85, so the scene overstates its backlog | 15 s | 3.95 |
+| `memory-512`, with a peak of 254 MiB | 0.41; 0.22 s | | 20 s | |
+
 **The time misses its target,** which is 1.25 times the roofline. At 20 Mbit/s, 22 of the 40 devices had one home, and moving them would cost the bytes that are held.
 At 100 Mbit/s the links were idle for half of the time. The likely cause is the machine, whose own delays count as a queue and narrow the windows: in the simulator, a backlog on slow disks takes 1.04 to 1.35 times their time. It has not been measured on an idle machine.
 
 Admission alone made the backlog slower. The old rules called it saved as soon as one co-owner had it, and left the third copies for 13 s more.
 Now all three keep up, and each co-owner also passed every batch on to the other, which no `Ping` could prevent in time.
+
+**An import may have become slower.** One device wrote 500,000 small objects. The runs of a row were side by side, at a load of 70 to 110.
+
+| before | new nodes | new devices | both |
+|---|---|---|---|
+| 50 s | | | 68 s |
+| 29 s | 29 s | 28 s | 36 s |
+| 45 s | 45 s | 52 s | 48 s |
+
+New nodes alone cost nothing, which points at the window that a `Wait` gives to a sender that is alone. A wider one for that case has not been tried.
 
 ## Where offers wait
 
@@ -63,6 +82,7 @@ So the slower counts only under a sustained backlog, and only down to half of th
 
 **Sending devices on.** The first rule moved a device whenever a co-owner would give it three times its share. Rates are noisy, and each move costs all that was held: in the simulator devices sent
 their backlogs 1.3 to 3.3 times. Now only an idle co-owner gets one, and only if it is faster as a whole or the move is cheap. So a crowd in one space mostly stays at its home, and uses two links of six.
+In the simulator, long batches and photos still go up 1.5 to 2.5 times. For long batches, traces show two causes: a co-owner that only stages seems idle and fast, and a sender is moved with its batch half staged.
 
 **Granularity.** With disks of 625 kB/s, one frame from each owner filled an fsync of 0.4 s, and a save waited for two. Splitting offers took that from 0.87 s to between 0.44 and 0.67.
 A batch cannot be split: twenty of 740 kB on disks of 1.25 MB/s hold a save for 3.8 s. Nodes took those waits for a stall and sent the devices round, 14 times in all; with time allowed for the write it is 2.5.
