@@ -151,3 +151,18 @@ since a step that is not yet proven is thrown away.
 - Work orders were current after 2.7 s as a rule, but after 46 s at p99. Returns around the restart got 0.5 to 1 MB/s for all of their wait.
 
 Light and real tablets agree to within 4% in bytes, and their medians to within 8% in time to step. The light ones' photos took a quarter longer.
+
+## The smaller workloads
+
+These are single runs of the version of the next section, on a machine that had other work, with the data in memory. The first two were short of cores for 6 s, so they do not count. None broke a promise.
+
+| workload | measure | measured | target |
+|---|---|---|---|
+| `van.toml` | the crew has all that the box has, while the uplink is down | 3.0 s | 5 s |
+| | in step once the uplink is back | 15.8 s | 35 s |
+| `targets/box-restart.toml` | a box is down for 3 s: fetched; all current again, from its death | 1.04 MB; 6.7 s | 2 MB; 15 s |
+| `targets/box-dead.toml` | saves at the site, p99 | **1.2 s** | 1 s |
+| `targets/box-join-and-night.toml` | a return after a night adds to the uplink | 1 kB | 50 kB |
+| | a join adds | **61 kB** | 50 kB |
+
+A new tablet has to get the members from an owner before it can find the box, and the owner's stream flows meanwhile. With the box dead, the way down was full, with a queue of up to 0.96 s. Neither miss has been profiled further.
