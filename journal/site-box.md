@@ -50,7 +50,7 @@ Now the histories are attached beside the cuts, and the trees keep their stamps.
 
 - **That a feed names each tree once in a span of heads.** It does unless the link's frames change their size on the way. The next piece then starts a little early, which no device had ever minded. A tablet that proves a step does.
   A box now makes a run of its own for the rest of that slice.
-- **That counting dead bytes would take expired content off the disk.** A file with under a fifth dead stays, and on a node the scrub finds it later. A box has no scrub of its copy, so it searches after each cutoff. The simulator found this in 9 of 40 seeds.
+- **That counting dead bytes would take expired content off the disk.** A file with under a fifth dead stays, and on a node the scrub finds it later. A box now searches after each cutoff. The simulator found this in 9 of 40 seeds.
 - **That a search of the log needs only the trees whose last record starts within it.** A search can begin in the middle of a record. On a node the tree's `changed` then gives it away, but an attached history lies after that.
   One change was missing from every later join, in one of 50 runs of a test with real processes. No tablet took the step, since its digest was not the signed one.
 - **That the type to give up is the largest on the disk.** One whose first video was still on its way had no size, so the box gave up the work orders.

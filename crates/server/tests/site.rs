@@ -5,12 +5,13 @@ use std::{
     io::Read,
     net::SocketAddr,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use instep_device::{Content, Device, Options, Role, Selection, Space, SpaceId, TreeId, Write, types};
 use instep_model::{DeviceId, Extension, Site};
-use instep_net::LocalPorts;
+use instep_net::{Dialer, Dialing, LocalPorts, TcpDialer};
 use instep_server::{
     SiteConfig, SiteOptions, SiteServer, SiteStatus, listen,
     testing::{TestCluster, block_on, reserve_port, wait_for},
@@ -21,6 +22,19 @@ use tempfile::TempDir;
 
 /// Only a failing test waits this long.
 const WAIT: Duration = Duration::from_secs(30);
+
+/// The network of a device from which the box's address is out of reach.
+struct Elsewhere(String);
+
+impl Dialer for Elsewhere {
+    fn dial<'a>(&'a self, address: &'a str) -> Dialing<'a> {
+        if address == self.0 {
+            Box::pin(async { Err(std::io::Error::other("no route")) })
+        } else {
+            TcpDialer.dial(address)
+        }
+    }
+}
 
 /// A cluster with one space, an office that writes there, and a box.
 struct Depot {
@@ -39,7 +53,9 @@ impl Depot {
         let space = cluster.create_space("north");
         let init = |name| Device::init(folders.path().join(name), cluster.folder().cluster_file()).unwrap();
         cluster.grant(space, &[init("office")], Role::Writer);
-        let office = Device::open(folders.path().join("office")).unwrap().join(space, Selection::All).unwrap();
+        let elsewhere = Options { dialer: Some(Arc::new(Elsewhere(port.1.to_string()))), ..Options::default() };
+        let office =
+            Device::open_with(folders.path().join("office"), elsewhere).unwrap().join(space, Selection::All).unwrap();
         let depot = Self { server: None, office, box_id: init("box"), cluster, space, port, folders };
         depot.admit_box(space);
         depot
@@ -215,6 +231,7 @@ fn a_type_that_a_box_comes_to_carry_is_not_sent_again_to_those_who_skip_it() {
     let (staying, returning) = (depot.tablet("staying", orders()), depot.tablet("returning", Selection::All));
     depot.check(&staying);
     let joined = staying.status().unwrap().bytes_received;
+    depot.wait_for_box("to be asked for all types", |status| status.spaces[0].wanted == Selection::All);
     returning.sync(WAIT).unwrap();
     drop(returning);
     // Objects change while their histories are attached.
@@ -279,6 +296,39 @@ fn erased_content_leaves_a_box_and_a_revoked_box_serves_nothing() {
     depot.write(1, &[]);
     tablet.sync(WAIT).unwrap();
     assert!(!is_at_box(&tablet) && tablet.digest().unwrap() == depot.cluster.agreed_digest(depot.space));
+}
+
+#[test]
+fn a_box_makes_a_damaged_copy_again_from_its_own_replica() {
+    let mut depot = Depot::new();
+    depot.write(1000, &[]);
+    depot.fill_box(orders());
+    let all = depot.fetched_bytes();
+    depot.write(1, &[]);
+    depot.check(&depot.tablet("first", orders()));
+    depot.server = None;
+    let log = fs::read_dir(depot.folder("box").join(format!("served/{}/0/store/log", depot.space))).unwrap();
+    let file = log.map(|entry| entry.unwrap().path()).max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[20_000..20_100].fill(0x55);
+    fs::write(&file, bytes).unwrap();
+
+    depot.start_box(|_| {});
+    depot.wait_for_box("to mend its copy", |status| status.spaces[0].rebuilds == 1 && status.is_ready());
+    assert!(depot.fetched_bytes() < all / 4, "{} of {all}", depot.fetched_bytes());
+    depot.start_box(|_| {});
+    depot.check(&depot.tablet("second", orders()));
+}
+
+#[test]
+fn a_box_is_not_ready_until_the_space_that_it_is_to_keep_has_admitted_it() {
+    let mut depot = Depot::new();
+    let (north, south) = (depot.space, depot.cluster.create_space("south"));
+    depot.start_box(|options| options.keep = vec![(north, orders()), (south, orders())]);
+    depot.wait_for_box("to be shut out of one", |status| status.to_string() == "spaces: 1 in step, 1 denied");
+    assert!(!depot.status().is_ready());
+    depot.admit_box(south);
+    depot.wait_for_box("to be let in", |status| status.is_ready() && status.spaces.len() == 2);
 }
 
 #[test]

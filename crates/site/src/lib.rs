@@ -13,7 +13,7 @@
 //! | `budget` | which type to give up when the disk is short |
 //! | `marks` | where a device's cursor lies in the box's own log |
 //! | `carriage` | which types have their content served |
-//! | `packing` | taking erased and expired content off the disk |
+//! | `packing` | taking erased and expired content off the disk, and finding damage |
 //! | `served` | one space's store, and the cut that it is at |
 //! | `lacking`, `copying` | taking that store to one of the replica's cuts |
 //! | `copy` | keeping it at the latest, and closing it to devices when it has to be |

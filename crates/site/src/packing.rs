@@ -1,8 +1,17 @@
 //! Rewriting the files of a log that are old or have dead records, one job at a time. That is how erased and expired content
-//! leaves the disk.
+//! leaves the disk. In between the log is read through, since the feed passes over a damaged record and tells nobody.
+
+use std::time::Duration;
 
 use instep_disk::{Job, Ticket};
-use instep_store::{Counted, Offset, Packed, Result, Store};
+use instep_store::{Counted, Offset, Packed, Result, Store, Swept};
+use instep_wire::Now;
+
+/// So much of the log is read at a time, with this pause after each step, and that one after the last.
+const SWEEP_BYTES: u64 = 1 << 20;
+const SWEEP_PAUSE: Duration = Duration::from_secs(1);
+const SWEEP_REST: Duration = Duration::from_secs(600);
+const DAMAGED: instep_store::Error = instep_store::Error::Damaged("a file of the log is unreadable");
 
 #[derive(Debug, Default)]
 enum Step {
@@ -11,6 +20,7 @@ enum Step {
     Counting(Ticket<Result<Option<Counted>>>),
     /// With whether the census has more to look through.
     Packing(Ticket<Result<Packed>>, bool),
+    Sweeping(Ticket<Result<Swept>>),
 }
 
 #[derive(Debug, Default)]
@@ -18,14 +28,31 @@ pub(crate) struct Packing {
     step: Step,
     /// The store's deletions and the end of its closed files, when it was last counted.
     counted: Option<(Option<u64>, Offset)>,
+    /// When the next step of reading is due, and where it starts.
+    sweep: (Now, Offset),
 }
 
 impl Packing {
     /// Takes in the last job, and gives the next.
-    pub fn next_job(&mut self, store: &mut Store, unpacked_bytes: u64) -> Result<Option<Job>> {
+    pub fn next_job(&mut self, store: &mut Store, unpacked_bytes: u64, now: Now) -> Result<Option<Job>> {
         let occasion = Some((store.deletions_mark(), store.closed_log_end()));
         let pack = match &self.step {
-            Step::Resting if self.counted == occasion => return Ok(None),
+            Step::Resting if self.counted == occasion => {
+                let (at, from) = self.sweep;
+                let sweep = (now >= at).then(|| store.sweep_job(from..from + SWEEP_BYTES, false)).flatten();
+                let Some((job, ticket)) = sweep else { return Ok(None) };
+                self.step = Step::Sweeping(ticket);
+                return Ok(Some(job));
+            }
+            Step::Sweeping(ticket) => {
+                let Some(swept) = ticket.take().transpose()? else { return Ok(None) };
+                if !swept.damaged.is_empty() {
+                    return Err(DAMAGED);
+                }
+                self.sweep = if swept.is_at_end { (now + SWEEP_REST, 0) } else { (now + SWEEP_PAUSE, swept.next) };
+                self.step = Step::Resting;
+                return self.next_job(store, unpacked_bytes, now);
+            }
             Step::Resting => None,
             Step::Counting(ticket) => {
                 let Some(counted) = ticket.take().transpose()? else { return Ok(None) };
@@ -39,9 +66,7 @@ impl Packing {
             }
             Step::Packing(ticket, is_searching) => match ticket.take().transpose()? {
                 None => return Ok(None),
-                Some(Packed::Damaged(_)) => {
-                    return Err(instep_store::Error::Damaged("a file of the log is unreadable"));
-                }
+                Some(Packed::Damaged(_)) => return Err(DAMAGED),
                 Some(Packed::Nothing) if !is_searching && self.counted == occasion => {
                     self.step = Step::Resting;
                     return Ok(None);

@@ -173,7 +173,7 @@ impl Served {
             jobs.extend(self.store.sync_job());
             self.synced_at = now;
         }
-        jobs.extend(self.packing.next_job(&mut self.store, config.unpacked_bytes)?);
+        jobs.extend(self.packing.next_job(&mut self.store, config.unpacked_bytes, now)?);
         jobs.extend(std::iter::from_fn(|| self.store.next_job()));
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! The driver's calls.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use instep_disk::{Disk, Job, Room};
 use instep_feed::{Feed, Notice, Recorder};
@@ -28,6 +28,8 @@ pub struct Site {
     spaces: Spaces,
     map_version: u64,
     budget: Budget,
+    /// What the operator has named: the spaces, and the types that the replica has yet to be told of.
+    named: BTreeSet<SpaceId>,
     to_keep: Vec<(SpaceId, Selection)>,
     followed_at: Option<Now>,
     swept_at: Now,
@@ -62,6 +64,7 @@ impl Site {
             spaces,
             map_version: replica.map().version,
             budget,
+            named: BTreeSet::new(),
             to_keep: Vec::new(),
             followed_at: None,
             swept_at: now,
@@ -72,6 +75,7 @@ impl Site {
 
     /// Has it hold these types of a space, whether or not a device asks for them.
     pub fn keep(&mut self, space: SpaceId, types: Selection) {
+        self.named.insert(space);
         self.to_keep.push((space, types));
         self.followed_at = None;
     }
@@ -157,7 +161,11 @@ impl Site {
         space.look(&relayed);
         let has_news = space.take_turn(&mut relayed, means, now);
         // Devices may ask for any space, and the box has never been a member of this one.
-        if space.is_denied() && space.members().is_none() && replica.leave(id, replica_now).is_ok() {
+        if space.is_denied()
+            && space.members().is_none()
+            && !self.named.contains(&id)
+            && replica.leave(id, replica_now).is_ok()
+        {
             all.remove(&id);
         }
         has_news

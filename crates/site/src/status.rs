@@ -18,10 +18,11 @@ pub struct Status {
 }
 
 impl Status {
-    /// Whether it is in step, with all the types that it is fetching, in each space that lets it in.
+    /// Whether it is in step, with all the types that it is fetching, in each space but those that have revoked it.
     pub fn is_ready(&self) -> bool {
         let is_ready = |space: &SpaceStatus| space.condition == Condition::InStep && space.served.covers(&space.wanted);
-        let mut admitted = self.spaces.iter().filter(|space| space.condition != Condition::Denied).peekable();
+        let mut admitted =
+            self.spaces.iter().filter(|space| space.condition != Condition::Denied || space.name.is_none()).peekable();
         (self.spaces.is_empty() || admitted.peek().is_some()) && admitted.all(is_ready)
     }
 
