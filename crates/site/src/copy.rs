@@ -35,6 +35,8 @@ pub(crate) struct Means {
     pub jobs: VecDeque<Job>,
 }
 
+const STALLED_AFTER: std::time::Duration = std::time::Duration::from_secs(5);
+
 #[derive(Debug)]
 pub(crate) struct Copy {
     pub served: Served,
@@ -45,6 +47,8 @@ pub(crate) struct Copy {
     /// The way to the next cut, with the types that are searched in full on it, and the slice that waits for its fsync.
     copying: Option<(Copying, BTreeSet<TypeName>)>,
     slice: Option<Slice>,
+    /// When that was logged.
+    logged_at: Now,
     /// Where the search goes on for trees whose histories have yet to be attached.
     fills_from: Prefix,
 }
@@ -54,7 +58,7 @@ impl Copy {
         let (is_open, id, source) = (served.cut().is_some(), served.id, relayed.store());
         let types = source.types(id).map(|(ty, _)| ty);
         let unsure = types.filter(|ty| source.digest(id, ty) != served.store.digest(id, ty)).cloned().collect();
-        Self { served, is_open, unsure, copying: None, slice: None, fills_from: Prefix::MIN }
+        Self { served, is_open, unsure, copying: None, slice: None, logged_at: Now::ZERO, fills_from: Prefix::MIN }
     }
 
     pub fn is_open(&self) -> bool {
@@ -77,6 +81,11 @@ impl Copy {
         }
     }
 
+    /// Whether a slice has waited so long for its fsync that the disk may hang.
+    pub fn is_stalled(&self, now: Now) -> bool {
+        self.slice.is_some() && now >= self.logged_at + STALLED_AFTER
+    }
+
     /// Takes one step towards the replica's cut, and says whether it has come to that.
     pub fn go_on(&mut self, relayed: &mut Relayed<'_>, means: &mut Means, now: Now) -> Result<bool> {
         let has_slice = self.slice.is_some();
@@ -90,6 +99,7 @@ impl Copy {
         }
         if !has_slice && !self.served.store.is_backlogged() {
             self.log_slice(relayed, means)?;
+            self.logged_at = now;
         }
         Ok(is_at_cut)
     }

@@ -239,13 +239,17 @@ impl Space {
         if has_new_cut {
             self.cut_at = Some(now);
             self.problem = None;
+            if let Err(error) = relayed.discard_refused() {
+                tracing::debug!(space = %self.id, %error, "cannot discard the refused changes yet");
+            }
         }
         if self.is_stale(means, now)
             && let Some(copy) = &mut self.copy
         {
             copy.close(means);
         }
-        self.inquiries.tend(relayed, self.problem.is_none(), &mut means.notices, now);
+        let is_sound = self.problem.is_none() && !self.copy.as_ref().is_some_and(|copy| copy.is_stalled(now));
+        self.inquiries.tend(relayed, is_sound, &mut means.notices, now);
         let cut = self.copy.as_ref().and_then(|copy| copy.served.last_cut());
         cut.is_some_and(|cut| self.inquiries.note_cut(cut.seal())) || has_new_cut
     }

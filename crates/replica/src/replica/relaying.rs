@@ -10,6 +10,8 @@ use instep_wire::{Answer, Challenge, Now, RequestId, Seal, SignedCut, ToNode};
 use super::Replica;
 use crate::{Unrelayed, space::Space, trees::Trees};
 
+const DISCARDS_AT_ONCE: usize = 256;
+
 /// One joined space, as a box uses it.
 #[derive(Debug)]
 pub struct Relayed<'a> {
@@ -75,10 +77,10 @@ impl Relayed<'_> {
         self.space().stream().channel()
     }
 
-    /// About how many saved changes it has yet to get, unless it has no room for them.
+    /// About how many saved changes it has yet to get, unless its disk does not take them.
     pub fn changes_behind(&self) -> Option<u64> {
         let status = self.replica.status(self.id, self.replica.core.clock.now).ok()?;
-        (!status.storage_full).then_some(status.changes_behind)
+        (!status.storage_full && self.replica.core.check_disk().is_ok()).then_some(status.changes_behind)
     }
 
     /// The checked changes of a tree that wait for large payloads, parents first.
@@ -149,6 +151,14 @@ impl Relayed<'_> {
             stream.ask_barrier(core);
         }
         Some(request)
+    }
+
+    /// Discards some of the refused changes. They are what it has brought back after a restore, and nobody is there to review them.
+    pub fn discard_refused(&mut self) -> crate::Result<()> {
+        for refused in self.replica.refused(self.id, None, DISCARDS_AT_ONCE)?.items {
+            self.replica.discard_refused(self.id, refused.id)?;
+        }
+        Ok(())
     }
 
     /// The last answer that has come, once.
