@@ -33,3 +33,29 @@ In one run with cores to spare, making the table took 9.7 s. Medians from Rust w
 | A table could not be dropped on a full disk | The database is removed then |
 | One slow function call outlasts the limit of 10 s | Stated. SQLite cannot interrupt it |
 | The first query after 99,000 new objects took 17 s, where making the table afresh took 3.3 s | A catch-up makes the table afresh once over a fifth of it has changed |
+
+## Changing a table while it is in use
+
+Adding one index made the table afresh, which took 18 s for 300,000 orders, and every query waited for that. A kill lost all of the work.
+
+A table is now made in steps of one commit each: 1,024 rows, 4,096 search entries, or one index. Its stage is stored with the cursor. Indexes are named by what they cover, so a new definition only makes and drops the difference.
+A query finds the tables that it reads from its program, and finishes only those. The same tells a waiting query whether it has to run again.
+
+SQLite has one writer, and cannot make an index in parts.
+
+| way for queries to get past that | result |
+|---|---|
+| a file for each table | a connection can attach 10, or 125 in a special build. Not built |
+| filling an indexed copy of the table in steps | it is the rebuild that we wanted to end. Not built |
+| a query reads the last commit if nothing that it reads has changed since | chosen. Otherwise it waits for one step |
+
+One run of `cargo bench -p instep-sql` on an idle machine, with 300,000 orders:
+
+| | seconds |
+|---|---|
+| making the table | 12.9 |
+| adding an index; dropping it | 1.25 and 1.49; 0.12 |
+| one index on a like table in plain SQLite 3.40 | 0.42 |
+| the slowest count of another table meanwhile; the same with a write before each | 0.40; 0.53 |
+
+So adding an index takes three times as long as in SQLite, since each field has three spellings. The slowest count waited for about one index even with no write of its own, which we had not expected and have not traced.

@@ -109,6 +109,7 @@ impl Device {
             config.upload_lanes = if copes { 0 } else { UPLOAD_LANES };
             // What a reader writes stays in its memory.
             config.reserve_bytes = if options.read_only { 0 } else { config.reserve_bytes };
+            config.preparing_threads = crate::driver::jobs::preparing_threads();
             config.relays = options.site_news.is_some();
             config.waiting = Some(Arc::clone(&waiting));
             let disk = ImpatientDisk::new(disk, OPENING_PATIENCE, "store");

@@ -28,6 +28,8 @@ pub struct Config {
     /// Over how many further connections a large payload goes up. Only a congestion control that takes loss for
     /// congestion needs any.
     pub upload_lanes: usize,
+    /// How many threads the driver runs [`PREPARE_JOB`](crate::PREPARE_JOB)s on. Two frames are prepared ahead for each.
+    pub preparing_threads: usize,
     /// How much of the disk is held back, so that small writes and narrowing work when it is full. With 0, none is
     /// held back for a long outbox either.
     pub reserve_bytes: u64,
@@ -52,6 +54,7 @@ impl Config {
             stash_bytes: 4 << 20,
             reserve_bytes: 1 << 20,
             upload_lanes: 0,
+            preparing_threads: 2,
             waiting: None,
             relays: false,
         }

@@ -17,9 +17,12 @@ use super::{Signal, locked};
 
 /// Enough that an fsync never queues behind merges and payloads.
 const DISK_THREADS: usize = 8;
-/// Two keep the driver's thread fed. The allocator keeps some megabytes for each thread that has prepared a batch.
-const PREPARING_THREADS: usize = 2;
 const LONGEST_IDLE: Duration = Duration::from_secs(10);
+
+/// One core is left to the driver. A fourth thread gains little, and each costs about 5 MB. See journal/tablets-on-wi-fi.md.
+pub(crate) fn preparing_threads() -> usize {
+    thread::available_parallelism().map_or(0, |cores| cores.get() - 1).clamp(2, 3)
+}
 
 pub(super) struct Jobs {
     disk: Arc<Pool>,
@@ -29,7 +32,7 @@ pub(super) struct Jobs {
 impl Jobs {
     pub(super) fn new(signal: Arc<Signal>) -> Self {
         let pool = |most_threads| Arc::new(Pool::new(most_threads, signal.clone()));
-        Self { disk: pool(DISK_THREADS), preparing: pool(PREPARING_THREADS) }
+        Self { disk: pool(DISK_THREADS), preparing: pool(preparing_threads()) }
     }
 
     pub(super) fn spawn(&self, job: Job) {

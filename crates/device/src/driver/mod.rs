@@ -10,7 +10,7 @@ mod core;
 pub(crate) mod fair_lock;
 mod handle;
 mod host;
-mod jobs;
+pub(crate) mod jobs;
 mod links;
 #[cfg(test)]
 mod tests;

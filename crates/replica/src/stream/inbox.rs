@@ -32,7 +32,7 @@ pub const HEADS_JOB: &str = "write heads";
 
 /// Nodes get no more credit while this much waits to be applied in all spaces, beyond what the link holds.
 pub(crate) const INBOX_BYTES: usize = 2 << 20;
-/// How many frames are prepared ahead.
+/// How many frames are prepared ahead, at least.
 const READ_AHEAD: usize = 4;
 /// In step, the frames of one flush come together and take less than this. So many of them are prepared together.
 pub(crate) const NEWS_BYTES: usize = 48 << 10;
@@ -75,11 +75,16 @@ pub(crate) struct Inbox {
     /// The types whose feed has to wait. With the members, that of all types does.
     pub(super) held_types: BTreeSet<TypeName>,
     recent: RecentIds,
+    preparing_threads: usize,
     /// The last that has come for each type.
     codebooks: BTreeMap<TypeName, Arc<Codebook>>,
 }
 
 impl Inbox {
+    pub(super) fn new(core: &Core) -> Self {
+        Self { preparing_threads: core.config.preparing_threads, ..Self::default() }
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -149,7 +154,8 @@ impl Inbox {
 
     /// How many of the arrivals may be prepared now.
     fn ahead(&self) -> usize {
-        self.arrivals.len().min(if self.bytes <= NEWS_BYTES { NEWS_READ_AHEAD } else { READ_AHEAD })
+        let in_bulk = READ_AHEAD.max(2 * self.preparing_threads);
+        self.arrivals.len().min(if self.bytes <= NEWS_BYTES { NEWS_READ_AHEAD } else { in_bulk })
     }
 
     /// Takes in finished jobs, and says whether a slice would find something to do.

@@ -256,7 +256,7 @@ impl Opening {
         let mut subscription = Subscription {
             line,
             site,
-            inbox: Inbox::default(),
+            inbox: Inbox::new(core),
             selection,
             is_paused: false,
             is_kept,

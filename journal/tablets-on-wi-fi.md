@@ -1,0 +1,37 @@
+# A tablet on Wi-Fi
+
+**The problem.** Behind a box, or on 5G, the tablet is the limit. In a join the driver's thread was busy for four fifths of the time, and each of 2.7 million skipped trees was written three times: to the commit log, to its spare, and to a run.
+
+## Method
+
+`examples/tablet`, with the code that Arm runs, on four cores of an otherwise idle EPYC, at 200 Mbit/s and 60 ms, with a warm cache. The space has 3 million objects. 0.10.0 and the last row were played alternately three times, and the other rows once,
+with switches that were not kept. A return is of a minute away, and each run has three.
+
+| change | join, s | its CPU, s | flash, MB | memory, MB | return, s | its memory, MB |
+|---|---|---|---|---|---|---|
+| 0.10.0 | 17.0, 18.5, 16.3 | 28 to 31 | 1,037 | 60 to 72 | median 1.49; 1.16 to 1.63 | 48 to 51 |
+| none of them | 17.8 | 30 | 1,039 | 65 | 1.58, 1.37, 1.59 | 52 to 54 |
+| jobs work out the digest's terms | 14.0 | 29 | 1,037 | 66 | 1.53, 1.12, 1.51 | 55 to 57 |
+| new trees go straight into runs | 15.5 | 28 | 660 | 71 | 1.74, 1.36, 1.79 | 52 to 54 |
+| three threads, six frames ahead | 16.0 | 30 | 1,038 | 75 | 1.28, 1.37, 1.57 | 57 to 60 |
+| the first two | 14.3 | 28 | 660 | 74 | 1.45, 1.14, 1.55 | 55 to 60 |
+| those, three threads, four frames | 13.0 | 27 | 661 | 70 | 1.13, 0.95, 1.48 | 57 to 58 |
+| those, four threads, eight frames | 11.8 | 26 | 660 | 84 | 0.97, 0.94, 1.33 | 61 to 66 |
+| **those, three threads, six frames** | **12.3, 11.8, 11.8** | 25 to 27 | 661 | 70 to 78 | **median 1.08; 0.94 to 1.43** | 59 to 62 |
+
+**A return takes 0.72 of its earlier time, and a join 0.69, where we aimed at a half.** The link alone needs 8.2 s for the join's 205 MB, which is 0.48 of 0.10.0's time on this processor. The returns' ranges overlap, so their gain is less sure than the join's.
+A return's CPU was 1.9 to 2.2 s in 0.10.0, and is 2.0 to 2.5 s, with or without these changes.
+
+## Choices
+
+- **Terms go to jobs only during a catch-up.** In step, a device asks for a digest after nearly every commit. It would work the terms out on the spot, and the job would do so again.
+- **New trees need a second growing run,** for their skip records, and so one more operation in commits. A release before this one does not know it, and refuses the folder until the next flush. A new format number would have refused every folder.
+- **A frame falls back whole** if an author's tag is taken, or one of its trees has reached the overlay meanwhile. The device's own trees never go this way, since they may concern its outbox.
+- **Three threads, not four.** The fourth gained nothing in a join, and took its memory past 80 MB. With three cores or fewer there are two, as before.
+
+## What limits it now
+
+In a profile of the join on a busy machine, the driver had 28% of the CPU time, nearly all of it for the selected types' changes: the overlay, copying and compression. In the jobs, signatures and the digest's terms had about a quarter and a sixth of all.
+Content and heads come one after the other, so the driver limits the first part while cores are idle.
+
+Not tried: keeping authors' keys decompressed, which the library's batch check does not allow; a cold cache; one core; a longer absence.
