@@ -10,7 +10,19 @@ Dials, stalls and hedging each had constants of their own, and light devices had
 | Two tablets in one region saved in 104 and 368 ms | The owner was drawn at random | If saves take 50 ms longer than the link, the other owners are dialled once, and offers go to the nearest. A cluster in one region costs no further dial |
 | A `sync` waited 5 s beside a node that was cut off from its peers | The wait for a barrier was judged by its pace, like answers | It is raced after 0.5 s, as the start of a stream is. A sounding passes a barrier too, so no new message was needed |
 
-Each has a scenario in the simulator's `stalls.rs`.
+Each has a scenario in the simulator's `stalls.rs`. With real processes and packets, in single runs on a busy machine:
+
+| | before | now |
+|---|---|---|
+| saves that take a third round trip, with owners 300 ms apart | 63% | none of 141, and a far node's tablet saves as quickly as the others |
+| the longest `sync`, if a node hears nothing | 4.6 s | 0.6 s |
+| if it has 1 Mbit/s to the other nodes | 5.2 s | 0.6 s |
+| if its long packets to them vanish | 1.4 s | 1.7 and 0.6 s |
+| if no node can dial it | 5.3 s | 0.6 and **4.7 s** |
+| if it loses 15; 30% of its packets | 1.7; 5.6 s | **2.5; 5.0 s** |
+
+The bold ones miss the target of 1.5 s, and their causes were not found. The second row was still 4.5 s until links of 0.5 to 2 Mbit/s raced a barrier too, since a tablet that gets little measures too low a rate.
+The last row, and the first of two figures, are from before that change.
 
 ## Named durations
 

@@ -45,7 +45,11 @@ thin-depot, one run each. Others kept the machine's cores full during most of th
 | yielding | 20; 53 s | 54 s | 0.54 s | 129 s | 83% |
 | and only long rounds are bulk, a queue down has to stand for 0.4 s, and only doubters cut deep | 25; 39 s | 44 s | 0.54 s | 126 s | 85% |
 | 120 ms and 0.5 s down, a longer memory of jitter (62c399b5), and small writes that do not yield | 23; 44 s | 49 s | 2.1 s, with 1.6 s in the office | 124 s | 87% |
+| **as released** (e0d3eddc) | 18; 41 s | 44 s | 0.59 s | 127 s | 87% |
 | the target | 34 s | 45 s | 0.5 s | 135 s | |
+
+**The longest return and the saves miss their targets.** The way down idles for an eighth of the time, after the cuts. Tablets in step take 58% of it, so that is a third of what the last returns could have.
+The saves meet the burst of a beat on top of the queue up. Tablets that have just got in step also lag by up to 15 s, while their second round yields.
 
 The longer targets and the memory gained nothing there, and the queue up rose from 563 to 767 ms, so both were taken back. The memory had given a radio that stalls 0.94 in place of 0.87.
 
@@ -72,5 +76,7 @@ At 20 Mbit/s the way down is unchanged, since a device that gets so much keeps i
 - **That a race can judge a stream that yields.** The sounding takes the room that the stream has left, and wins. It now has to be three times as good.
 
 ## Not done
+
+A queue of 30 ms drops packets before its delay shows, so nothing yields there, and a save that loses packets takes seconds. That needs the sockets' counts of lost packets.
 
 Nodes go on sending to a tablet that has left, until its credit is used or 15 s have passed. A credit of 2 s of the news would end most of that. But each tablet in step would then renew it twice a second, and a burst of writes would take a further round trip.
