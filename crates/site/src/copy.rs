@@ -35,7 +35,8 @@ pub(crate) struct Means {
     pub jobs: VecDeque<Job>,
 }
 
-const STALLED_AFTER: std::time::Duration = std::time::Duration::from_secs(5);
+/// A disk that has held the copy up for this long is in trouble.
+pub(crate) const STALLED_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(crate) struct Copy {
@@ -81,9 +82,9 @@ impl Copy {
         }
     }
 
-    /// Whether a slice has waited so long for its fsync that the disk may hang.
-    pub fn is_stalled(&self, now: Now) -> bool {
-        self.slice.is_some() && now >= self.logged_at + STALLED_AFTER
+    /// When a slice will have waited so long for its fsync that the disk may hang.
+    pub fn stalled_at(&self) -> Option<Now> {
+        self.slice.as_ref().map(|_| self.logged_at + STALLED_AFTER)
     }
 
     /// Takes one step towards the replica's cut, and says whether it has come to that.

@@ -12,7 +12,7 @@ use instep_store::Result;
 use instep_wire::{Backoff, Now};
 
 use crate::{
-    copy::{Copy, Means},
+    copy::{Copy, Means, STALLED_AFTER},
     inquiries::Inquiries,
     served::Served,
     status::{Condition, SpaceStatus},
@@ -164,7 +164,8 @@ impl Space {
             Some(copy) if copy.has_work() => Some(Now::ZERO),
             Some(copy) => copy.served.sync_at(),
         };
-        [inquiry, wishes, copy].into_iter().flatten().min()
+        let stall = self.copy.as_ref().filter(|copy| copy.is_open() && self.is_subscribed).and_then(Copy::stalled_at);
+        [inquiry, wishes, copy, stall].into_iter().flatten().min()
     }
 }
 
@@ -243,13 +244,15 @@ impl Space {
                 tracing::debug!(space = %self.id, %error, "cannot discard the refused changes yet");
             }
         }
-        if self.is_stale(means, now)
+        let is_stalled = self.copy.as_ref().and_then(Copy::stalled_at).is_some_and(|at| now >= at)
+            || !relayed.can_store() && self.silence(now) >= STALLED_AFTER;
+        // While the cluster can be reached, devices are better off there than at a box whose disk hangs or is full.
+        if (self.is_stale(means, now) || is_stalled && self.is_subscribed)
             && let Some(copy) = &mut self.copy
         {
             copy.close(means);
         }
-        let is_sound = self.problem.is_none() && !self.copy.as_ref().is_some_and(|copy| copy.is_stalled(now));
-        self.inquiries.tend(relayed, is_sound, &mut means.notices, now);
+        self.inquiries.tend(relayed, self.problem.is_none() && !is_stalled, &mut means.notices, now);
         let cut = self.copy.as_ref().and_then(|copy| copy.served.last_cut());
         cut.is_some_and(|cut| self.inquiries.note_cut(cut.seal())) || has_new_cut
     }

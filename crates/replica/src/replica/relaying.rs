@@ -8,7 +8,7 @@ use instep_store::device::Store;
 use instep_wire::{Answer, Challenge, Now, RequestId, Seal, SignedCut, ToNode};
 
 use super::Replica;
-use crate::{Unrelayed, space::Space, trees::Trees};
+use crate::{Unrelayed, core::Level, space::Space, trees::Trees};
 
 const DISCARDS_AT_ONCE: usize = 256;
 
@@ -77,10 +77,16 @@ impl Relayed<'_> {
         self.space().stream().channel()
     }
 
-    /// About how many saved changes it has yet to get, unless its disk does not take them.
+    /// Whether its disk works, and has room for content.
+    pub fn can_store(&self) -> bool {
+        let core = &self.replica.core;
+        core.room.level() == Level::Content && core.check_disk().is_ok()
+    }
+
+    /// About how many saved changes it has yet to get, unless it has no room for them.
     pub fn changes_behind(&self) -> Option<u64> {
         let status = self.replica.status(self.id, self.replica.core.clock.now).ok()?;
-        (!status.storage_full && self.replica.core.check_disk().is_ok()).then_some(status.changes_behind)
+        (!status.storage_full).then_some(status.changes_behind)
     }
 
     /// The checked changes of a tree that wait for large payloads, parents first.
