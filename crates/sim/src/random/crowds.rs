@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use instep_model::Role;
+use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{Outcome, Run, TYPES};
 use crate::{Backlog, DiskSpeed, Link, Options, SharedLink, Tablet, Uplink, World, ms, secs};
@@ -29,17 +30,19 @@ enum Narrow {
 pub fn run_crowd_seed(seed: u64, trace: bool) -> Outcome {
     let narrow = [Narrow::BetweenNodes, Narrow::Disks, Narrow::ShortUplink, Narrow::BloatedUplink][seed as usize % 4];
     let mut run = Run::empty(World::new(Options { trace, ..Options::large(seed) }));
-    let (devices, spaces) = (run.pick(&[3, 8, 20]), run.pick(&[1, 3]));
+    // Its story stays the same whatever the protocol is.
+    let story = &mut SmallRng::seed_from_u64(seed);
+    let (devices, spaces) = (pick(story, &[3, 8, 20]), pick(story, &[1, 3]));
     let crowd = Vec::from_iter((0..spaces).flat_map(|_| run.new_space_with(devices / spaces)));
     let bystanders = run.new_space_with(2);
-    let megabits = run.narrow(narrow, &[&crowd[..], &bystanders].concat());
+    let megabits = run.narrow(narrow, story, &[&crowd[..], &bystanders].concat());
     for tablet in crowd.iter().chain(&bystanders) {
         run.world.select_with_on_demand(*tablet, &[SMALL], &[BULK]);
         run.world.sync(*tablet);
     }
     let at_rest = run.world.watch(&bystanders, SMALL, secs(3), |_| false);
 
-    let (bytes, batch) = run.pick(&[(2000, 1), (10_000, 1), (10_000, 100), (10_000, usize::MAX), (200_000, 1)]);
+    let (bytes, batch) = pick(story, &[(2000, 1), (10_000, 1), (10_000, 100), (10_000, usize::MAX), (200_000, 1)]);
     let each = (megabits * 1e6 / 8.0 * BUSY_FOR.as_secs_f64()) as usize / crowd.len();
     let backlog = Backlog { ty: BULK, objects: each.div_ceil(bytes + CHANGE_BYTES), bytes, batch };
     for tablet in &crowd {
@@ -61,6 +64,10 @@ pub fn run_crowd_seed(seed: u64, trace: bool) -> Outcome {
     run.outcome(converged_in)
 }
 
+fn pick<T: Copy>(story: &mut SmallRng, among: &[T]) -> T {
+    *among.choose(story).expect("something to pick from")
+}
+
 impl Run {
     fn new_space_with(&mut self, writers: usize) -> Vec<Tablet> {
         let space = self.world.create_space();
@@ -71,15 +78,15 @@ impl Run {
     }
 
     /// Makes one place narrow, and returns its rate in Mbit/s.
-    fn narrow(&mut self, narrow: Narrow, tablets: &[Tablet]) -> f64 {
-        let megabits = self.pick(&[5.0, 10.0, 20.0]);
+    fn narrow(&mut self, narrow: Narrow, story: &mut SmallRng, tablets: &[Tablet]) -> f64 {
+        let megabits = pick(story, &[5.0, 10.0, 20.0]);
         match narrow {
             Narrow::BetweenNodes => {
-                let delay = ms(self.pick(&[1, 15]));
+                let delay = ms(pick(story, &[1, 15]));
                 self.world.cap_links_between_nodes(SharedLink::new(megabits, delay, ms(50)));
             }
             Narrow::Disks => {
-                let fsync = ms(self.pick(&[1, 10]));
+                let fsync = ms(pick(story, &[1, 10]));
                 let speed = DiskSpeed { bytes_per_second: (megabits * 1e6 / 8.0) as u64, fsync };
                 for node in self.world.nodes.clone() {
                     self.world.set_disk_speed(node, Some(speed));

@@ -1,6 +1,6 @@
 //! The fixed set of random runs.
 
-use instep_sim::{Holes, run_log_seed, run_map_seed, run_mixed_seed, run_seed, run_site_seed, run_zone_seed};
+use instep_sim::{Holes, run_crowd_seed, run_log_seed, run_map_seed, run_mixed_seed, run_seed, run_site_seed, run_zone_seed};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
@@ -87,6 +87,15 @@ fn the_first_seeds_with_sites_keep_every_promise() {
     }
     assert!(counts.iter().all(|(_, count)| *count >= 5), "a part of them has become rare: {counts:?}");
     assert_eq!(run_site_seed(2, false), run_site_seed(2, false), "a seed with a liar does not replay");
+}
+
+/// Small objects and photos between nodes, small objects on slow disks, and photos and batches on a bloated uplink.
+#[test]
+fn crowds_that_bring_backlogs_hold_up_nobody() {
+    for seed in [4, 32, 9, 3, 27] {
+        println!("to replay: cargo run --release -p instep-sim -- --crowds --first {seed} --trace");
+        run_crowd_seed(seed, false);
+    }
 }
 
 /// Any change to the protocol alters a seed's course, so these no longer meet the faults that they once found. They are

@@ -65,7 +65,10 @@ impl Scene<'_> {
                 self.flip(&frame, 0..frame.len())
             };
         }
-        let mut signatures = self.world.record.changes.values().filter_map(|written| written.signature);
+        // The signature of a later change also confirms the hints at its parents, so a wrong one only has it passed over.
+        let takes_any = self.world.random.random_bool(0.1);
+        let changes = self.world.record.changes.values().filter(|it| takes_any || it.parents.has(&it.tree.as_change()));
+        let mut signatures = changes.filter_map(|written| written.signature);
         let at = signatures.find_map(|signature| memmem::find(&frame, &signature.0))?;
         let frame = self.flip(&frame, at..at + 64)?;
         remember(&mut self.liar.spoilt, (self.victim.tablet.host, frame.slice(at..at + 64)));
