@@ -45,7 +45,8 @@ All of it with honest boxes.
 | an owner left a challenge unanswered, and the box sent no other | 2 of 40 |
 | a tablet that had just been woken asked a box that turned it away 500 times a second | seen in a trace, and now a check |
 | a cursor of the members that was stored during a comparison counted as proof | seen in a trace |
-| a box with a full or hung disk went on excusing itself | 4 of about 190 |
+| a box with a full or hung disk went on excusing itself | 4 of 200 |
+| what a box had brought back after a restore stayed on its refused list, although it had expired | 1 of 200 |
 
 ## What is not covered
 

@@ -15,12 +15,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use instep_model::{Heads, SpaceId, TreeId, TypeName};
 use instep_wire::{
-    Answer, Challenge, Channel, ConnId, Cut, Fetch, Fragments, MerklePath, RequestId, SignedCut, ToDevice, ToNode,
+    Answer, Challenge, Channel, ConnId, Cut, Fetch, Fragments, MerklePath, Now, RequestId, SignedCut, ToDevice, ToNode,
     encode,
 };
 use rand::{Rng, seq::IndexedRandom};
 
-use crate::{Host, Tablet, World, erasure::files_with_markers, ms, world::Event};
+use crate::{Host, Tablet, World, erasure::files_with_markers, ms, secs, world::Event};
 
 /// An offset that no log reaches. A tablet that ever presents it has stored a cursor that nobody signed.
 const FUTURE: u64 = 1 << 50;
@@ -173,6 +173,7 @@ struct Victim {
     challenges: BTreeMap<RequestId, Challenge>,
     /// The lie that it is told from now on, and the cut at which that began.
     stalled: Option<(Lie, SignedCut)>,
+    looked_at: Now,
     last_answer: Option<(Answer, MerklePath)>,
 }
 
@@ -270,8 +271,8 @@ impl World {
                 _ if *host != to => {}
                 ToNode::Subscribe { channel, space, opening, .. } => {
                     let (tablet, channel, token) = (Tablet { host: device, space: *space }, *channel, opening.token);
-                    let (cut, challenges, stalled, last_answer) = Default::default();
-                    let victim = Victim { tablet, channel, cut, token, challenges, stalled, last_answer };
+                    let (cut, challenges, stalled, looked_at, last_answer) = Default::default();
+                    let victim = Victim { tablet, channel, cut, token, challenges, stalled, looked_at, last_answer };
                     liar.victims.insert((device, channel), victim);
                 }
                 ToNode::Sync { channel, token } => {
@@ -346,7 +347,7 @@ impl Scene<'_> {
         let late = self.liar.held_back.remove(&self.victim.tablet.host);
         let mut frames = match self.victim.stalled.clone() {
             Some((lie, cut)) => {
-                self.watch();
+                self.look_now_and_then();
                 self.stall(lie, &cut, message).iter().map(encode).collect()
             }
             None => self.try_a_lie(&message).unwrap_or_else(|| vec![encode(&message)]),
@@ -386,6 +387,15 @@ impl Scene<'_> {
         *self.liar.told.entry(lie).or_default() += 1;
         self.watch();
         Some(frames)
+    }
+
+    /// A lie that lasts can only make the tablet's claims stale, and those stand for seconds.
+    fn look_now_and_then(&mut self) {
+        let (now, tablet) = (self.world.now, self.victim.tablet);
+        if now >= self.victim.looked_at + secs(2) && self.world.apps.contains_key(&tablet) {
+            self.victim.looked_at = now;
+            self.world.check_device_now(tablet);
+        }
     }
 
     /// Has the tablet checked after each of its turns, until the lie has had time to work.
