@@ -31,10 +31,11 @@ With devices that heed `Wait`, at a load of 110 and not optimised:
 | 100 Mbit/s, as photos of 300 KB | 1.05; 0.84 s | 1.00 | 29 s | 20 s |
 | disks of 125 MB/s, optimised | 0.26; 0.31 s | 1.00 | 10.8 s | the disk, 5.2 s |
 
-The same, optimised, from `checks/pressure` at a load of 100:
+The same, optimised, from `checks/pressure` at a load of 80 to 100:
 
 | scene | longest save; `sync` | sent, over the backlog | all is saved | over the links' time |
 |---|---|---|---|---|
+| `backlog-100-mbit` | 0.35; 0.32 s | 1.02 | 29 s | 1.65 |
 | `backlog-20-mbit` | 0.37; 0.26 s | 1.00 | 31 s | 1.44 |
 | `backlog-long-batches` | 0.56; 0.47 s | 1.08 | 15 s | 1.42 |
 | `backlog-small-changes` | 0.64; 0.48 s | 0.85, so the scene overstates its backlog | 15 s | 3.95 |
@@ -46,7 +47,7 @@ At 100 Mbit/s the links were idle for half of the time. The likely cause is the 
 Admission alone made the backlog slower. The old rules called it saved as soon as one co-owner had it, and left the third copies for 13 s more.
 Now all three keep up, and each co-owner also passed every batch on to the other, which no `Ping` could prevent in time.
 
-**An import may have become slower.** One device wrote 500,000 small objects. The runs of a row were side by side, at a load of 70 to 110.
+**An import became slower at first.** One device wrote 500,000 small objects. The runs of a row were side by side, at a load of 70 to 110.
 
 | before | new nodes | new devices | both |
 |---|---|---|---|
@@ -54,7 +55,8 @@ Now all three keep up, and each co-owner also passed every batch on to the other
 | 29 s | 29 s | 28 s | 36 s |
 | 45 s | 45 s | 52 s | 48 s |
 
-New nodes alone cost nothing, which points at the window that a `Wait` gives to a sender that is alone. A wider one for that case has not been tried.
+New nodes alone cost nothing, which points at the window that a `Wait` gives to a sender that is alone. That window is now four times as wide.
+Two more rounds then took 0.99 and 1.06 times as long as before, against 1.10 and 1.09 without it. That is near the noise, and the builds differ in other commits too.
 
 ## Where offers wait
 

@@ -19,6 +19,8 @@ use crate::{
 const BRIEF: Duration = Duration::from_millis(100);
 /// A sender may keep as much on its way as it gets through in this time, which covers its link, the save and the next heartbeat.
 const WINDOW_TIME: Duration = HEARTBEAT.saturating_mul(3);
+/// Nobody fills the gaps that a lone sender leaves, and they would lower the rate that its next window follows.
+const LONE_WINDOW_TIME: Duration = WINDOW_TIME.saturating_mul(4);
 const LEAST_WINDOW_BYTES: u64 = 32 << 10;
 /// A sender is sent on to an idle co-owner that would give it this many times as much.
 const BETTER: u64 = 3;
@@ -29,11 +31,13 @@ const RESENT_PART: u64 = 8;
 /// The most senders that are told to come back. Others go on to the next owner.
 const SHUT_OUT: usize = 16_384;
 
-fn window_bytes(bytes_per_s: u64) -> u64 {
-    ((bytes_per_s as f64 * WINDOW_TIME.as_secs_f64()) as u64).max(LEAST_WINDOW_BYTES)
-}
-
 impl Admission {
+    /// What a sender may keep on its way if its share is `bytes_per_s`.
+    fn window_bytes(&self, bytes_per_s: u64) -> u64 {
+        let time = if self.long.senders == 1 && self.shut_out.is_empty() { LONE_WINDOW_TIME } else { WINDOW_TIME };
+        ((bytes_per_s as f64 * time.as_secs_f64()) as u64).max(LEAST_WINDOW_BYTES)
+    }
+
     fn bytes_per_s(&self) -> u64 {
         let best = self.drains.values().map(Drain::bytes_per_s).reduce(f64::max);
         best.unwrap_or_else(|| Drain::default().bytes_per_s()) as u64
@@ -96,7 +100,7 @@ impl Intake {
             && !admission.shut_out.contains_key(&(conn, space))
         {
             let share = admission.bytes_per_s() / admission.long.senders.max(1) as u64;
-            self.answers.replies.wait(conn, space, window_bytes(share));
+            self.answers.replies.wait(conn, space, admission.window_bytes(share));
         }
     }
 
@@ -126,7 +130,7 @@ impl Intake {
                 && admission.held_of(space, conn).next().is_some_and(|held| now >= held.since + BRIEF)
             {
                 if !admission.shut_out.contains_key(&(conn, space)) {
-                    replies.wait(conn, space, window_bytes(share));
+                    replies.wait(conn, space, admission.window_bytes(share));
                 }
                 // A device of 0.10.0 knows no `Wait`, but takes this for an answer.
                 if let Some(batch) = admission.held_of(space, conn).find_map(|held| held.arrival.name) {
