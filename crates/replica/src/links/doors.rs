@@ -73,7 +73,7 @@ impl Sites {
 
     /// Takes in the last box from before the device was opened.
     pub fn recall(&mut self, stored: Option<DeviceId>) {
-        *self = Self { last: stored, stored, may_have_moved: true, ..Self::default() };
+        *self = Self { last: stored, stored, may_have_moved: stored.is_some(), ..Self::default() };
     }
 
     /// Whether the last box has changed since this was last asked.
