@@ -90,3 +90,6 @@ Frames of 16 KiB for a site's streams did not cure that: the longest saves were 
 **Not solved: a `sync` while the writes go on.** With two places, on another tablet of the same crowd, with the long queue, one did not return in 400 s. It had a place all that time, but its link yielded to the queues of
 newer streams and rested for 40 s at a time, so it got a twelfth of the uplink. Having all of a site's tablets order the owners alike, so that they meet at one gate, was tried: the `sync` returned in 84 and 102 s in two
 seeds, and not in 200 s in a third, where the tablets were spread over the owners again. On a fat uplink one seed of three was not all in step after 14 s. So it was left out.
+
+Both misses are expected failures in `dead_boxes.rs`. With one place and the links as they now are, in 24 seeds, the longest save was 0.4 to 2.3 s, and 1.5 s or more in three.
+The `sync` of a waiting tablet took 45 to 166 s in 17 seeds, and had not returned after 180 s in seven.

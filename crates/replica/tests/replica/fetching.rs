@@ -205,29 +205,47 @@ fn a_long_history_that_keeps_growing_arrives_once() {
 
 #[test]
 fn a_sync_ends_although_something_is_always_pending() {
-    // In about half of all runs the sync ends before the later photos have begun to come.
+    // In about a quarter of all runs the sync ends before the later photos have begun to come.
     let pending = Vec::from_iter((0..16).map(pending_after_a_sync_amid_photos));
     assert!(pending.iter().any(|pending| *pending > 5), "later ones are not pending: {pending:?}");
 }
 
 fn pending_after_a_sync_amid_photos(seed: u64) -> u64 {
+    const PHOTO_BYTES: usize = 300_000;
     let (mut depot, _) = Depot::with_photos(seed, 1, 10);
     depot.widen();
     depot.world.sync(depot.crew);
-    let Depot { mut world, crew, office, .. } = depot;
+    let Depot { mut world, crew, office, space } = depot;
     let shoot = |world: &mut instep_sim::World, count| {
-        for _ in 0..count {
-            _ = world.try_create(office, "photo", Some(300_000)).unwrap();
-        }
+        Vec::from_iter((0..count).map(|_| world.try_create(office, "photo", Some(PHOTO_BYTES)).unwrap()))
     };
-    shoot(&mut world, 5);
+    let owed = shoot(&mut world, 5);
     world.sync(office);
-    // These are saved three times as fast as the crew can fetch them.
-    world.set_link(office, Link { bits_per_second: 60_000_000, ..Link::LAN });
-    shoot(&mut world, 100);
-    // What it is owed takes up to a second, and what gets heads meanwhile three times as long. All of them would take 12 s.
-    assert!(world.sync(crew) < secs(4));
-    let present = world.status(crew).counts.present;
+    // These are saved three times as fast as the crew can fetch them. All of them would take it 12 s.
+    world.set_link(office, Link { bits_per_second: 3 * FIELD.bits_per_second, ..Link::LAN });
+    let later = shoot(&mut world, 100);
+    let (began, token) = (world.now(), world.start_sync(crew).unwrap());
+    let photo_time = |count: usize| link_time(count * PHOTO_BYTES);
+    let (mut owed_at, mut due) = (Duration::ZERO, owed.len());
+    while !world.has_synced(crew, token) {
+        world.run_for(ms(5));
+        let took = world.now() - began;
+        let is_here = |object| world.replica(crew).entry(space, object).is_ok_and(|it| it.state == State::Present);
+        if !owed.iter().all(|it| is_here(it.object)) {
+            owed_at = took;
+        }
+        // It then pauses the feed, and a barrier makes the cut. What is saved after that does not add to its work.
+        if took <= owed_at + ROUND_TRIP * 2 {
+            due = owed.len() + later.iter().filter(|it| world.is_saved(it.change)).count();
+        }
+        // Up to three later photos share the link with the last that is owed.
+        assert!(owed_at < photo_time(owed.len() + 3) + ROUND_TRIP * 3, "seed {seed}: what it is owed is late");
+        assert!(took < secs(4), "seed {seed}: it does not end");
+    }
+    let (took, present) = (world.now() - began, world.status(crew).counts.present);
+    let fetched = present as usize - 1;
+    assert!(fetched <= due, "seed {seed}: it has waited for {fetched} photos, where {due} were due");
+    assert!(took < photo_time(fetched) + ROUND_TRIP * 5, "seed {seed}: {took:?} for {fetched} photos");
     // A sync ends with nothing pending, and holds the feed back for a moment.
     world.run_for(instep_sim::ms(100));
     assert!((6..50).contains(&present), "the first six are here, and most later ones are not: {present}");

@@ -12,6 +12,8 @@ const CREW: usize = 16;
 const CHANGES_PER_TICK: usize = 2;
 const CHANGE_BYTES: usize = 7000;
 const TICK: Duration = ms(100);
+/// The rarer of two open bugs shows in one seed of eight. Their tests stop at the first such seed.
+const SEEDS: std::ops::Range<u64> = 10..74;
 
 struct Depot {
     world: World,
@@ -22,8 +24,8 @@ struct Depot {
 
 impl Depot {
     /// Its box has just died.
-    fn new(uplink: Uplink) -> Self {
-        let (mut world, space, _) = cluster(Options::large(1));
+    fn new(seed: u64, uplink: Uplink) -> Self {
+        let (mut world, space, _) = cluster(Options::large(seed));
         let site = world.add_site(Uplink::new(20.0, 5.0, ms(30)));
         let the_box = world.add_box(site, &[space]);
         let office = world.join(space, &["order"]);
@@ -38,6 +40,20 @@ impl Depot {
         depot.world.set_uplink(site, uplink);
         depot.world.crash(the_box, Crash::Kill);
         depot
+    }
+
+    /// One whose uplink carries a third of what its tablets need, after 50 s without its box, and how long saves have taken.
+    fn starved(seed: u64) -> (Self, Vec<Duration>) {
+        let mut depot = Self::new(seed, Uplink::new(6.0, 2.0, secs(2)));
+        // They wait for a restart meanwhile, and dial the owners.
+        depot.work(50);
+        let waits = depot.work(450);
+        (depot, waits)
+    }
+
+    fn gated(&self) -> Vec<Tablet> {
+        let is_gated = |tablet: &&Tablet| self.world.status(**tablet).problem == Some(Problem::Gated);
+        self.crew.iter().filter(is_gated).copied().collect()
     }
 
     fn wait_for_the_box(&mut self, limit: Duration) {
@@ -71,15 +87,11 @@ impl Depot {
 
 #[test]
 fn on_an_uplink_of_a_third_of_what_they_need_saves_stay_quick() {
-    let mut depot = Depot::new(Uplink::new(6.0, 2.0, secs(2)));
-    // They wait for a restart meanwhile, and dial the owners.
-    depot.work(50);
-    let waits = depot.work(450);
+    let (mut depot, waits) = Depot::starved(1);
     let (most, longest) = (waits[waits.len() * 9 / 10], waits[waits.len() - 1]);
     // A stream that starts can fill the queue of 2 s once, before it yields.
     assert!(most <= secs(1) && longest < secs(3), "nine saves in ten took {most:?}, and one {longest:?}");
-    let is_gated = |tablet: &&Tablet| depot.world.status(**tablet).problem == Some(Problem::Gated);
-    let gated = Vec::from_iter(depot.crew.iter().filter(is_gated).copied());
+    let gated = depot.gated();
     assert!(gated.len() >= CREW / 3, "{} wait", gated.len());
     assert!(depot.world.try_sync(gated[0], secs(180)).is_some(), "once writes have stopped, its turn comes");
     depot.world.start(depot.the_box);
@@ -87,8 +99,32 @@ fn on_an_uplink_of_a_third_of_what_they_need_saves_stay_quick() {
 }
 
 #[test]
+#[should_panic(expected = "a save took")]
+fn no_save_waits_long_for_the_catch_ups_of_a_site_without_its_box() {
+    for seed in SEEDS {
+        let longest = Depot::starved(seed).1.pop().unwrap();
+        assert!(longest < ms(1500), "a save took {longest:?} in seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "its turn never comes, or never suffices")]
+fn a_sync_at_a_site_without_its_box_returns_while_writes_go_on() {
+    for seed in SEEDS {
+        let (mut depot, _) = Depot::starved(seed);
+        let began = depot.world.now();
+        let tablet = depot.gated()[0];
+        let token = depot.world.start_sync(tablet).unwrap();
+        while !depot.world.has_synced(tablet, token) {
+            assert!(depot.world.now() < began + secs(180), "its turn never comes, or never suffices, in seed {seed}");
+            depot.tick();
+        }
+    }
+}
+
+#[test]
 fn an_uplink_that_has_room_takes_them_all_in_within_seconds() {
-    let mut depot = Depot::new(Uplink::new(100.0, 20.0, ms(30)));
+    let mut depot = Depot::new(1, Uplink::new(100.0, 20.0, ms(30)));
     depot.work(140);
     assert!(depot.crew.iter().all(|tablet| depot.world.status(*tablet).in_step));
 }
