@@ -166,3 +166,70 @@ These are single runs of the version of the next section, on a machine that had 
 | | a join adds | **61 kB** | 50 kB |
 
 A new tablet has to get the members from an owner before it can find the box, and the owner's stream flows meanwhile. With the box dead, the way down was full, with a queue of up to 0.96 s. Neither miss has been profiled further.
+
+## Through a box, with small writes let past
+
+Two changes were made for the two misses. Offers no longer yield unless the outbox is long. A box moves a return's goal once it has caught up, and gets a cut at every second flush; that last part was a trial version of what is in the product now.
+It is one run with the same cores, on another machine, which loaded the space in twice the time. The runner was at most 86 ms late, and the run counts.
+
+| seconds | time to step, p99 | the last is in step | all backlogs are saved |
+|---|---|---|---|
+| measured | 60.8 | 108.6 | 614.5 |
+| limit | 34.5 | 95.9 | 517.4 |
+
+The limit gives each device 50.3 MB for its absence, in order of arrival, and 1.74 Mbit/s once it is in step. The backlogs have 323.4 MB.
+
+| phase | devices | finished | from the first return: half | 90% | last | from its own: median | p99 |
+|---|---|---|---|---|---|---|---|
+| dial | all | 150 of 150 | 33.6 | 55.5 | 58.8 | 0.04 | 1.02 |
+| dial | real | 12 of 12 | 31.4 | 55.8 | 58.4 | 0.04 | 2.26 |
+| dial | light | 138 of 138 | 33.6 | 55.5 | 58.8 | 0.04 | 0.82 |
+| first type current | all | 150 of 150 | 40.2 | 82.4 | 84.4 | 12.1 | 32.5 |
+| first type current | real | 12 of 12 | 40.1 | 81.6 | 82.4 | 12.6 | 31.6 |
+| first type current | light | 138 of 138 | 40.2 | 82.6 | 84.4 | 12.0 | 32.5 |
+| content | all | 150 of 150 | 43.3 | 90.1 | 91.8 | 16.1 | 40.5 |
+| content | real | 12 of 12 | 42.6 | 89.3 | 89.6 | 14.9 | 39.4 |
+| content | light | 138 of 138 | 43.3 | 90.2 | 91.8 | 16.1 | 40.5 |
+| heads | all | 150 of 150 | 67.6 | 99.6 | 108.6 | 32.2 | 60.8 |
+| heads | real | 12 of 12 | 66.7 | 103.6 | 105.6 | 30.7 | 55.7 |
+| heads | light | 138 of 138 | 67.6 | 99.6 | 108.6 | 32.2 | 60.8 |
+| in step | all | 150 of 150 | 77.1 | 99.6 | 108.6 | 38.6 | 60.8 |
+| in step | real | 12 of 12 | 77.0 | 103.6 | 105.6 | 30.7 | 55.7 |
+| in step | light | 138 of 138 | 77.1 | 99.6 | 108.6 | 38.8 | 60.8 |
+| backlog saved | all | 150 of 150 | 510.8 | 604.1 | 614.5 | 475.6 | 607.8 |
+| backlog saved | real | 12 of 12 | 187.7 | 222.0 | 238.6 | 152.2 | 207.3 |
+| backlog saved | light | 138 of 138 | 521.7 | 605.2 | 614.5 | 480.4 | 607.8 |
+
+| single requests meanwhile, in seconds | n | median | p99 | longest |
+|---|---|---|---|---|
+| saves, in step | 526337 | 0.05 | 14.0 | 100.1 |
+| saves, in step at the site | 42375 | 2.37 | 89.7 | 100.1 |
+| saves, catching up | 16700 | 1.66 | 12.7 | 20.5 |
+| content lag, in step | 29522 | 0.71 | 29.5 | 30.9 |
+| content lag, in step at the site | 26320 | 1.87 | 29.6 | 30.9 |
+
+| until 90% were in step | computing | on disk | waiting | cores each | sending |
+|---|---|---|---|---|---|
+| nodes | 52% | 4% | 44% | 0.53 | 26.2 Mbit/s each |
+| boxes | 73% | 1% | 26% | 1.36 | 846.5 Mbit/s each |
+| real devices, while behind | 39% | 5% | 56% |  |  |
+| the uplink, down |  |  | 86% |  | 14% |
+| the uplink, up |  |  | 0% |  | 100% |
+| radios |  |  | 15% |  | 85% |
+| the busiest radio |  |  | 12% |  | 88% |
+
+| a return's mean, in seconds | n | back after | MB | hang-ups | waited | dialling | receiving | itself | full radio | full uplink, up | its box | own writes, last round |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| real, until 90% were in step | 12 | 33.1 | 50.2 | 0.9 | 28.6 | 0.28 | 4.02 | 1.69 | 18.1 | 0.75 | 2.21 | 1.55 |
+| light, until 90% were in step | 138 | 32.0 | 51.7 | 0.4 | 31.7 | 0.05 | 4.10 | 0.00 | 21.8 | 0.00 | 3.23 | 2.47 |
+| the first 90% | 135 | 29.7 | 52.4 | 0.4 | 29.9 | 0.07 | 4.15 | 0.15 | 19.4 | 0.07 | 3.38 | 2.66 |
+| the last 10% | 15 | 54.1 | 54.4 | 0.3 | 49.3 | 0.04 | 4.36 | 0.05 | 43.3 | 0.00 | 1.55 | 0.00 |
+
+The uplink carried 2.95 Mbit/s down on average. The box had at most 912 MB of memory.
+
+**Neither miss is mended.** Saves at the site still took 90 s at p99. The queue on the way up now reached its 500 ms, and 4.8% of packets were dropped, where none had been. Content at the site was up to 31 s late, where it had been 8 s, and all were current only 45 s after the box's death.
+Work orders took 12 s as a rule, where they had taken 2.7 s. The time to step is just over its target of 60 s. The causes have not been traced, and the two changes were not measured apart.
+
+Real tablets' photos were saved three times as fast as light ones' in this run, so the two no longer put the same load on the way up. Light tablets make no small writes in this workload.
+
+**What stands in the way** is the way up. It is full for ten minutes with 150 flows, and small writes, which need 1.7 of its 5 Mbit/s, get no share of their own. Turns for uploads that the box hands out have not been tried at this size.
