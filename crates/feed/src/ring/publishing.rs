@@ -149,7 +149,13 @@ impl Ring {
     pub(super) fn flush(&mut self, space: &mut Space, now: Now) -> (bool, Now) {
         space.note_followed(now);
         if self.flushing.is_none() {
-            self.flushing = space.cuts.newest().filter(|newest| newest.offset > self.stop.content.offset).cloned();
+            // On a box, an idle space gets later signed cuts at the same offset. Only those include the answers to new challenges.
+            let last = &self.stop.content;
+            let is_later = |cut: &&Arc<Mark>| {
+                cut.offset > last.offset
+                    || cut.offset == last.offset && cut.signed.get().is_some() && !Arc::ptr_eq(cut, last)
+            };
+            self.flushing = space.cuts.newest().filter(is_later).cloned();
         }
         if let Some(round) = &mut self.round {
             round.flush(now);

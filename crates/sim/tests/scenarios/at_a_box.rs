@@ -232,3 +232,15 @@ fn a_tablet_with_no_box_in_reach_is_as_quick_and_uses_as_few_bytes() {
     });
     assert!(with_box.0 <= without.0 + ms(10) && with_box.1 * 100 <= without.1 * 101, "{with_box:?} {without:?}");
 }
+
+#[test]
+fn a_tablet_stays_in_step_at_the_box_of_an_idle_space_while_another_space_is_written() {
+    let mut depot = Depot::new(31);
+    let other = depot.world.create_space();
+    let (writer, tablet) = (depot.world.join(other, &["order"]), depot.tablet);
+    for _ in 0..30 {
+        fill(&mut depot.world, writer, "order", 1, None);
+        depot.world.run_for(secs(1));
+        assert!(depot.world.is_in_step_at_a_box(tablet), "{:?}", depot.world.status(tablet).site);
+    }
+}
