@@ -392,3 +392,11 @@ fn a_tablet_finds_its_van_among_many_with_one_address_without_trying_each() {
     // A busy machine may make it give up a dial, and try again.
     assert!(dials.1.load(Relaxed) < vans.len() / 2, "{} dials", dials.1.load(Relaxed));
 }
+
+#[test]
+fn a_tablets_folder_is_not_taken_for_a_box() {
+    let depot = Depot::new();
+    depot.tablet("tablet", orders()).0.close().unwrap();
+    let started = SiteServer::start(SiteOptions::new(depot.folder("tablet"), listen("127.0.0.1:0").unwrap()));
+    assert!(matches!(started, Err(instep_server::SiteError::NotABox)));
+}

@@ -65,12 +65,27 @@ pub enum SiteError {
     /// Its folder cannot be used.
     #[error(transparent)]
     Device(#[from] instep_device::Error),
+    /// It is a device's own.
+    #[error("a device has joined spaces in it, and a box would change that; `instep site init` makes a box's folder")]
+    NotABox,
     /// The system refused a thread or a socket.
     #[error("cannot start the box: {0}")]
     System(#[from] std::io::Error),
     /// It hit a bug.
     #[error("the box stopped on an internal error; starting it again is safe")]
     Panicked,
+}
+
+/// Marks a folder as a box's before that joins any space. A box changes selections and discards refused changes.
+fn claim(device: &Device, disk: &dyn Disk) -> Result<(), SiteError> {
+    const MARK: &str = "box";
+    if disk.list("")?.iter().any(|name| name == MARK) {
+        Ok(())
+    } else if device.spaces()?.is_empty() {
+        Ok(disk.replace(MARK, b"")?)
+    } else {
+        Err(SiteError::NotABox)
+    }
 }
 
 /// A running box. Dropping it stops the box, and waits until its folder and ports are free.
@@ -94,6 +109,7 @@ impl SiteServer {
         let options = instep_device::Options { dialer, offline: true, site_news: Some(news), ..Default::default() };
         let device = Device::open_with(&dir, options)?;
         let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&dir)?);
+        claim(&device, &*disk)?;
         let (mut site, key, map) = device.lend_replica(|replica, replica_now| {
             let time_of_day = Duration::from_millis(instep_net::clock_ms());
             let site = Site::open(
