@@ -49,3 +49,24 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `seeds::the_first_seeds_with_zones…` | Every seed passed, but the first 20 had 98 checks during faults, and it wants 100. It now plays further seeds, up to the same 40, until it has those, as it did for changes of map. The floors are the same | By reading: as strict about each seed, with the same floors and cap. **Slightly weaker** as an alarm that checks have become rare, since 40 seeds may now supply the 100 where 20 often had to |
 | the five unit tests of the event log | They moved with it to `crates/calls`, and poll its futures by hand. Their assertions are the same, and `closing_ends_an_endless_wait` now also shows that the wait had begun | By reading: as strict, though the wait is no longer ended from another thread |
 | `round_trips::an_exported_folder_is_imported…` | It syncs first. It failed once, rightly, since its commands had ended in the middle of the device's first catch-up. Its assertions are the same | By reading: as strict about the export. It no longer meets a first catch-up |
+| `relays::serving::a_relay_does_not_keep_pages_for_good…` | Any of its five widenings may be the one that needs no pull, where it had to be the fifth. A relay that turns to another owner gets that one's pages, which the test has made stale too | By reading: **slightly weaker.** A relay that keeps its pages for good still fails. One that drops fresh pages, or goes back to stale ones, now passes. Keeping the relay at one owner would let the old assertion stand |
+| `deletions::one_beside_a_program_that_takes_all_room…` | It plays four seeds in place of one, and checks that no payload goes before its record. It asserted that both payloads were still there after 40 s, which held by luck: on 5 of 12 seeds the node rightly frees the space sooner | By reading: as strict about the promise, and the other assertions stay. Nothing requires that any of the four seeds still meets the limit that the test is named for |
+| `payloads::verdicts::a_photo_that_was_never_saved…`, `a_payload_that_both_pledged_owners_lose_in_turn…` | The first was an expected failure, and the second asserted the bug: that no owner has the payload. `payloads::deposits::a_photo_that_only_the_absent_third_knows_of…` replaces both, with the same seed and faults and an author that never returns | By reading: stricter about the bug. **One path has lost its scenario:** an author that comes back and supplies a payload which no owner has. That is still the way out beside 0.10.0 |
+| `payloads::verdicts::a_change_that_outlives_its_second_copy_in_a_change_of_map…` | It asserts three copies once the change is shown, where it asserted one copy and no verdict. New owners now fetch the payload before the old one leaves | By reading: by design, and stricter in copies. It no longer shows that an author gets no verdict, and keeps its bytes, while only one owner has them. `a_second_copy_does_not_count…` still covers the verdict after a restart |
+| `pledges::a_record_that_comes_back_by_way_of_the_third…`, `a_node_that_has_lost_its_pledge…` in `crates/node` | The network drops `Deposits`, as beside 0.10.0, since deposits prevent the state that they set up. An endless wait has a limit | By reading: as strict; the assertions stay |
+| every seed's checks of large payloads | No shown change is excused from two copies of its payload, no tablet from progress for a stranded one, and devices are restored at any time | By reading: stricter |
+| every seed's check that no sound log is set apart | A node that has lost data may set its log apart after a peer's `Lapsed`, since an old disk's unsaved photo now lapses | By reading: by design, but **wider than it need be.** Any `Lapsed` will do, also a wrong one, and any node of a restored cluster. The excuse lasts until that disk is replaced |
+| the seeds' episodes with payloads | The author stays away, the taker may lose its disk, and there are two more kinds | By reading: harsher. The two older kinds are drawn less often: 20% and 40%, where they had 40% and 60% |
+| `inside_a_box::on_a_crowded_radio…` (new in this release) | The radio has 8 Mbit/s, not 1, and each return is 3.7 MB of content, not 0.4 MB of heads. On the thin radio some connections got no byte for 9 s and were dialled again, so it passed by the schedule | By reading: the same bounds on **an easier workload.** The starved connections were the system's behaviour and not a fault of the test, and this test no longer plays them. No test of 0.10.0 is lost |
+| the node's `sites::the_tablets_of_a_site_catch_up_in_turns…` (new in this release) | It expects one place at the gate, since the gate now has one. The tablet with the `sync` leaves once it has been served | By reading: by design. It also checks the order of turns now |
+| the runner's `runs::sites::a_workload_with_a_box_is_refused`, and two runs that passed `--no-boxes` | Boxes are played now. The first is replaced by `a_box_serves_real_and_light_tablets…`, and the other two have a box | By reading: by design; the assertions of the two stay |
+| golden `devices.txt`, `relays.txt`, `admin.txt`, `nodes.txt` | New last fields and variants, for signed cuts, sites, staging and deposits. The backup's `Progress`, which 0.10.0 lacks, has a date in place of a lag | By comparing the files: in all but `admin.txt`, each old sample is unchanged or the start of a new one, except one `Doubts`, whose variant is now pinned in the new field. In `admin.txt` fields are added inside counted lengths, so old bytes cannot be compared; `mixed_releases` has to show that |
+| `backups::following::a_node_whose_clock_is_behind…`, `a_node_that_wakes…` and three more; the alerts' tests; `test_monitoring.py` | Nodes now give the backup's date, and the reader works out the lag. The first wants a true lag after a restart, where it wanted none. The first two play a second clock each | By reading: by design, with the same bounds, and stricter after a restart |
+| `runs_of_heads::heads_pass_by_the_commit_log…`, again | It searches the commit log for the heads themselves, in place of a limit on its bytes. It plays three seeds, not nine | By reading: as strict about the bug, and it now also requires the overlay's heads in the log. It no longer bounds the log's other bytes |
+| every seed's check that digests agree within 60 s, again | Only tablets with a put that is held back get more time, and that counts from the opening or a node's start | By reading: stricter; it mends the weakness that is noted above |
+| the simulator's check of progress, the search for erased bytes, the check of restored folders, and `the_first_seeds_with_zones…`, again | The excuse needs a hung disk or a spent reserve. A repeat's payload is sought unless its twin may be on that disk. Only a damaged folder may be reported. The floor is five checks for each seed played | By reading: each is stricter, and mends the weakness that is noted above. Progress has more time beside a box that lies, which only the seeds with sites have |
+| the store's random workload, in `crash` and others | About half of its runs are now of new trees, where all were of heads | By reading: as strict. The test of crashes requires a run of each kind |
+| eight planted bugs | They quote lines that have moved or changed | By reading: the same bugs. They were not planted again for this check |
+| the node's `holes` and `batches`, its `Cluster`, and tests in `feed`, `fleet`, `rules`, `sql`, `store` and `wire` | They follow changed signatures and settings. Nodes have keys, so that they sign | By reading: as strict; the assertions stay |
+| `dead_boxes::on_an_uplink…` (new in this release) | It wanted the longest save under 1.5 s, and a `sync` while writes go on. The system misses both in some seeds. It now wants nine saves in ten within 1 s, the longest under 3 s, and a `sync` once writes stop | **weaker,** so both earlier assertions are tests of their own again, which are expected to fail |
+| `fetching::a_sync_ends_although_something_is_always_pending` | Its limit of 3 s became three limits that follow from its rates, and a cap of 4 s. Seeds and workload are the same. By those rates an ideal `sync` can need 3.15 s, and 7 of its 16 seeds now take 3.2 to 3.7 s. Probably the office's photos are saved sooner, so that more are owed; that is not shown | Rewritten by somebody who had not changed the product. It is tighter than 3 s up to 22 photos, and **looser above.** Nobody has checked the new form |

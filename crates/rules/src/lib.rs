@@ -36,7 +36,7 @@ pub use cutoffs::{Cutoff, PeriodState};
 pub use deletions::{Cause, Deletions, Departure, Listing, Reliance, Subject};
 pub use expiry::{Expiry, PeriodWatch};
 pub use holding::{Finding, Holders, Holding, Search};
-pub use moving::{Change, Move, Outcome, Party, Proof, Stage, has_enough};
+pub use moving::{Change, Move, Outcome, Party, Proof, Stage};
 pub use pact::{Facts, Kept, Pact, Pledged, Word};
 pub use refusal::OpenOffers;
 pub use release::Boot;

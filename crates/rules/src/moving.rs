@@ -71,17 +71,6 @@ fn all_but_one(holds: [bool; OWNERS]) -> bool {
     holds.iter().filter(|it| !**it).count() <= 1
 }
 
-/// Whether something `holds` for enough of these owners: for two, or for the third if two are *written off*. An operator has then
-/// accepted the loss of what only those two had, and their spaces are closed to devices.
-pub fn has_enough(
-    owners: Owners,
-    holds: impl Fn(NodeIndex) -> bool,
-    is_written_off: impl Fn(NodeIndex) -> bool,
-) -> bool {
-    let mut left = owners.into_iter().filter(|owner| !is_written_off(*owner));
-    all_but_one(owners.map(&holds)) || left.next().is_some_and(&holds) && left.next().is_none()
-}
-
 /// All that one map moves.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Change {
@@ -129,25 +118,17 @@ impl Change {
 
     /// Whether to propose the seal. It would be safe at any time, but a space stops until two old owners and two new ones
     /// are there. A node `is_fit` if it is up and has read its co-owners.
-    pub fn may_seal(&self, is_fit: impl Fn(NodeIndex) -> bool, is_written_off: impl Fn(NodeIndex) -> bool) -> bool {
-        self.moves.iter().all(|it| has_enough(it.old, &is_fit, &is_written_off) && all_but_one(it.new.map(&is_fit)))
+    pub fn may_seal(&self, is_fit: impl Fn(NodeIndex) -> bool) -> bool {
+        self.moves.iter().all(|it| all_but_one(it.old.map(&is_fit)) && all_but_one(it.new.map(&is_fit)))
     }
 
     /// The stage that a node may go on to by itself. A node `is_done` once it has said that it
     /// [has the old logs](Party::has_old_logs) of all its moves, even if it has lost them since.
-    pub fn next(
-        &self,
-        stage: Stage,
-        chosen: Option<Outcome>,
-        is_done: impl Fn(NodeIndex) -> bool,
-        is_written_off: impl Fn(NodeIndex) -> bool,
-    ) -> Option<Stage> {
+    pub fn next(&self, stage: Stage, chosen: Option<Outcome>, is_done: impl Fn(NodeIndex) -> bool) -> Option<Stage> {
         match (stage, chosen) {
             (Stage::Copying, Some(Outcome::Seal)) => Some(Stage::Sealed),
             (Stage::Copying, Some(Outcome::Withdrawal)) => Some(Stage::Withdrawn),
-            (Stage::Sealed, _) if self.moves.iter().all(|it| has_enough(it.new, &is_done, &is_written_off)) => {
-                Some(Stage::Ended)
-            }
+            (Stage::Sealed, _) if self.moves.iter().all(|it| all_but_one(it.new.map(&is_done))) => Some(Stage::Ended),
             _ => None,
         }
     }
@@ -319,10 +300,7 @@ mod tests {
     #[test]
     fn a_node_is_added_beside_a_dead_zone_and_few_links_end() {
         let (change, is_up) = (change_to(0..31), |node| node % 3 != 1);
-        assert!(
-            change.may_seal(is_up, |_| false)
-                && change.next(Stage::Sealed, None, is_up, |_| false) == Some(Stage::Ended)
-        );
+        assert!(change.may_seal(is_up) && change.next(Stage::Sealed, None, is_up) == Some(Stage::Ended));
         assert!(change.owners(Stage::Sealed).contains(&30) && !change.owners(Stage::Copying).contains(&30));
         let pairs = (0..30).flat_map(|one| (0..one).map(move |other| (one, other)));
         let ended = pairs.filter(|(one, other)| change.ends_link(*one, *other)).count();
@@ -334,22 +312,8 @@ mod tests {
     fn a_dead_zone_is_replaced_by_one_map_unless_a_further_node_is_down() {
         let change = change_to((0..30).map(|node| if node % 3 == 1 { node + 30 } else { node }));
         let is_up = |node| node % 3 != 1 || node >= 30;
-        assert!(change.moves.len() == 30 && change.may_seal(is_up, |_| false));
-        assert!(!change.may_seal(|node| is_up(node) && node != 0, |_| false));
-    }
-
-    #[test]
-    fn one_owner_is_enough_only_beside_two_that_are_written_off() {
-        let is_enough = |there: &[_], written_off: &[_]| {
-            has_enough([0, 1, 2], |it| there.contains(&it), |it| written_off.contains(&it))
-        };
-        assert!(is_enough(&[0, 1], &[]) && is_enough(&[0], &[1, 2]));
-        assert!(
-            !is_enough(&[0], &[1])
-                && !is_enough(&[], &[1, 2])
-                && !is_enough(&[1], &[1, 2])
-                && !is_enough(&[], &[0, 1, 2])
-        );
+        assert!(change.moves.len() == 30 && change.may_seal(is_up));
+        assert!(!change.may_seal(|node| is_up(node) && node != 0));
     }
 
     #[test]

@@ -38,7 +38,7 @@ impl Groups {
     pub(super) fn note_joined(&mut self, ledger: &Ledger) {
         for arrival in &ledger.topology().arrivals {
             let is_known = arrival.pairs.iter().all(|pair| self.joined.contains(pair));
-            if !is_known && arrival.moves.iter().any(|of| self.is_old_quorum_sealed(ledger, of.old)) {
+            if !is_known && arrival.moves.iter().any(|of| self.is_old_quorum_sealed(ledger.me(), of.old)) {
                 self.joined.extend(&arrival.pairs);
             }
         }

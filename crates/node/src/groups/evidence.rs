@@ -122,15 +122,13 @@ impl Facts for Beside<'_> {
 
     fn is_acknowledged(&self, side: Side, end: Offset) -> bool {
         let (peer, third) = (self.pair.on(side), self.pair.on(side.other()));
-        // The last of three owners could never end its start, and so never hand its spaces on.
-        self.pair.0.iter().all(|node| self.evidence.ledger.is_written_off(*node))
-            || self.evidence.ledger.topology().voting_lanes(peer).all(|lane| {
-                self.evidence
-                    .links
-                    .shippers
-                    .get(&(peer, lane))
-                    .is_some_and(|it| it.is_counted() && it.acked >= end && !it.barred.contains(&third))
-            })
+        self.evidence.ledger.topology().voting_lanes(peer).all(|lane| {
+            self.evidence
+                .links
+                .shippers
+                .get(&(peer, lane))
+                .is_some_and(|it| it.is_counted() && it.acked >= end && !it.barred.contains(&third))
+        })
     }
 
     fn has_payloads(&self, end: Offset) -> bool {

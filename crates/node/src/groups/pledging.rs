@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use instep_model::{ClusterMap, NodeIndex};
+use instep_model::NodeIndex;
 use instep_rules::Side;
 use instep_wire::Now;
 
@@ -26,9 +26,6 @@ const RELINK: Duration = Duration::from_millis(500);
 /// What a stop allows for the exchange of pledges and notes.
 const EXCHANGE: Duration = Duration::from_secs(2);
 
-/// How long two co-owners that an operator has given up are missed before they are written off. They may only be restarting.
-const WRITE_OFF: Duration = Duration::from_secs(30);
-
 /// A clean stop that is under way: since when, and the round that shows which peers are still there.
 #[derive(Clone, Copy)]
 pub(super) struct Stopping(Now, Round);
@@ -37,23 +34,6 @@ impl Groups {
     /// Whether an operator has given the peer up, and it is indeed out of reach.
     pub fn is_gone(&self, ledger: &Ledger, links: &Links, peer: NodeIndex, now: Now) -> bool {
         ledger.pledges.given_up.contains(&peer) && links.absence(peer, now) >= LINKS_UP
-    }
-
-    /// The pairs of co-owners that are both given up and have stayed away, while the map changes. Only the third can tell.
-    pub fn due_write_offs(&self, ledger: &Ledger, links: &Links, now: Now) -> Vec<Pair> {
-        let (layout, topology) = (&ledger.layout, ledger.topology());
-        let gone = ledger.pledges.given_up.iter().copied();
-        let gone = gone.filter(|node| layout.extra_lane().is_some() && links.absence(*node, now) >= WRITE_OFF);
-        let pairs = gone
-            .clone()
-            .flat_map(|one| gone.clone().filter(move |other| one < *other).map(move |other| Pair([one, other])));
-        let is_due = |pair @ Pair([one, other]): &Pair| {
-            let may_own = |map: &&ClusterMap| map.may_own_together([ledger.me(), *one, *other]);
-            (topology.is_old(*pair) || topology.is_in_force(*pair))
-                && [layout.origin(), &layout.map].iter().any(may_own)
-                && !(ledger.is_written_off(*one) && ledger.is_written_off(*other))
-        };
-        pairs.filter(is_due).collect()
     }
 
     /// Begins a review. It learns whom an operator has given up, for as long as they are being retired, and stops waiting

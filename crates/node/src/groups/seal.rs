@@ -10,7 +10,7 @@ use crate::{
     ledger::Ledger,
     links::{LINKS_UP, Links, Read},
     log::Log,
-    map::{Finality, Lane, LaneOf, Owners, Pair, Scope},
+    map::{Finality, Lane, LaneOf, Owners, Pair, QUORUM, Scope},
     protocol::Pong,
 };
 
@@ -66,12 +66,7 @@ impl Groups {
 
     fn update_seal(&mut self, ledger: &Ledger, links: &Links, now: Now) {
         for peer in &ledger.pledges.given_up {
-            let is_second = |other: &NodeIndex| {
-                ledger.layout.origin().may_share_a_space(*peer, *other)
-                    && !(ledger.is_written_off(*peer) && ledger.is_written_off(*other))
-            };
-            let gone = &self.standing.seal.gone;
-            if self.is_gone(ledger, links, *peer, now) && !gone.contains(peer) && !gone.iter().any(is_second) {
+            if self.is_gone(ledger, links, *peer, now) && !self.standing.seal.gone.contains(peer) {
                 self.standing.seal.gone.push(*peer);
             }
         }
@@ -95,10 +90,9 @@ impl Groups {
 
     /// Whether two of these `old` owners are known to have sealed for good. Until then the others could still pass a barrier
     /// under the old map, which would miss a change saved under the new one.
-    pub fn is_old_quorum_sealed(&self, ledger: &Ledger, old: Owners) -> bool {
-        let me = ledger.me();
+    pub fn is_old_quorum_sealed(&self, me: NodeIndex, old: Owners) -> bool {
         let firmness = |owner: NodeIndex| if owner == me { &self.firmness } else { self.exchange.firmness(owner) };
-        ledger.has_enough(old, |owner| firmness(owner).covers(owner, old))
+        old.into_iter().filter(|owner| firmness(*owner).covers(*owner, old)).count() >= QUORUM
     }
 
     /// Whether the node has read its old and new co-owners in all its moves. One that is refilling would have to read them again

@@ -1,10 +1,9 @@
 //! What the ledger says of closed spaces, and of the spaces that it keeps while losses may make them the last copies.
 
-use instep_model::{ClusterMap, DeviceId, NodeIndex, SpaceId};
+use instep_model::{ClusterMap, DeviceId, SpaceId};
 use instep_store::Offset;
 
 use super::{Ledger, LossId};
-use crate::map::Owners;
 
 impl Ledger {
     pub fn is_closed(&self, space: SpaceId) -> bool {
@@ -18,16 +17,6 @@ impl Ledger {
     /// Whether the space is closed, which lets in nobody but the admin.
     pub fn is_closed_to(&self, device: DeviceId, space: SpaceId) -> bool {
         device != self.layout.map.admin && self.is_closed(space)
-    }
-
-    /// Whether the change of map goes on without this node and a second owner of its spaces, which are closed for that.
-    pub fn is_written_off(&self, node: NodeIndex) -> bool {
-        self.losses.has_written_off(&self.layout, node)
-    }
-
-    /// Whether something `holds` for [enough](instep_rules::has_enough) of these owners.
-    pub fn has_enough(&self, owners: Owners, holds: impl Fn(NodeIndex) -> bool) -> bool {
-        instep_rules::has_enough(owners, holds, |node| self.is_written_off(node))
     }
 
     /// The name that this node's loss has, or would have.

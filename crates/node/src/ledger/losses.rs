@@ -305,26 +305,6 @@ impl Losses {
         self.close(&Closure { nodes, maps: maps.map(Clone::clone).into(), ..Closure::default() });
     }
 
-    /// Closes the spaces of two owners that an operator has given up, so that a change of map can go on with the third.
-    pub fn write_off(&mut self, layout: &Layout, pair: [NodeIndex; 2]) {
-        let nodes = pair.map(|node| (Self::write_off_id(layout, node), node)).into();
-        self.close(&Closure {
-            nodes,
-            maps: vec![layout.origin().clone(), layout.target().clone()],
-            ..Closure::default()
-        });
-    }
-
-    /// Whether that has been done with this node, in the change that is under way.
-    pub fn has_written_off(&self, layout: &Layout, node: NodeIndex) -> bool {
-        !self.closure.nodes.is_empty() && self.closure.nodes.contains_key(&Self::write_off_id(layout, node))
-    }
-
-    /// All who write the node off give that the same name. The signature tells apart maps of one version.
-    fn write_off_id(layout: &Layout, node: NodeIndex) -> LossId {
-        LossId(u64::from(node)).beside(layout.target().signature.as_bytes())
-    }
-
     /// Closes a space that the cluster has lost altogether.
     pub fn close_space(&mut self, id: LossId, space: SpaceId) {
         self.close(&Closure { spaces: [(id, space)].into(), ..Closure::default() });

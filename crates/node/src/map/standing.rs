@@ -45,8 +45,7 @@ pub(crate) struct Seal {
     pub own: Finality,
     /// That of the peers, on the lanes that it has read to the end.
     pub reads: BTreeMap<LaneOf, Finality>,
-    /// The peers that an operator has given up. Two owners of one space are here only once that is closed, since they may have
-    /// had a revocation that the third lacks.
+    /// The peers that an operator has given up.
     pub gone: Vec<NodeIndex>,
 }
 
@@ -60,7 +59,8 @@ impl Seal {
                 party.note_read(peer, theirs.proof(is_whole));
             }
         }
-        for gone in of.old.iter().filter(|owner| self.gone.contains(owner)) {
+        // A second one could have had a revocation with the first, and nothing would close the space.
+        if let Some(gone) = of.old.iter().find(|owner| self.gone.contains(owner)) {
             party.note_read(*gone, Proof::Unproven);
         }
         (party, is_whole)

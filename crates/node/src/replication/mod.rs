@@ -180,11 +180,6 @@ impl Replication {
         for peer in self.groups.begin_review(ledger, ready, &self.links, now) {
             self.losses.note_given_up(log, ledger, ready, &self.links, peer, now);
         }
-        for pair in self.groups.due_write_offs(ledger, &self.links, now) {
-            tracing::warn!(nodes = ?pair.0, "going on without two owners; what only they had saved is lost");
-            let layout = ledger.layout.clone();
-            self.change_losses(log, ledger, ready, |losses| losses.write_off(&layout, pair.0), now);
-        }
         if self.groups.review(log, ledger, ready, &self.links, backlog, now) {
             self.links.want_pings(|_| true);
         }

@@ -94,13 +94,12 @@ impl Replication {
     }
 
     /// How far the records of a space are saved: durable here, and acknowledged by a co-owner on its current link.
-    pub fn frontier(&self, ledger: &Ledger, synced: Offset, place: &Placement) -> Offset {
-        let me = ledger.me();
+    pub fn frontier(&self, me: NodeIndex, synced: Offset, place: &Placement) -> Offset {
         let acked = |shipper: &Shipper| shipper.acked.min(synced);
         match place.is_owner(me) {
             // A refill could not keep all that it reads in memory. Its vote waits for an acknowledgement that counts.
             true if self.groups.is_reading(me, place) => self.links.all_sinks(me, place).map(acked).max().unwrap_or(0),
-            true if place.has_moved() && !self.groups.is_old_quorum_sealed(ledger, place.old) => 0,
+            true if place.has_moved() && !self.groups.is_old_quorum_sealed(me, place.old) => 0,
             true => self.sinks(me, place).map(acked).max().unwrap_or(0),
             false if place.is_gained_by(me) => synced,
             false => 0,

@@ -105,7 +105,7 @@ impl Replication {
                     watch.until = now + patience;
                     return true;
                 }
-                Awaited::Ack(end) if self.frontier(ledger, end, &place) >= end => {}
+                Awaited::Ack(end) if self.frontier(ledger.me(), end, &place) >= end => {}
                 _ if now < watch.until => return true,
                 Awaited::Pong(..) => _ = unanswered.insert(watch.spare),
                 Awaited::Ack(_) => {

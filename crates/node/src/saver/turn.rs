@@ -267,7 +267,7 @@ impl Saver {
             return;
         }
         let (synced, end, mut shown) = (log.synced(), log.end(), BTreeSet::new());
-        let frontier = |space| self.replication.frontier(ledger, synced, &ledger.place(space));
+        let frontier = |space| self.replication.frontier(ledger.index, synced, &ledger.place(space));
         self.serving.recorder.is_far_behind = self.replication.links().is_far_behind();
         let announced = |space, changes: vec_deque::Iter<'_, _>| {
             shown.insert(space);

@@ -166,12 +166,7 @@ impl MapChange {
             Phase::Sealed { .. } => pacing::may_go_on(ledger, &self.presences).then_some(Stage::Sealed)?,
         };
         let chosen = ledger.ending.votes.chosen(map.nodes.len());
-        match ledger.topology().change.next(
-            stage,
-            chosen,
-            |node| ledger.agreement.done.contains(&node),
-            |node| ledger.is_written_off(node),
-        )? {
+        match ledger.topology().change.next(stage, chosen, |node| ledger.agreement.done.contains(&node))? {
             Stage::Sealed => {
                 Some(Layout { map: layout.target().clone(), phase: Phase::Sealed { previous: map.clone() } })
             }

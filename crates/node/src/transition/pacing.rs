@@ -9,7 +9,7 @@ use instep_wire::Now;
 use crate::{
     ledger::Ledger,
     links::{LINKS_UP, Links},
-    map::{Lane, Presence, Presences},
+    map::{Lane, Presence, Presences, QUORUM},
     replication::Replication,
 };
 
@@ -25,7 +25,7 @@ pub(super) fn has_read_step(ledger: &Ledger, replication: &Replication, now: Now
             return groups.standing().seal.has_settled(me, *of);
         }
         of.old.contains(&me)
-            || ledger.has_enough(of.old, |owner| is_copied(&owner))
+            || of.old.into_iter().filter(is_copied).count() >= QUORUM
                 && of.old.iter().all(|owner| is_copied(owner) || links.absence(*owner, now) >= LINKS_UP)
     };
     !links.is_withholding() && ledger.topology().moves.iter().all(has_done)
@@ -34,17 +34,14 @@ pub(super) fn has_read_step(ledger: &Ledger, replication: &Replication, now: Now
 /// What the node says of itself. One that cannot write, or cannot follow two old owners, may be heard and so never missed.
 /// But it cannot finish, and past the seal nothing can be withdrawn. So in the end it has the change go on without it.
 pub(super) fn own_presence(ledger: &Ledger, replication: &Replication, now: Now) -> Presence {
-    let is_in_reach = |owner| replication.links().absence(owner, now) < PATIENCE;
+    let is_away = |owner: &&NodeIndex| replication.links().absence(**owner, now) >= PATIENCE;
     let is_stuck = || {
         replication.disk_failing_since().is_some_and(|since| now >= since + PATIENCE)
-            || ledger.topology().moves.iter().any(|of| !ledger.has_enough(of.old, is_in_reach))
+            || ledger.topology().moves.iter().any(|of| of.old.iter().filter(is_away).count() >= QUORUM)
     };
-    // Two such would stop a space past the seal, where nothing can be withdrawn.
-    let is_full_newcomer = replication.disk_failing_since().is_some()
-        && ledger.topology().moves.iter().any(|of| !of.old.contains(&ledger.me()));
     if ledger.layout.is_sealed() && !ledger.settled && is_stuck() {
         Presence::Away
-    } else if replication.groups().is_fit_to_seal(ledger) && !is_full_newcomer {
+    } else if replication.groups().is_fit_to_seal(ledger) {
         Presence::Fit
     } else {
         Presence::Reading
@@ -81,9 +78,5 @@ pub(super) fn may_go_on(ledger: &Ledger, presences: &Presences) -> bool {
 }
 
 pub(super) fn may_seal(ledger: &Ledger, presences: &Presences) -> bool {
-    may_go_on(ledger, presences)
-        && ledger
-            .topology()
-            .change
-            .may_seal(|node| presences.of(node) == Some(Presence::Fit), |node| ledger.is_written_off(node))
+    may_go_on(ledger, presences) && ledger.topology().change.may_seal(|node| presences.of(node) == Some(Presence::Fit))
 }

@@ -174,9 +174,10 @@ fn a_map_that_changes_all_owners_ends_although_every_node_loses_power_at_the_sea
     cluster.assert_placed(&spaces, 2);
 }
 
-/// Those two are a quorum, and may have saved what nobody else has heard of. So the change waits for the operator.
+/// A known issue: past the seal, a change can neither be withdrawn nor end without two new owners of each space.
 #[test]
-fn a_change_whose_two_new_owners_of_a_space_die_at_the_seal_ends_once_both_are_given_up() {
+#[should_panic(expected = "the change waits")]
+fn a_change_ends_although_two_new_owners_of_a_space_die_at_the_seal() {
     let (mut cluster, spaces) = in_zones(12, 24);
     let (old, mut next) = (cluster.map.clone(), cluster.successor(0..12));
     next.groups.rotate_left(5);
@@ -190,117 +191,7 @@ fn a_change_whose_two_new_owners_of_a_space_die_at_the_seal_ends_once_both_are_g
     cluster.stop(one);
     cluster.stop(other);
     cluster.run(seconds(45));
-    assert!(cluster.status(survivor).transition.is_some_and(|change| change.sealed));
-    assert!(cluster.status(survivor).closure.is_empty());
-    cluster.give_up(survivor, [one, other], cluster.successor((0..12).filter(|it| ![one, other].contains(it))));
-    cluster.assert_goes_on_without([one, other], *space, &spaces);
-}
-
-/// Two new owners of a space are left so many free bytes once they have copied it. It then gets a change of `len` bytes, and the
-/// last new node starts. Returns the space's third new owner.
-fn fill_two_new_owners(free_bytes: u64, len: usize) -> (Cluster, usize) {
-    let (mut cluster, spaces) = in_zones(12, 24);
-    let (old, mut next) = (cluster.map.clone(), cluster.successor(0..13));
-    next.groups.rotate_left(5);
-    let is_apart = |it: &&SpaceId| BTreeSet::from(old.owners(it)).is_disjoint(&next.owners(it).into());
-    let space = *spaces.iter().filter(is_apart).find(|it| !next.owners(it).contains(&12)).unwrap();
-    let [one, other, third] = next.owners(&space).map(usize::from);
-    cluster.propose_map(next.signed(&admin()).unwrap());
-    cluster.until("all others have copied", seconds(20), |it| {
-        it.status(0).transition.is_some_and(|it| it.waiting_for == [12])
-    });
-    for disk in [one, other].map(|node| &cluster.machines[node].disk) {
-        disk.set_capacity(Some(disk.used_bytes() + free_bytes));
-    }
-    cluster.write(old.owners(&space)[0].into(), space, 100, len);
-    cluster.run(seconds(3));
-    cluster.start(12);
-    cluster.run(seconds(45));
-    (cluster, third)
-}
-
-#[test]
-fn a_change_can_still_be_withdrawn_if_two_new_owners_of_a_space_fill_up_before_the_seal() {
-    let (mut cluster, third) = fill_two_new_owners(0, 10_000);
-    assert!(cluster.status(third).transition.is_some_and(|change| !change.sealed));
-    cluster.withdraw(third);
-    cluster.until("it is withdrawn", seconds(10), Cluster::has_changed_map);
-}
-
-/// A known issue: past the seal, a change can neither be withdrawn nor end without two new owners of each space.
-#[test]
-#[should_panic(expected = "the change waits")]
-fn a_change_ends_although_two_new_owners_of_a_space_have_no_room_for_its_last_payloads() {
-    let (cluster, third) = fill_two_new_owners(4 << 20, 100_000);
-    assert!(!cluster.status(third).transition.is_some_and(|change| change.sealed), "the change waits");
-}
-
-impl Cluster {
-    fn give_up(&mut self, at: usize, dead: [usize; 2], map: ClusterMap) {
-        assert!(dead.iter().all(|node| map.node(*node as _).is_none()));
-        self.map = map;
-        let reply = self.ask(at, &admin(), &AdminRequest::ProposeAcceptingLoss(self.map.clone()));
-        assert!(matches!(reply, AdminReply::Status(_)), "{reply:?}");
-    }
-
-    /// The change ends, the `shared` space is closed until the operator opens it, and no space lacks anything.
-    #[track_caller]
-    fn assert_goes_on_without(&mut self, dead: [usize; 2], shared: SpaceId, spaces: &[SpaceId]) {
-        self.until_changed();
-        for owner in self.owners(shared) {
-            let closure = self.status(owner).closure;
-            assert_eq!(closure.nodes(), dead.map(|node| node as _).into());
-            assert!(closure.closes(&shared) && !spaces.iter().all(|space| closure.closes(space)));
-            assert!(self.read(owner, shared).is_err());
-        }
-        self.open();
-        self.write_to_each(spaces);
-        for space in spaces {
-            assert_eq!(self.agree(*space), 3);
-            assert!(self.owners(*space).iter().all(|owner| self.status(*owner).missing_payloads == 0));
-        }
-    }
-}
-
-#[test]
-fn two_dead_owners_of_a_space_are_removed_or_replaced_if_the_loss_is_accepted() {
-    for (is_replaced, does_the_third_restart) in [(false, false), (true, false), (false, true), (true, true)] {
-        let (mut cluster, spaces) = in_zones(6, 12);
-        let [one, other, third] = cluster.owners(spaces[0]);
-        cluster.stop(one);
-        cluster.stop(other);
-        if does_the_third_restart {
-            cluster.stop(third);
-            cluster.start(third);
-        }
-        cluster.run(seconds(5));
-        let heirs = [one, other].map(|node| 6 + node % 3).into_iter().filter(|_| is_replaced);
-        let mut nodes = Vec::from_iter((0..6).filter(|it| ![one, other].contains(it)).chain(heirs.clone()));
-        nodes.sort_unstable();
-        cluster.give_up(third, [one, other], cluster.successor(nodes));
-        for heir in heirs {
-            while heir >= cluster.machines.len() {
-                cluster.add_machine();
-            }
-            cluster.start(heir);
-        }
-        cluster.assert_goes_on_without([one, other], spaces[0], &spaces);
-    }
-}
-
-#[test]
-fn nothing_is_closed_if_one_of_the_two_is_back_in_time() {
-    let (mut cluster, spaces) = in_zones(6, 12);
-    let [one, other, third] = cluster.owners(spaces[0]);
-    cluster.stop(one);
-    cluster.stop(other);
-    cluster.give_up(third, [one, other], cluster.successor((0..6).filter(|it| ![one, other].contains(it))));
-    cluster.run(seconds(20));
-    assert!(cluster.status(third).transition.is_some_and(|change| !change.sealed));
-    cluster.start(one);
-    cluster.until("the map has changed", seconds(70), Cluster::has_changed_map);
-    assert!(cluster.status(third).closure.is_empty());
-    assert_eq!(cluster.read(third, spaces[0]), Ok(2));
+    assert!(!cluster.status(survivor).transition.is_some_and(|change| change.sealed), "the change waits");
 }
 
 #[test]

@@ -198,7 +198,7 @@ impl Rule {
                 living.all(|id| !world.node(id).has_write).then_some(Stage::Withdrawn)
             }
             Stage::Sealed if self.has(Flaw::DoneAreCountedTogether) && world.done != 0 => Some(Stage::Ended),
-            _ => self.change.next(stage, world.chosen, is_done, |_| false),
+            _ => self.change.next(stage, world.chosen, is_done),
         }
     }
 

@@ -79,14 +79,6 @@ pub async fn watch(
         if !down.is_empty() {
             message += &format!("; no answer from nodes {down:?}");
         }
-        let mut pairs = down.iter().flat_map(|one| down.iter().map(move |other| (*one, *other)));
-        if let Some((one, other)) = pairs.find(|(one, other)| one < other && target.may_share_a_space(*one, *other)) {
-            message += &format!(
-                "; if it moves a space of nodes {one} and {other}, start either, or remove both with --accept-loss"
-            );
-        } else if accept_loss && leavers.iter().filter(|node| survey.answer(node.index).is_none()).count() >= 2 {
-            message += "; two owners of one space are given up once they have been missed for 30 s";
-        }
         if !cut_off.is_empty() {
             message += &format!("; nodes {cut_off:?} reach no other node");
         }
