@@ -112,8 +112,12 @@ def a_query_shows_a_refused_write_as_saved(rig: Rig) -> Seen:
     ada, ben = rig.device("ada"), rig.device("ben")
     rights = ["--role", "writer", "--types", "work_order", "--create-only", "signoff"]
     rig.instep("space", "grant", rig.space, ada.id, ben.id, *rights, *rig.admin)
-    ben.ok("PUT", f"{ben.base}/tables/work_order", {"search": ["title"]})
-    for part in range(15):
+    for part in range(18):
+        # The last sixth comes after the table. With over a fifth, a query would leave it to be made afresh later.
+        if part == 15:
+            ada.sync()
+            ben.sync()
+            ben.ok("PUT", f"{ben.base}/tables/work_order", {"search": ["title"]})
         ada.batch([{"type": "work_order", "patch": {"title": f"Inspect axle {part} {n}"}} for n in range(10_000)])
     ada.sync()
     ben.sync()
@@ -131,11 +135,13 @@ def a_query_shows_a_refused_write_as_saved(rig: Rig) -> Seen:
 
     if rig.is_control:
         be_refused()
+
+    def stored_bytes() -> int:
+        return sum(it.stat().st_size for it in (ben.data / "derived").rglob("rows.*"))
+
+    before = stored_bytes()
     query = aside(ben.ok, "POST", f"{ben.base}/query", {"sql": "SELECT value->>'by', unsaved FROM signoff"})
-    derived = ben.data / "derived"
-    until(
-        lambda: sum(it.stat().st_size for it in derived.rglob("rows.*")) > 1 << 20, "the query stores rows", 60, 0.005
-    )
+    until(lambda: stored_bytes() > before + (1 << 20), "the query stores rows", 60, 0.005)
     be_refused()
     need(not query.done(), "the query still runs after the refusal")
     rows = query.result()["rows"]
