@@ -80,3 +80,8 @@ At 20 Mbit/s the way down is unchanged, since a device that gets so much keeps i
 A queue of 30 ms drops packets before its delay shows, so nothing yields there, and a save that loses packets takes seconds. That needs the sockets' counts of lost packets.
 
 Nodes go on sending to a tablet that has left, until its credit is used or 15 s have passed. A credit of 2 s of the news would end most of that. But each tablet in step would then renew it twice a second, and a burst of writes would take a further round trip.
+
+## Short pulls are not bulk
+
+Every answer to a pull counted as bulk. So a device that was in step, and pulled a pinned object's few bytes, could be sent to rest when its round trip grew from 1 to 300 ms. It rested until the longer delay counted as the path's, and one `sync` took 8 s in place of 1.3.
+The scenario `a_sync_in_its_last_step_ends_although_its_relay_changes_owner` showed it. Answers under 4 KiB no longer count. A real catch-up can still rest for up to 12 s after such a step.

@@ -37,6 +37,8 @@ const ALONE_SHARE: f64 = 0.6;
 const NARROW_BYTES_PER_S: f64 = 32e3;
 /// An upload counts as bulk once this much has gone without a lull.
 const BULK_BYTES: u64 = 32 << 10;
+/// A device that is in step pulls less than this for a pinned object's change.
+const BULK_PULL_BYTES: usize = 4 << 10;
 /// A mark times the way down no more often than this.
 const SAMPLE_EVERY: Duration = Duration::from_millis(40);
 
@@ -283,7 +285,8 @@ impl Path {
             ToDevice::Feed { channel, behind: 1.., .. } => {
                 bulk.round.is_some_and(|round| round.channel == channel && (round.is_behind || is_long(round)))
             }
-            ToDevice::Page { .. } | ToDevice::Pulled { .. } | ToDevice::Compared { .. } => true,
+            ToDevice::Pulled { ref batch, .. } => batch.len() >= BULK_PULL_BYTES,
+            ToDevice::Page { .. } | ToDevice::Compared { .. } => true,
             ToDevice::Payload(PayloadMessage::Piece { .. } | PayloadMessage::Part { .. }) => true,
             _ => false,
         };
