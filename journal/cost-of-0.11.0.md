@@ -59,3 +59,18 @@ The shares are those until all were in step. Those until half and 90% were in st
 | the cores that the nodes used | 5.2 | 5.0 | 4.6 |
 | the busiest saving thread | 30% | 29% | 32% |
 | the disk, with the requests of the nodes and the real tablets | 74% | 75% | 93% |
+
+## With sites, admission and yielding
+
+The same row, with seed 2, at 32e0482c against 0.10.0, alternately on an idle machine. All six runs count, and none broke a promise.
+
+| | 0.10.0 | 32e0482c |
+|---|---|---|
+| the crowd's time to step, median, s | 5.38, 5.21, 5.20 | 5.16, 5.57, 5.19 |
+| the same at p99 | 5.96, 5.89, 5.75 | **6.62, 7.52, 7.02** |
+| the slowest of 28 real tablets | 5.84, 5.73, 5.86 | **6.15, 6.90, 6.33** |
+| saves at p99, ms | 285, 196, 213 | 189, 254, 193 |
+| the nodes' core-seconds | 206, 212, 210 | 201, 218, 211 |
+
+**The tail is a fifth longer, and the cause is not known.** The median and the nodes' work are as before. Each build had its own runner, whose light devices now use the product's pacing, but the real tablets are slower too.
+Yielding and the new time-outs for changing nodes are the first things to rule out.

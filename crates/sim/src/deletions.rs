@@ -42,7 +42,8 @@ impl World {
             [] => panic!("{} calls the live {change:?} gone", self.name(node)),
             [deletion] => self.note_saved(deletion, node),
             ref several => {
-                let is_sound = |it: &ChangeId| self.is_saved(*it) || self.has_two_copies(*it);
+                let is_sound =
+                    |it: &ChangeId| self.is_saved(*it) || self.has_two_copies(*it) || self.is_on_two_owners(*it, node);
                 assert!(
                     !self.options.check_each_step || several.iter().any(is_sound),
                     "{} calls {change:?} gone before any of {several:?} is saved",
@@ -50,6 +51,14 @@ impl World {
                 );
             }
         }
+    }
+
+    /// Whether two owners have a record fsynced, under a map that has `node` among them. The newest map may only have been proposed.
+    fn is_on_two_owners(&self, change: ChangeId, node: Host) -> bool {
+        let space = self.record.changes[&change].author.space;
+        let owners = self.maps.iter().map(|map| map.owners(&space).map(|owner| self.nodes[usize::from(owner)]));
+        let has = |owner: &&Host| self.has_record(change, **owner);
+        owners.filter(|owners| owners.contains(&node)).any(|owners| owners.iter().filter(has).count() >= 2)
     }
 
     /// Whether a pack may leave out a record: its node has the deletion, or has not owned the space at some time since.
