@@ -24,8 +24,13 @@ fn a_device_whose_folder_is_gone_takes_no_writes_and_still_has_its_outbox_saved(
     for node in 0..3 {
         site.cluster.restart(node);
     }
-    let objects = || site.cluster.space(0, site.space).map(|space| space.objects);
-    wait_for("the outbox to be saved", || (objects() == Some(written.len() as u64)).then_some(()));
+    // Under emulation all of it can take longer than one wait.
+    let mut saved = 0;
+    while saved < written.len() as u64 {
+        let objects = || site.cluster.space(0, site.space).map(|space| space.objects);
+        saved = wait_for("more of the outbox to be saved", || objects().filter(|objects| *objects > saved));
+    }
+    assert_eq!(saved, written.len() as u64);
     assert!(space.status().unwrap().problem.is_some() && !folder.exists());
 }
 
