@@ -34,3 +34,8 @@ No time-out has grown. The wait for an echo after a change of network is 10 ms s
 
 One rule for what is usual, for small saves and payloads alike: a wait may grow only by what a second owner has also needed. It never forgot, so a device stayed with the one slow owner after a time in which all were slow.
 And it learnt nothing where the first owner answered just after it was left. The limit of 30 s is back.
+
+## An open regression
+
+The case `returning/thrifty_fetch_of_a_photo_waits_for_the_whole_catch_up` now fails by chance: in 6 of 11 runs the fetch had not ended after 20 s, where it otherwise takes 2 to 8 s. Neither racing a barrier on a modest link nor
+letting short pulls pass is the cause, since it also failed with each of them taken out, in 3 and 1 of 7 runs. It has not been traced.
