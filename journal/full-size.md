@@ -146,3 +146,9 @@ No request was put off, so admission control played no part. Relays fetched a wh
 **The first run's stall was therefore most likely [the runner's](bugs/widenings-stall.md).** The guess above had the pulls right and their cause wrong. Larkspur's long tail of widenings may have had the same cause.
 
 In two samples, each owner answered pulls of 25,000 to 37,000 trees a second, and spent 20 to 40% of its time in visits. That is the next limit.
+
+## Larkspur in depots
+
+10. Do sites reach nodes on other machines at all, and what does a site's machine need? Their NAT has only been tested between namespaces. Five of the 50 sites beside six nodes answer that, with the busy space at full size, in two minutes of play.
+11. With a box at each of 50 depots, do Larkspur's crowds take 4 s, and do all nodes together send 0.7 Gbit/s in place of 21? Fifty boxes then follow three owners through a death, a change of map and a wipe, and 10,000 tablets can fall back on those.
+    The boxes send 22 Gbit/s to their tablets, which one machine cannot play. It takes 31 machines for nodes, and one for each site.

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Plays one measure of coming back, and prints its main lines. All but shift-change fit a quarter of an hour on 32 cores.
+# Plays one measure of coming back, and prints its main lines. Each fits 20 minutes on 32 cores, unless it needs many machines.
 #   tools/coming-back.sh ROW [SEED [OPTION...]]
 # PROGRAMS names the folder with instep and instep-fleet, and SCRATCH the one for the data, the report and the full log.
-# EDIT is a further sed script for the workload. The options are those of `instep-fleet run`, such as --no-boxes. Rows with sites need root.
+# EDIT is a further sed script for the workload. The options are those of `instep-fleet run`, such as --no-boxes, or if they
+# include --parts, those of tools/split-run.py. Rows with sites need root.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 row=${1:?name a row} programs=${PROGRAMS:-$root/target/release} scratch=${SCRATCH:-/var/tmp/coming-back}
@@ -31,6 +32,18 @@ case $row in
     s/^duration_s = 480/duration_s = 150/; s/^drain_s = 600/drain_s = 240/; s/radios = 10/radios = 2/
     s/count = 12, light = 138/count = 8, light = 22/; s/count = 3, light = 47/count = 3, light = 7/
     s/spread_s = 60, for_s = 300/spread_s = 12, for_s = 30/; s/at_s = 325/at_s = 39/; s/at_s = 350/at_s = 44/' ;;
+  # All the tablets, links and rates, so the uplink is as crowded. A fifth of the absence, its spread and the photos.
+  shift-change-short) file=shift-change edit="$tenth"'; s/^duration_s = 480/duration_s = 130/; s/^drain_s = 600/drain_s = 200/
+    s/type = "photo", count = 10/type = "photo", count = 2/; s/at_s = 5, /at_s = 2, /
+    s/spread_s = 60, for_s = 300/spread_s = 12, for_s = 60/; s/at_s = 325/at_s = 66/; s/at_s = 350/at_s = 71/' ;;
+  # A tenth of the sites, spaces, devices, objects and changes.
+  larkspur-depots-tenth) file=larkspur-depots edit="$tenth"'; s/^nodes = 30/nodes = 6/; s/^count = 1999/count = 199/; s/^count = 50$/count = 5/
+    s/^count = 200$/count = 20/; s/^light = 9800/light = 980/; s/^count = 4000/count = 400/; s/^light = 22000/light = 2200/
+    s/^objects = 100000/objects = 30000/; s/^changes_per_s = 100$/changes_per_s = 30/; s/^changes_per_s = 5000/changes_per_s = 500/' ;;
+  larkspur-thrice-tenth | back-from-a-shift-tenth) file=targets/$row edit= ;;
+  # These three need many machines.
+  larkspur-thrice | back-from-a-shift) file=machines/$row edit= ;;
+  larkspur-depots) file=$row edit= ;;
   shift-change | night-hundredth | new-tablets | thin-depot | van) file=$row edit= ;;
   absences-after-restart) file=targets/absences
     edit='/^event = /a { at_s = 512, do = "kill_node", zone = 0, for_s = 1 },' ;;
@@ -42,8 +55,12 @@ mkdir -p "$scratch"
 sed -e "$edit" -e "${EDIT:-}" -e "s|^types_from = .*|types_from = \"$root/workloads/types.toml\"|" \
   "$root/workloads/$file.toml" >"$scratch/$row.toml"
 status=0
-"$programs/instep-fleet" run "$scratch/$row.toml" ${2:+--seed "$2"} --dir "$scratch" --report "$scratch/$row.json" \
-  --summary "${@:3}" >"$scratch/$row.log" 2>&1 || status=$?
+if [[ $* == *--parts* ]]; then
+  play=("$root/tools/split-run.py" --programs "$programs" --dir "$scratch/split")
+else
+  play=("$programs/instep-fleet" run --summary --dir "$scratch")
+fi
+"${play[@]}" "$scratch/$row.toml" ${2:+--seed "$2"} --report "$scratch/$row.json" "${@:3}" >"$scratch/$row.log" 2>&1 || status=$?
 grep -E '^(error|VIOLATION)' "$scratch/$row.log" | head -3 | cut -c-200 || true
 tac "$scratch/$row.log" | sed '/^$/q' | tac |
   grep -E 'fetch_ms|site_step|type_|join_ms|^(crowd|return|join|widening) of|^  |^uplink|backlog_ms|^(save_ms|nodes|runner):|^saved' || true

@@ -189,8 +189,8 @@ class Machine:
         if not (self.public / "loaded").exists():
             self.publish("loaded", "no")
         tracer.join()
-        for node_log in self.folder.glob("data/*/node-*.log"):
-            shutil.copy(node_log, self.traces)
+        for process_log in self.folder.glob("data/*/*.log"):
+            shutil.copy(process_log, self.traces)
         self.publish_folder(self.folder / "results")
         return code
 
@@ -208,7 +208,8 @@ class Machine:
         print(time.strftime("%T"), "merging", flush=True)
         records = [self.folder / "machines" / machine / "record" for machine in self.machines]
         command = [self.fleet, "merge", *records, "--summary", f"--skew-ms={self.options.skew_ms}"]
-        return subprocess.run([*map(str, command), f"--report={self.folder}/report.json"], check=False).returncode
+        report = self.options.report or self.folder / "report.json"
+        return subprocess.run([*map(str, command), f"--report={report}"], check=False).returncode
 
     def run(self) -> int:
         self.public.mkdir()
@@ -229,6 +230,7 @@ def main() -> int:
     parser.add_argument("--parts", required=True, help="the hosts that play the devices, likewise")
     parser.add_argument("--machine", required=True, help="which of all those hosts this is")
     parser.add_argument("--dir", required=True, type=Path, help="a new folder for data, records, traces and the report")
+    parser.add_argument("--report", type=Path, help="another place for the report")
     parser.add_argument("--programs", type=Path, default=TOOLS.parent / "target/release")
     parser.add_argument("--seed", type=int)
     parser.add_argument("--no-boxes", action="store_true", help="plays the sites without their boxes")
