@@ -88,6 +88,11 @@ enum Plot {
         /// Its report
         report: PathBuf,
     },
+    /// The first crowd of a run with sites, beside what its box and its uplink carried
+    Site {
+        /// The run's report
+        report: PathBuf,
+    },
     /// Each returning crowd's time, bytes and nodes' CPU, against what it has missed
     Crowds {
         /// Up to four reports, each of which gives a line
@@ -226,6 +231,7 @@ impl Command {
                 let named = reports.iter().map(|path| Ok((name(path), Report::read(path)?)));
                 plot::crowds(&named.collect::<Result<Vec<_>>>()?)?
             }
+            Self::Plot(Plot::Site { report }) => plot::site(&Report::read(&report)?)?,
             Self::Plot(Plot::Timeline { report }) => plot::timeline(&Report::read(&report)?)?,
         };
         writeln!(std::io::stdout(), "{}", output.trim_end())?;

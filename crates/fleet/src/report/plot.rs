@@ -1,11 +1,11 @@
-//! SVG plots: how long devices waited, what crowds took, and a run second by second.
+//! SVG plots: how long devices waited, what crowds took, a crowd at its site, and a run second by second.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use plotters::coord::Shift;
 use plotters::prelude::*;
 
 use super::pool::Pooled;
-use super::{Crowd, Load, Report, Second, Share};
+use super::{Crowd, Load, Report, Second, Share, Site};
 
 const WIDTH: u32 = 900;
 const PANEL_HEIGHT: u32 = 190;
@@ -14,6 +14,8 @@ const FONT: (&str, u32) = ("sans-serif", 16);
 const PALETTE: [RGBColor; 4] =
     [RGBColor(0, 114, 178), RGBColor(230, 159, 0), RGBColor(0, 158, 115), RGBColor(204, 121, 167)];
 const FAULT: RGBColor = RGBColor(213, 94, 0);
+/// How long before a crowd, and after it, its plot begins and ends.
+const AROUND_CROWD_S: f64 = 10.0;
 
 type Curve<'a> = (&'a str, Vec<(f64, f64)>);
 
@@ -66,6 +68,59 @@ pub fn timeline(report: &Report) -> Result<String> {
     })
 }
 
+/// The first crowd of a run with sites: who is back and in step, where the bytes come from, and what others wait meanwhile.
+pub fn site(report: &Report) -> Result<String> {
+    ensure!(!report.sites.is_empty(), "the run had no site");
+    let crowd = report.crowds.iter().find(|crowd| crowd.step_ms.n > 0).context("no crowd came back in the run")?;
+    let last_s = crowd.last_ms / 1e3;
+    let shown_s = -AROUND_CROWD_S..=last_s + AROUND_CROWD_S;
+    let seconds = report.timeline.iter().map(|second| (second.second as f64 - crowd.at_s, second));
+    let seconds = Vec::from_iter(seconds.filter(|(at, _)| shown_s.contains(at)));
+    let curve = |label, value: &dyn Fn(&Second) -> f64| -> Curve {
+        (label, seconds.iter().map(|(at, second)| (*at, value(second))).collect())
+    };
+    let uplinks = |label, bytes: fn(&Site) -> &[u64]| {
+        curve(label, &|second| {
+            let all = report.sites.iter().filter_map(|site| bytes(site).get(second.second));
+            mbit(all.sum::<u64>() as f64)
+        })
+    };
+
+    let returns = report.returns.iter().filter(|wait| crowd.devices.split(", ").any(|group| group == wait.group));
+    let returns = returns.map(|wait| (wait.at_s - crowd.at_s, wait.ms / 1e3));
+    let returns = Vec::from_iter(returns.filter(|(at, _)| (0.0..=last_s).contains(at)));
+    let count = |label, moment: fn(&(f64, f64)) -> f64| -> Curve {
+        let by = |at: f64| returns.iter().filter(|it| moment(it) <= at).count() as f64;
+        (label, seconds.iter().map(|(at, _)| (*at, by(*at))).collect())
+    };
+    let in_step = format!("in step, after {:.0} s at p99", crowd.step_ms.p99 / 1e3);
+    let tablets = vec![count("back", |(at, _)| *at), count(&in_step, |(at, waited)| at + waited)];
+
+    let faults = seconds.iter().flat_map(|(at, second)| second.faults.iter().map(|what| (*at, what.as_str())));
+    let named = Vec::from_iter(faults.filter(|(_, what)| !what.starts_with("devices")));
+    let unnamed = Vec::from_iter(named.iter().map(|&(at, _)| (at, "")));
+    let from_box = vec![curve("from the box to tablets", &|second| mbit(second.box_sent_bytes))];
+    let uplink = vec![
+        uplinks("the uplink, down", |site| &site.down_bytes_by_second),
+        uplinks("the uplink, up", |site| &site.up_bytes_by_second),
+    ];
+    let worst = vec![
+        curve("the longest save", &|second| second.worst_save_ms / 1e3),
+        curve("the longest content lag", &|second| second.worst_lag_ms / 1e3),
+    ];
+    draw(4, |area| {
+        let panels = area.split_evenly((4, 1));
+        panel(&panels[0], "", "tablets", tablets, &named)?;
+        panel(&panels[1], "", "Mbit/s", from_box, &unnamed)?;
+        panel(&panels[2], "", "Mbit/s", uplink, &unnamed)?;
+        panel(&panels[3], "seconds after the first return", "seconds", worst, &unnamed)
+    })
+}
+
+fn mbit(bytes: f64) -> f64 {
+    bytes / 125_000.0
+}
+
 /// Each returning crowd's time, bytes and cost against what it has missed, with a line for each named report.
 pub fn crowds(reports: &[(String, Report)]) -> Result<String> {
     ensure!(reports.len() <= PALETTE.len(), "one plot takes at most {} reports", PALETTE.len());
@@ -111,12 +166,12 @@ fn panel(
 ) -> Result<()> {
     let points = || curves.iter().flat_map(|(_, points)| points);
     let (right, top) = points().fold((1.0, 1.0), |(right, top): (f64, f64), &(x, y)| (right.max(x), top.max(y)));
-    let (right, top) = (right * 1.03, top * 1.4);
+    let (left, right, top) = (points().map(|(x, _)| *x).fold(0.0, f64::min), right * 1.03, top * 1.4);
     let mut chart = ChartBuilder::on(area)
         .margin(8)
         .x_label_area_size(if x.is_empty() { 22 } else { 42 })
         .y_label_area_size(72)
-        .build_cartesian_2d(0.0..right, 0.0..top)?;
+        .build_cartesian_2d(left..right, 0.0..top)?;
     let short = |value: &f64| ((value * 100.0).round() / 100.0).to_string();
     // The space above the curves is for the legend, and no percentage lies there.
     let y_label = |value: &f64| if y.starts_with('%') && *value > 100.0 { String::new() } else { short(value) };

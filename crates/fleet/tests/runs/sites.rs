@@ -8,7 +8,7 @@ use std::time::Instant;
 use instep_fleet::link::{Access, Gate, Link, Shape};
 use instep_fleet::plan::Plan;
 use instep_fleet::plan::workload::Workload;
-use instep_fleet::report::Visit;
+use instep_fleet::report::{Visit, plot};
 use instep_fleet::site::{BOX_ADDRESS, Namespace, Site, ip, leave_machines_network};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -178,6 +178,8 @@ fn a_box_serves_real_and_light_tablets_and_comes_back_from_each_fault() {
         let mut returns = with.returns.iter().filter(|wait| wait.light == light);
         assert!(returns.any(|wait| wait.visits.iter().any(is_from_box)), "{:#?}", with.returns);
     }
+    let svg = plot::site(&with).unwrap();
+    assert!(svg.contains(&format!("in step, after {:.0} s at p99", with.crowds[0].step_ms.p99 / 1e3)), "{svg}");
 }
 
 #[test]
