@@ -36,7 +36,7 @@ A deposit is a record as far as payloads go, so the arguments for receipts and f
 ## The model
 
 The first world had passed with a payload all along, and I took that for a gap in its scopes. It has no rule for giving a payload up, so it was safe by waiting for good, and its check of progress excused that.
-`deposits` is a world of its own with the invariant above: 2.5 million states with old disks, and 2.3 million with a change of owners. Each of nine parts of the rule has its counterexample, the shortest in five steps.
+`deposits` is a world of its own with the invariant above, in millions of states, with old disks or with a change of owners. Each of eleven parts of the rule has its counterexample, the shortest in five steps.
 
 It found two things that I had not thought of:
 
@@ -46,6 +46,22 @@ It found two things that I had not thought of:
 It leaves out restarts during the fence, a second change of map, and batches. The seeds play those.
 
 With deposits switched off, 9 of the first 61 seeds that have a payload episode fail: five show a change with one copy of its payload, and in four a record lapses.
+
+## A node that sleeps through two moves
+
+At first a deposit ended once its taker had left the space and the present owners had answered. A sleeper that came back as an owner then had to name its records, so that they could lapse. That had two holes: the sleeper forgot its sleep at a restart,
+and a follower objected only while it heard from the third owner.
+
+| option | why not, or why |
+|---|---|
+| Store the sleep, and let the follower wait until it has read the third owner | Two sleepers make a circle: the third cannot read either before the other. Letting them object to each other sets two logs apart, and closes a space that has lost nothing |
+| The follower holds the stream until it has the payload | A stream has no such pause, and the fetch uses the same link |
+| **The deposit does not end** | Chosen. The invariant then holds with no further argument, and the sleeper's rule for payloads is deleted |
+
+So a deposit that passes the fence of a move away from a node that stays in the map is *lasting*. It still ends with its record, which the device's next offer brings, or on its taker's word. What is left is the room of a payload whose
+taker lost the space in that very round trip, and whose author never came back. The model has this move, and counterexamples without the lasting and without its telling.
+
+The same reading showed that a restart also let in a sleeper's unsaved *deletion*. A claim cannot last, since it blocks writes. So the sleep is stored too.
 
 ## What it costs
 
@@ -67,5 +83,3 @@ The last column is what stands. Real disks were not measured: two-owner mode mak
 ## What is left
 
 - A node of 0.10.0 makes no deposits and takes none over. So the three older rules for payloads in two-owner mode stay. Some of them may be needless once that release is gone, which the first model would have to show.
-- A node that has missed stages of the map can have a record lapse whose second holder ran 0.10.0. That costs it a refill.
-- A node that has slept while its space moved away and back names its doubtful records only until it restarts, and a follower objects only while it hears from the third owner. Otherwise the record is taken with one copy, which is fetched at once.

@@ -30,3 +30,8 @@ At first any sign of loss counted. The simulator then had a node quarantine a so
 
 **Found by** a model running the case `forgotten_cutoff_deletes…`, which failed once in six runs. A follower spared a lapsed deletion if it knew any claim by the shipper in that type. The refilled node had just made one for the lift, most likely, and the follower had not yet forgotten it.
 Once a peer has met a later boot, the follower now objects whatever claims it knows. At first only its own request counted for that, which fails if the shipper has pinged it before. `claims::a_later_claim_of_its_owner…` in the node shows that path. The case's log does not prove that it was the one taken there.
+
+## A sleeper that restarts
+
+**Found by** reading. A node named its unsaved deletions after a sleep only until its next start. Restarted just after it had heard of the map, it shipped the deletion of a space that had been in use since.
+The ledger now has where the log ended at the sleep. The test is `claims::a_node_that_has_slept_through_two_moves…`.

@@ -14,9 +14,10 @@ No confirmed write is lost, since the author had no verdict. But if the change e
 | 3 | the same | as in 2, but the second holder leaves the map |
 | 4 | a new owner that the change of map has gone on without | the owner that logged it leaves the map, and the second holder loses its disk |
 | 5 | an old copy of a disk | all three owners have gone on without the record, and that disk is then lost again |
+| 6 | an owner that sleeps while the space moves away and back | the others have ended the deposit, and the sleeper loses its disk after shipping the record |
 
 Each also takes an author that never returns.
 
-**Fix.** The second holder keeps the payload as a [deposit](../deposits.md), which is passed on and waited for as a record's payload is. In way 5 the record lapses.
+**Fix.** The second holder keeps the payload as a [deposit](../deposits.md), which is passed on and waited for as a record's payload is. In way 5 the record lapses, and in way 6 the deposit lasts.
 
-**Test.** `payloads::deposits` in the simulator has ways 1, 2, 3 and 5, and the model `deposits` in `crates/rules` plays the faults of all five. The seeds no longer excuse a shown change with fewer than two copies of its payload.
+**Test.** `payloads::deposits` in the simulator has all ways but the fourth, and the model `deposits` in `crates/rules` plays the faults of all. The seeds no longer excuse a shown change with fewer than two copies of its payload.

@@ -381,6 +381,13 @@ impl World {
         self.propose(same.and_then(|map| map.with_new_table(&self.admin, seed)).expect("the same nodes"), false);
     }
 
+    /// Starts a change that gives one space these owners.
+    pub fn move_space(&mut self, space: SpaceId, owners: [Host; 3]) {
+        let index = |host| self.nodes.iter().position(|node| *node == host).expect("a node") as NodeIndex;
+        let map = self.map().with_space_on(&self.admin, space, owners.map(index));
+        self.propose(map.expect("owners in three zones"), false);
+    }
+
     fn propose(&mut self, map: ClusterMap, accepts_loss: bool) {
         let nodes = Vec::from_iter(map.nodes.iter().map(|node| node.index));
         let moves = Vec::from_iter(self.spaces.iter().map(|space| (self.map().owners(space), map.owners(space))));

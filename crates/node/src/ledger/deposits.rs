@@ -1,6 +1,6 @@
 //! Deposits, as nodes store them and tell them to each other. `payloads::deposits` says what they are for.
 
-use instep_model::{NodeIndex, PayloadHash, SpaceId, TreeId, TypeName};
+use instep_model::NodeIndex;
 use instep_wire::{BootId, Now, PayloadKey};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,9 @@ pub(crate) struct Deposit {
     pub asked: Moment,
     /// False while the payload is on its way here. Such an entry counts only after a restart that finds the payload.
     pub is_made: bool,
+    /// Whether the space has since moved away from a node that stays in the map. That node may have the record, sleep until the
+    /// space has moved back, and ship it then. So the present owners can never tell that it is in no log.
+    pub is_lasting: bool,
 }
 
 impl Ledger {
@@ -37,10 +40,12 @@ impl Ledger {
         self.deposits_of(key).any(|(_, deposit)| deposit.is_made)
     }
 
-    /// The same for any payload of a tree.
-    pub fn has_deposit_in(&self, space: SpaceId, ty: &TypeName, tree: TreeId) -> bool {
-        let first = PayloadKey { space, ty: ty.clone(), tree, hash: PayloadHash([0; 32]), len: 0 };
-        let later = self.deposits.range((first, BootId(0))..);
-        later.take_while(|((key, _), _)| (key.space, &key.ty, key.tree) == (space, ty, tree)).any(|(_, it)| it.is_made)
+    /// Makes the deposits lasting whose spaces are past the fence of such a move.
+    pub fn note_deposits_left_behind(&mut self) {
+        for ((key, _), deposit) in &mut self.deposits {
+            let place = self.places.of(&self.layout, key.space);
+            let stays_in_the_map = |node| !place.is_owner(node) && self.layout.target().node(node).is_some();
+            deposit.is_lasting |= place.has_moved() && place.old.into_iter().any(stays_in_the_map);
+        }
     }
 }

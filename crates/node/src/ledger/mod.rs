@@ -123,6 +123,8 @@ pub(crate) struct Ledger {
     pub claims: BTreeMap<ClaimId, Arc<Claim>>,
     /// The large payloads whose records may be in another log, and not in the fsynced part of this one.
     pub deposits: BTreeMap<DepositId, Deposit>,
+    /// Where the log ended when the node last found that it had missed stages of the map.
+    pub slept_to: Option<Position>,
     /// The spaces that are closed, or in which the work that devices bring back still has its head start.
     pub head_start: Closure,
     /// What `cluster backup` has told of its runs.
@@ -169,6 +171,7 @@ impl Ledger {
             lost_records: BTreeMap::new(),
             claims: BTreeMap::new(),
             deposits: BTreeMap::new(),
+            slept_to: None,
             head_start: Closure::default(),
             backups: None,
         }

@@ -85,6 +85,7 @@ sections! {
         91 => lost_records,
         101 => head_start,
         171 => deposits,
+        173 => slept_to,
     }
     unstored {
         old_keepers,

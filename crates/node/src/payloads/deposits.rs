@@ -5,7 +5,8 @@
 //! log had the record. It does not free the file, and whoever reads its log in place of the taker's takes the deposit over: a
 //! partner in two-owner mode, or a new owner. Those wait for the payload as they do for that of a record.
 //!
-//! A deposit ends once the log durably has the record, or all that will ever come of it.
+//! A deposit ends once the log durably has the record, or all that will ever come of it. The present owners cannot know the latter
+//! of one that is [lasting](Deposit::is_lasting), so they all keep it.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,7 +18,7 @@ use instep_rules::Finding;
 use instep_store::Offset;
 use instep_wire::{ConnId, Now, PayloadKey};
 
-use super::{MISSING, Payloads, TAKEN_UP};
+use super::{MISSING, Naming, Payloads, TAKEN_UP, naming, orphans::READS};
 use crate::{
     groups::Salvaged,
     ledger::{Deposit, DepositId, Ledger, Moment},
@@ -69,11 +70,11 @@ impl Ledger {
         self.pledges.binds(self.me(), self.place(space).owners())
     }
 
-    /// Whether a `peer` may go on in the space on the strength of this node's log, without that of another owner.
-    fn stands_in_for_others(&self, peer: NodeIndex, space: SpaceId) -> bool {
+    /// Whether a `peer` may go on in the space on the strength of this node's log, without one that may have a deposit's record.
+    fn stands_in_for_others(&self, peer: NodeIndex, space: SpaceId, deposit: &Deposit) -> bool {
         let place = self.place(space);
         let is_partner = || self.pledges.left_out(self.me(), place.owners()).is_some_and(|third| third != peer);
-        place.is_owner(peer) && (place.has_moved() || is_partner())
+        place.is_owner(peer) && (place.has_moved() || deposit.is_lasting || is_partner())
     }
 }
 
@@ -100,8 +101,11 @@ impl Deposits {
     fn add(&mut self, ledger: &mut Ledger, round: Round, key: &PayloadKey, new: Deposit) -> bool {
         let id = (key.clone(), new.asked.boot);
         let known = ledger.deposits.get(&id).copied();
-        let merged = known
-            .map_or(new, |known| Deposit { asked: known.asked.max(new.asked), is_made: known.is_made || new.is_made });
+        let merged = known.map_or(new, |known| Deposit {
+            asked: known.asked.max(new.asked),
+            is_made: known.is_made || new.is_made,
+            is_lasting: known.is_lasting || new.is_lasting,
+        });
         if known != Some(merged) {
             self.heard.insert(id.clone(), Heard { round, settled_by: None });
             ledger.deposits.insert(id, merged);
@@ -114,7 +118,7 @@ impl Deposits {
     pub fn expect(&mut self, ledger: &mut Ledger, round: Round, key: &PayloadKey, asked: Moment) -> bool {
         let has_room = ledger.deposits.len() < MOST || ledger.deposits_of(key).next().is_some();
         if has_room {
-            self.add(ledger, round, key, Deposit { asked, is_made: false });
+            self.add(ledger, round, key, Deposit { asked, is_made: false, is_lasting: false });
         }
         has_room
     }
@@ -122,7 +126,7 @@ impl Deposits {
     /// Takes a payload that is here, and that a peer has asked to have held. With `asked`, that makes a deposit.
     pub fn answer(&mut self, ledger: &mut Ledger, round: Round, key: &PayloadKey, conn: ConnId, asked: Option<Moment>) {
         if let Some(asked) = asked {
-            self.add(ledger, round, key, Deposit { asked, is_made: true });
+            self.add(ledger, round, key, Deposit { asked, is_made: true, is_lasting: false });
         }
         self.answers.push((key.clone(), conn, asked));
     }
@@ -194,9 +198,9 @@ impl Payloads {
             return;
         }
         let due = ledger.deposits.iter().filter(|((key, taker), deposit)| {
-            deposit.is_made && *taker != shipper.need.boot && ledger.stands_in_for_others(lane.0, key.space)
+            deposit.is_made && *taker != shipper.need.boot && ledger.stands_in_for_others(lane.0, key.space, deposit)
         });
-        for some in Vec::from_iter(due.map(|((key, _), deposit)| (key.clone(), deposit.asked))).chunks(PER_MESSAGE) {
+        for some in Vec::from_iter(due.map(|((key, _), deposit)| (key.clone(), *deposit))).chunks(PER_MESSAGE) {
             ready.send(shipper.conn, &Message::Deposits(some.to_vec()));
         }
     }
@@ -208,17 +212,17 @@ impl Payloads {
         ledger: &mut Ledger,
         ready: &mut Ready,
         replication: &Replication,
-        deposits: Vec<(PayloadKey, Moment)>,
+        deposits: Vec<(PayloadKey, Deposit)>,
     ) {
-        for (key, asked) in deposits {
+        for (key, deposit) in deposits {
             self.orphans.suspects.remove(&key);
-            if asked.boot != ledger.boot()
+            if deposit.asked.boot != ledger.boot()
                 && ledger.place(key.space).is_holder(ledger.me())
-                && self.deposits.add(ledger, replication.last_round(), &key, Deposit { asked, is_made: true })
+                && self.deposits.add(ledger, replication.last_round(), &key, deposit)
             {
                 self.deposits.doubt(&key, log.end().saturating_sub(1));
                 self.deposits.told.clear();
-                if ledger.is_pledged_in(key.space) {
+                if deposit.is_lasting || ledger.is_pledged_in(key.space) {
                     ready.persist_ledger();
                 }
             }
@@ -239,7 +243,14 @@ impl Payloads {
             ready.busy = true;
             if !ledger.has_deposit(&key) {
                 continue;
-            } else if self.files.holds(&key) == Some(true) {
+            }
+            // Its record may have come before it did.
+            if ledger.deposits_of(&key).any(|(_, it)| it.is_lasting)
+                && let (Naming::At(start), _) = naming(log, &key, READS)
+            {
+                self.deposits.named.entry(key.clone()).or_insert(start);
+            }
+            if self.files.holds(&key) == Some(true) {
                 self.deposits.lacks.remove(&key);
             } else {
                 let lack = *self.deposits.lacks.entry(key.clone()).or_insert(Lack { start: 0, finding: Finding::Owed });
@@ -265,12 +276,14 @@ impl Payloads {
         for (id @ (key, _), deposit) in &ledger.deposits {
             let heard = heard.get_mut(id).expect("all in the ledger have been heard of");
             if heard.settled_by.is_none()
-                && replication.settles_deposit(ledger, key.space, (deposit.asked, heard.round), salvaged)
+                && replication.settles_deposit(ledger, key.space, (deposit, heard.round), salvaged)
             {
                 heard.settled_by = Some(log.end());
             }
+            let is_lost = lacks.get(key).is_some_and(|lack| lack.finding == Finding::Lost);
             let is_waited_for = named.contains_key(key) && lacks.contains_key(key);
             if heard.settled_by.is_some_and(|end| end <= log.synced()) && !is_waited_for
+                || deposit.is_lasting && is_lost
                 || !deposit.is_made && !self.holds.contains_key(key)
                 || !ledger.place(key.space).is_holder(ledger.me())
                 || log.store.is_tree_dead(key.space, &key.ty, key.tree)

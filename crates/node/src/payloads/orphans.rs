@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// How many changes are read on one beat, and of one tree. The payloads of a longer history are kept.
-const READS: usize = 1024;
+pub(super) const READS: usize = 1024;
 /// How many orphans are dealt with at a time.
 const ORPHANS: usize = 1024;
 /// The pause after a look, which doubles while none finds any.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Stamp, Words, audit, copy};
 use crate::{
-    ledger::{Claim, ClaimId, Floors, Ledger, Losses, Moment},
+    ledger::{Claim, ClaimId, Deposit, Floors, Ledger, Losses, Moment},
     map::{Gossip, Lane, Layout, Outline, Placement, Standing},
 };
 
@@ -116,7 +116,7 @@ pub(crate) enum Message {
     Doubts {
         records: Vec<Doubt>,
         has_sign: bool,
-        /// Those whose deposits may have been. Earlier releases cannot read their stake.
+        /// With such a boot: those whose deposits may have been. Earlier releases cannot read their stake.
         #[serde(with = "instep_wire::added")]
         with_payloads: Vec<Doubt>,
     },
@@ -125,7 +125,7 @@ pub(crate) enum Message {
     /// What the sender knows of the backup, for a follower that is new or has lost its disk.
     Backups(instep_wire::BackupRuns),
     /// Shipper, before a `Pong` to its partner or to a new owner: deposits that the follower has to take over.
-    Deposits(Vec<(PayloadKey, Moment)>),
+    Deposits(Vec<(PayloadKey, Deposit)>),
     /// Shipper: the records that come `after` so many of an offer's `changes`. It has not logged them, and they take this much `memory`.
     Stage { name: StageName, after: u32, changes: u32, memory: u64, slice: Batch },
     /// Follower: answers each of those, in order.

@@ -6,7 +6,7 @@ use instep_rules::Claimer;
 use super::Replication;
 use crate::{
     groups::Salvaged,
-    ledger::{Ledger, Moment},
+    ledger::{Deposit, Ledger},
     protocol::Round,
 };
 
@@ -16,12 +16,12 @@ impl Replication {
         self.rounds.pinged
     }
 
-    /// Whether that holds for a deposit that was `asked` for then, and that this node has known of since the round `heard`.
+    /// Whether that holds for a deposit that this node has known of since the round `heard`.
     pub fn settles_deposit(
         &self,
         ledger: &Ledger,
         space: SpaceId,
-        (asked, heard): (Moment, Round),
+        (&Deposit { asked, is_lasting, .. }, heard): (&Deposit, Round),
         salvaged: Salvaged,
     ) -> bool {
         let (me, place) = (ledger.me(), ledger.place(space));
@@ -36,6 +36,7 @@ impl Replication {
             None if place.is_owner(asked.node) => Claimer::MayLog,
             None => Claimer::HasLeft,
         };
-        self.groups.is_clear(ledger, &place) && taker.settles_claim(self.have_all_answered(me, &place, heard))
+        self.groups.is_clear(ledger, &place)
+            && taker.settles_claim(!is_lasting && self.have_all_answered(me, &place, heard))
     }
 }

@@ -1,7 +1,7 @@
 //! Records that come back after their claims, or the deposits of their payloads, have been forgotten.
 //!
 //! A claim goes once its maker has recovered, or left, with nothing to show for it. But the record may be on an earlier disk, or
-//! on a node that has slept while the space moved away and back. So a stream begins by naming the unsaved records that may have
+//! on a node that has slept while the space moved away and back, which only a deposit outlasts. So a stream begins by naming the unsaved records that may have
 //! lapsed. A follower that has gone on without one takes nothing of the stream, and its shipper sets the log apart.
 
 use instep_model::{Change, Deletion, Heads, NodeIndex};
@@ -23,8 +23,6 @@ const DOUBTS_PER_MESSAGE: usize = 4096;
 #[derive(Default)]
 pub(super) struct Doubted {
     pub end: Offset,
-    /// Whether it was the latter.
-    pub has_slept: bool,
     /// Whether a peer has met a boot that this disk lacks. No claim goes until the owners have met a later boot of its maker.
     pub is_of_an_earlier_disk: bool,
 }
@@ -72,21 +70,23 @@ impl Doubt {
 impl Replication {
     /// Notes that the node has missed stages of the map, so that the claims of all its unsaved records may have been forgotten.
     pub fn note_sleep(&mut self, log: &Log) {
-        self.doubted = Doubted { end: log.end(), has_slept: true, is_of_an_earlier_disk: false };
+        self.doubted = Doubted { end: log.end(), is_of_an_earlier_disk: false };
     }
 
     /// Names those records on a stream that has just begun.
     pub(super) fn tell_doubts(&self, log: &Log, ledger: &Ledger, ready: &mut Ready, conn: ConnId) {
         // A follower that lacks a record may only be behind, so that takes a sign that its claim can have gone.
-        let may_be_forgotten = ledger.lossy || self.suspects_loss || self.doubted.has_slept;
+        let may_be_forgotten = ledger.lossy || self.suspects_loss;
+        let slept_to = ledger.slept_to.and_then(|it| ledger.resolve(&it, log.end())).unwrap_or(0);
         let has_sign = self.doubted.is_of_an_earlier_disk;
-        let doubts = log.unsaved_to(self.doubted.end).filter_map(|(logged, change)| Doubt::of(logged, change));
-        for some in Vec::from_iter(doubts.filter(|doubt| may_be_forgotten || doubt.stake == Stake::TakesName))
-            .chunks(DOUBTS_PER_MESSAGE)
-        {
+        let doubts = log.unsaved_to(self.doubted.end).filter_map(|(logged, change)| {
+            Doubt::of(logged, change)
+                .filter(|doubt| may_be_forgotten || logged.end <= slept_to || doubt.stake == Stake::TakesName)
+        });
+        for some in Vec::from_iter(doubts).chunks(DOUBTS_PER_MESSAGE) {
             ready.send(conn, &Message::Doubts { records: some.to_vec(), has_sign, with_payloads: Vec::new() });
         }
-        let doubts = log.unsaved_to(self.doubted.end).filter(|_| has_sign || self.doubted.has_slept);
+        let doubts = log.unsaved_to(self.doubted.end).filter(|_| has_sign);
         for some in
             Vec::from_iter(doubts.filter_map(|(logged, _)| Doubt::of_payload(logged))).chunks(DOUBTS_PER_MESSAGE)
         {
@@ -105,7 +105,7 @@ impl Replication {
         now: Now,
     ) {
         for doubt in doubts {
-            match self.has_lapsed(log, ledger, peer, doubt, has_sign, now) {
+            match Self::has_lapsed(log, ledger, peer, doubt, has_sign) {
                 Ok(false) => continue,
                 // The third owner may be about to bring it.
                 Ok(true)
@@ -123,15 +123,7 @@ impl Replication {
         self.links.sources(ledger.me(), &place).any(|it| it.peer != shipper && it.is_lively(now) && it.is_catching_up())
     }
 
-    fn has_lapsed(
-        &self,
-        log: &mut Log,
-        ledger: &Ledger,
-        shipper: NodeIndex,
-        doubt: &Doubt,
-        has_sign: bool,
-        now: Now,
-    ) -> Result<bool> {
+    fn has_lapsed(log: &mut Log, ledger: &Ledger, shipper: NodeIndex, doubt: &Doubt, has_sign: bool) -> Result<bool> {
         let is_claimed = || {
             let mut claims = ledger.claims.iter();
             claims.any(|(id, claim)| {
@@ -147,16 +139,7 @@ impl Replication {
             Stake::TakesName => has_sign && may_object || doubt.has_rival(log)?,
             Stake::Deletes => has_gone_on(),
             Stake::EditBy(author) => has_gone_on() && !log.members(doubt.space)?.logged.may_write(&author, &doubt.ty),
-            // Unless the shipper has lost data anyway, the third owner has to show that the two have not saved it.
-            Stake::NamesPayload => {
-                let place = ledger.place(doubt.space);
-                let has_read_third = self.groups.is_clear(ledger, &place)
-                    && self
-                        .links
-                        .sources(ledger.me(), &place)
-                        .any(|it| it.peer != shipper && it.can_answer(now, &place));
-                may_object && (has_sign || has_read_third && !ledger.has_deposit_in(doubt.space, &doubt.ty, doubt.tree))
-            }
+            Stake::NamesPayload => has_sign && may_object,
         };
         Ok(is_overtaken && doubt.is_open(log)?)
     }

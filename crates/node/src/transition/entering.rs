@@ -65,7 +65,9 @@ pub(crate) fn enter(log: &mut Log, ledger: &mut Ledger, ready: &mut Ready, layou
     }
     if !in_step {
         ledger.start_over();
+        ledger.slept_to = Some(ledger.position(log.end()));
     }
+    ledger.note_deposits_left_behind();
     forget_stage(ledger, &before, passage);
     ledger.sealed_at = if in_step { log.synced() } else { 0 };
     ledger.dropped.extend(dropped.iter().map(|space| (*space, log.end())));

@@ -6,7 +6,7 @@ use instep_wire::{Record, Verdict};
 
 use crate::{
     client::{child, first_put, writer},
-    network::{Cluster, admin, key, seconds},
+    network::{Cluster, admin, info, key, seconds},
 };
 
 /// A space in which some device may only create permits, and its last edit.
@@ -50,6 +50,36 @@ fn an_earlier_disk_brings_back_no_put_or_deletion_that_the_cluster_has_gone_on_w
         }
         cluster.until("the earlier log is freed", seconds(10), |it| it.status(0).set_apart_bytes == 0);
     }
+}
+
+#[test]
+fn a_node_that_has_slept_through_two_moves_brings_back_no_deletion_after_a_restart_either() {
+    let mut cluster = Cluster::new(3);
+    let wider = cluster.map.successor(&admin(), (0..4).map(info).collect()).unwrap();
+    let mut spaces = (0..).map(|n| cluster.create_space(&format!("depot-{n}")));
+    let space = spaces.find(|space| !wider.owners(space).contains(&0)).unwrap();
+    let last_edit = cluster.client.set_role(space, &key(9), Some(Role::Writer));
+    cluster.save(0, space, std::slice::from_ref(&last_edit));
+    let hidden = edit_after(&last_edit, &Extension::DeleteSpace);
+    cluster.crash_with(&admin(), 0, space, &hidden);
+    cluster.propose(1, &[0, 1, 2, 3]);
+    cluster.start(3);
+    cluster.until("the space has moved away", seconds(90), |it| it.has_changed_map());
+    cluster.run(seconds(5));
+    cluster.write(1, space, 1, 10);
+    cluster.propose(1, &[0, 1, 2]);
+    cluster.until("it has moved back", seconds(90), |it| it.has_changed_map());
+
+    cluster.start(0);
+    cluster.until("the node has the map", seconds(5), |it| it.status(0).map == it.map);
+    cluster.isolate(0);
+    cluster.run(seconds(4));
+    cluster.stop(0);
+    cluster.blocked.clear();
+    cluster.start(0);
+    cluster.run(seconds(20));
+    assert!((0..3).all(|node| !cluster.shows(node, space, &hidden)), "the space is deleted");
+    assert_eq!(cluster.agree(space), 1);
 }
 
 #[test]

@@ -3,7 +3,8 @@
 //!
 //! Whatever is logged is shown in the end. So from the logging on, the payload has to keep two copies, wherever the record
 //! goes. An owner that is down or cut off takes no step. Any may restart, and one at a time may lose any part of its disk. Two may
-//! leave out the third, again and again, and D may replace any of them.
+//! leave out the third, again and again, and D may replace any of them. The one that is replaced may stay in the map with
+//! all that it has, so that a later change could bring it back.
 
 use stateright::{Checker, Model, Property};
 
@@ -27,6 +28,9 @@ enum Flaw {
     RestartEndsDeposit,
     LeavingEndsDeposit,
     OldDiskDoesNotLapse,
+    /// A deposit ends, although a former owner is still in the map.
+    DepositDoesNotLast,
+    LastingIsNotTold,
 }
 
 const TAKER: Id = Id::A;
@@ -78,6 +82,7 @@ struct World {
     lossy: Option<Id>,
     stage: Stage,
     leaver: Option<Id>,
+    leaver_stays: bool,
     /// The new owners that have finished the fenced stage.
     done: Set,
 }
@@ -116,6 +121,8 @@ enum Step {
     Settle(Id, Option<Id>),
     FreeOrphan(Id),
     Fence(Id),
+    /// The same, and the node stays in the map.
+    MoveAway(Id),
     Finish(Id),
     End,
 }
@@ -187,7 +194,8 @@ impl Rule {
 
     fn deposit(&self, world: &mut World, id: Id) {
         world[id].deposit = true;
-        world[id].stored_deposit |= world.partner_of(id).is_some() && !self.has(Flaw::PartnersStoreLazily);
+        world[id].stored_deposit |=
+            world.leaver_stays || world.partner_of(id).is_some() && !self.has(Flaw::PartnersStoreLazily);
     }
 
     fn follow(&self, world: &mut World, reader: Id, source: Id) -> Option<()> {
@@ -206,7 +214,8 @@ impl Rule {
     fn read(&self, world: &mut World, reader: Id, source: Id) -> Option<()> {
         self.follow(world, reader, source)?;
         let is_told = world.partner_of(source) == Some(reader) && !self.has(Flaw::PartnerIsNotTold)
-            || world.stage == Stage::Sealed && !self.has(Flaw::NewOwnerIsNotTold);
+            || world.stage == Stage::Sealed && !self.has(Flaw::NewOwnerIsNotTold)
+            || world.stage == Stage::Steady && world.leaver_stays && !self.has(Flaw::LastingIsNotTold);
         // The boot that has asked for it has the record, if there is one.
         if world[source].deposit && is_told && (reader != TAKER || world.offer == Offer::Orphaned) {
             self.deposit(world, reader);
@@ -278,7 +287,8 @@ impl Rule {
             offer if offer.is_open() && !self.has(Flaw::OpenDepositEnds) => Claimer::MayLog,
             _ => Claimer::HasClosed,
         };
-        only_if(taker.settles_claim(asked.count() == 2))?;
+        let is_lasting = world.leaver_stays && !self.has(Flaw::DepositDoesNotLast);
+        only_if(taker.settles_claim(!is_lasting && asked.count() == 2))?;
         (world[id].deposit, world[id].stored_deposit) = Default::default();
         Some(())
     }
@@ -360,7 +370,7 @@ impl Rule {
 
     fn change_owners(world: &mut World, step: Step) -> Option<()> {
         match (step, world.stage) {
-            (Step::Fence(leaver), Stage::Old) => {
+            (Step::Fence(leaver) | Step::MoveAway(leaver), Stage::Old) => {
                 only_if(world.owners().has(leaver) && world.owners().iter().all(|id| world.serves(id)))?;
                 for id in world.owners().iter() {
                     world[id] = Owner { read: Set::default().with(id), holds_receipt: false, ..world[id] };
@@ -368,6 +378,7 @@ impl Rule {
                     world.end_word_of(id);
                 }
                 (world.stage, world.leaver, world.left_out) = (Stage::Sealed, Some(leaver), None);
+                world.leaver_stays = step == Step::MoveAway(leaver);
             }
             (Step::Finish(id), Stage::Sealed) => {
                 only_if(world.owners().has(id) && world[id].read.without(Id::D).count() >= 2 && world.may_go_on(id))?;
@@ -378,7 +389,8 @@ impl Rule {
             (Step::End, Stage::Sealed) if world.done.count() >= 2 => {
                 for id in ALL.iter() {
                     let stays = Owner { read: Set::default(), is_starting: !world.done.has(id), ..world[id] };
-                    world[id] = if world.leaver == Some(id) { Owner::default() } else { stays };
+                    let left = Owner { record: world.leaver_stays && world[id].record, ..Owner::default() };
+                    world[id] = if world.leaver == Some(id) { left } else { stays };
                 }
                 (world.stage, world.done) = (Stage::Steady, Set::default());
             }
@@ -404,7 +416,9 @@ impl Rule {
             }
             Step::Settle(id, only) => self.settle(world, id, only),
             Step::FreeOrphan(id) => self.free_orphan(world, id),
-            Step::Fence(_) | Step::Finish(_) | Step::End => Self::change_owners(world, step).filter(|()| self.has_move),
+            Step::Fence(_) | Step::MoveAway(_) | Step::Finish(_) | Step::End => {
+                Self::change_owners(world, step).filter(|()| self.has_move)
+            }
         }
     }
 }
@@ -421,7 +435,7 @@ impl Model for Rule {
         use {Disk::*, Step::*};
         steps.extend([Upload, Log, GiveUp, TakeBack, End]);
         for id in ALL.iter() {
-            let own = [Hold, Fetch, Ask, Recover, LeaveOut, WriteReceipt, FreeOrphan, Fence, Finish];
+            let own = [Hold, Fetch, Ask, Recover, LeaveOut, WriteReceipt, FreeOrphan, Fence, MoveAway, Finish];
             steps.extend(own.map(|step| step(id)));
             steps.extend([Sound, Empty, Earlier, WithoutPayload, WithRecord].map(|disk| Restart(id, disk)));
             steps.push(Settle(id, None));
@@ -482,8 +496,10 @@ fn the_payload_of_a_logged_change_keeps_two_copies() {
 fn each_part_of_the_rule_for_deposits_is_needed() {
     use Flaw::*;
     let of_keeping = [PartnerIsNotTold, DepositIsFreed, StarterClearsOrphan, PartnersStoreLazily];
-    let (of_ending, of_moves) =
-        ([OpenDepositEnds, RestartEndsDeposit, OldDiskDoesNotLapse], [NewOwnerIsNotTold, LeavingEndsDeposit]);
+    let (of_ending, of_moves) = (
+        [OpenDepositEnds, RestartEndsDeposit, OldDiskDoesNotLapse],
+        [NewOwnerIsNotTold, LeavingEndsDeposit, DepositDoesNotLast, LastingIsNotTold],
+    );
     for flaw in [&of_keeping[..], &of_ending, &of_moves].concat() {
         let rule = Rule { flaw: Some(flaw), has_move: of_moves.contains(&flaw) };
         println!("{flaw:?}: {}", first_failure(rule).1.unwrap_or_else(|| panic!("{flaw:?} does no harm")));

@@ -181,6 +181,61 @@ fn a_photo_outlives_its_second_holders_leaving_and_then_the_disk_of_its_absent_t
     assert_shown(&mut world, camera, [b, c, d], 1);
 }
 
+/// Moves the space while one node sleeps, and waits for the `new` owners that are up.
+fn move_beside_a_sleeper(world: &mut World, camera: Tablet, sleeper: Host, new: [Host; 3]) {
+    world.move_space(camera.space, new);
+    let version = world.map().version;
+    world.wait_until("the space has moved", secs(120), |world| {
+        let mut awake = new.iter().filter(|node| **node != sleeper).map(|node| world.node(*node).status());
+        awake.all(|status| status.map.version == version && status.transition.is_none() && status.ready)
+    });
+    world.run_for(secs(10));
+}
+
+/// The first node logs a photo alone, and sleeps while its space moves to the other three.
+fn move_from_its_taker() -> (World, Tablet, [Host; 4]) {
+    let (mut world, space, owners @ [a, b, c]) = spread_cluster(11);
+    let d = world.change_map(true, None).unwrap();
+    world.wait_until("the node is added", secs(120), World::is_map_in_force);
+    world.move_space(space, owners);
+    world.wait_until("the space is where it was", secs(120), World::is_map_in_force);
+    let camera = world.join(space, &["photo"]);
+    world.sync(camera);
+    let change = log_alone(&mut world, camera, [a, c], 1, 100_000);
+    world.run_for(ms(500));
+    assert!(world.is_durable_on(change, a));
+    world.crash(a, Crash::Kill);
+    world.heal();
+    move_beside_a_sleeper(&mut world, camera, a, [d, b, c]);
+    (world, camera, [a, b, c, d])
+}
+
+#[test]
+fn a_photo_outlives_two_moves_that_its_taker_sleeps_through() {
+    let (mut world, camera, [a, b, c, _]) = move_from_its_taker();
+    let owners = [a, b, c];
+    move_beside_a_sleeper(&mut world, camera, a, owners);
+
+    // Neither owner can learn from the other that the record is not saved.
+    world.separate(b, &[c]);
+    world.drop_connections(b, Some(c));
+    world.run_for(secs(5));
+    world.hold_jobs(a, READING);
+    world.start(a);
+    world.run_for(secs(10));
+    return_and_lose(&mut world, a);
+    assert_shown(&mut world, camera, owners, 1);
+}
+
+#[test]
+fn a_deposit_is_refilled_while_its_taker_is_no_owner_but_may_become_one() {
+    let (mut world, _, [_, b, c, d]) = move_from_its_taker();
+    world.wipe(b);
+    world.start(b);
+    world.run_for(secs(30));
+    assert_eq!([b, c, d].map(|node| payload_files(world.disk(node)).len()), [1; 3]);
+}
+
 #[test]
 fn a_photo_that_an_old_disk_brings_back_lapses_once_the_owners_have_gone_on_without_it() {
     let (mut world, camera, owners @ [a, b, c]) = quick_to_pledge(8);
