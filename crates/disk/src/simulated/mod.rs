@@ -52,6 +52,7 @@ struct State {
     crashed: bool,
     syncs_to_fail: u32,
     refuses_truncation: bool,
+    refuses_writes: bool,
     denied_prefix: Option<&'static str>,
     ruined_path: Option<String>,
     capacity_bytes: Option<u64>,
@@ -78,6 +79,7 @@ impl SimDisk {
             crashed: false,
             syncs_to_fail: 0,
             refuses_truncation: false,
+            refuses_writes: false,
             denied_prefix: None,
             ruined_path: None,
             capacity_bytes: None,
@@ -169,6 +171,11 @@ impl SimDisk {
     /// Has every truncation find the disk full, as btrfs does at a quota, or ends that.
     pub fn refuse_truncation(&self, refuses: bool) {
         locked(&self.0).refuses_truncation = refuses;
+    }
+
+    /// Fails every write to a file from now on, as on flash that has worn out. Reads and syncs go on.
+    pub fn wear_out(&self) {
+        locked(&self.0).refuses_writes = true;
     }
 
     /// Lets no file be made or moved under this prefix, as in a folder of another user, or ends that.
@@ -479,6 +486,9 @@ impl File for SimFile {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let mut state = self.state()?;
         state.count_write()?;
+        if state.refuses_writes {
+            return Err(io::Error::new(ErrorKind::ReadOnlyFilesystem, "the simulated disk takes no writes"));
+        }
         let free = state.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(state.used_bytes()));
         let mut content = locked(&self.inode);
         let mut ends = [offset as usize, offset as usize + bytes.len()].into_iter().filter(|_| !bytes.is_empty());

@@ -58,6 +58,8 @@ pub(crate) struct Space {
     bookmarks: Bookmarks,
     /// Syncing rests after the store has failed.
     rest: Outage,
+    /// Offers go on meanwhile, until they fail too: the outbox may be all that can be rescued.
+    do_offers_rest: bool,
 }
 
 /// # Its parts
@@ -77,6 +79,7 @@ impl Space {
             put_review: None,
             bookmarks: Bookmarks::default(),
             rest: Outage::default(),
+            do_offers_rest: false,
         }
     }
 
@@ -140,7 +143,12 @@ impl Space {
             if self.local.must_reload() {
                 self.reload(core);
             }
+            self.do_offers_rest = false;
             self.guarded(core, Self::sync_on);
+        } else if !self.do_offers_rest {
+            let until = self.rest.until;
+            self.guarded(core, Self::offer);
+            self.do_offers_rest = self.rest.until != until;
         }
         core.room.note_outbox(self.id(), self.local.claim(), self.is_draining(core));
         core.room.note_need_of_members(self.id(), self.needs_members(core));

@@ -576,6 +576,22 @@ fn a_tablet_that_restarts_on_a_disk_whose_fsyncs_fail_still_has_its_durable_writ
     }
 }
 
+#[test]
+fn a_tablet_whose_disk_fails_for_good_saves_its_backlog_at_the_speed_of_its_link() {
+    let (mut world, space, _) = cluster(Options::large(8));
+    let tablet = world.join(space, &["order"]);
+    world.sync(tablet);
+    world.isolate(tablet);
+    let backlog = Vec::from_iter((0..1000).map(|_| world.try_create(tablet, "order", Some(2000)).unwrap().change));
+    world.run_for(secs(5));
+    world.disk(tablet).wear_out();
+    // That makes 17 s.
+    world.set_link(tablet, crate::link(1.0, 40));
+    world.heal();
+    world.wait_until("it is saved", secs(30), |world| backlog.iter().rev().all(|change| world.is_saved(*change)));
+    assert!(world.status(tablet).problem.is_some());
+}
+
 /// A node that has no room for a second request answers it as if it lacked the payload.
 #[test]
 fn a_tablet_stays_with_an_owner_that_gives_no_photo_until_it_has_all_heads() {

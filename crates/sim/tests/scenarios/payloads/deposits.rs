@@ -192,11 +192,11 @@ fn move_beside_a_sleeper(world: &mut World, camera: Tablet, sleeper: Host, new: 
     world.run_for(secs(10));
 }
 
-/// The first node logs a photo alone, and sleeps while its space moves to the other three.
-fn move_from_its_taker() -> (World, Tablet, [Host; 4]) {
+/// The first node logs a photo alone, and sleeps while its space moves to the next three.
+fn move_from_its_taker() -> (World, Tablet, [Host; 6]) {
     let (mut world, space, owners @ [a, b, c]) = spread_cluster(11);
-    let d = world.change_map(true, None).unwrap();
-    world.wait_until("the node is added", secs(120), World::is_map_in_force);
+    let [d, e, f] = world.change_nodes(3, &[], &[]).try_into().unwrap();
+    world.wait_until("the nodes are added", secs(120), World::is_map_in_force);
     world.move_space(space, owners);
     world.wait_until("the space is where it was", secs(120), World::is_map_in_force);
     let camera = world.join(space, &["photo"]);
@@ -207,12 +207,12 @@ fn move_from_its_taker() -> (World, Tablet, [Host; 4]) {
     world.crash(a, Crash::Kill);
     world.heal();
     move_beside_a_sleeper(&mut world, camera, a, [d, b, c]);
-    (world, camera, [a, b, c, d])
+    (world, camera, [a, b, c, d, e, f])
 }
 
 #[test]
 fn a_photo_outlives_two_moves_that_its_taker_sleeps_through() {
-    let (mut world, camera, [a, b, c, _]) = move_from_its_taker();
+    let (mut world, camera, [a, .., b, c]) = move_from_its_taker();
     let owners = [a, b, c];
     move_beside_a_sleeper(&mut world, camera, a, owners);
 
@@ -229,7 +229,7 @@ fn a_photo_outlives_two_moves_that_its_taker_sleeps_through() {
 
 #[test]
 fn a_deposit_is_refilled_while_its_taker_is_no_owner_but_may_become_one() {
-    let (mut world, _, [_, b, c, d]) = move_from_its_taker();
+    let (mut world, _, [_, b, c, d, ..]) = move_from_its_taker();
     world.wipe(b);
     world.start(b);
     world.run_for(secs(30));
