@@ -136,14 +136,14 @@ pub(super) fn sites(run: &Merged, outages: &Outages) -> Vec<Site> {
 /// Each way in which the run was short of cores, so that its times are not the product's.
 pub(super) fn shortages(run: &Merged) -> Vec<String> {
     let mut shortages = Vec::new();
-    let whole_run = Time::ZERO..run.ended;
     for (part, machine) in &run.machines {
+        let timed = Time::ZERO..machine.ended.filter(|_| machine.nodes.is_empty()).unwrap_or(run.ended);
         let runner = if run.machines.len() == 1 { "the runner".to_owned() } else { format!("part {part}") };
         let time_when = |is_so: fn(&CoreShares) -> bool| -> Duration {
             let readings = machine.cores.iter().filter(|(_, shares)| is_so(shares));
-            readings.map(|(reading, _)| (reading.end - reading.start).mul_f64(share_in(reading, &whole_run))).sum()
+            readings.map(|(reading, _)| (reading.end - reading.start).mul_f64(share_in(reading, &timed))).sum()
         };
-        let late = machine.late.iter().filter(|(at, _)| *at <= run.ended).max_by_key(|(_, by)| *by);
+        let late = machine.late.iter().filter(|(at, _)| *at <= timed.end).max_by_key(|(_, by)| *by);
         if let Some((at, by)) = late.filter(|(_, by)| machine.has_devices && *by > MOST_LATE) {
             shortages.push(format!("{runner} was {} ms late at {}", by.as_millis(), seconds(*at)));
         }

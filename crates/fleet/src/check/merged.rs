@@ -32,6 +32,8 @@ pub struct Machine {
     pub late: Vec<(Time, Time)>,
     /// How busy its own cores and its nodes' were between two readings.
     pub cores: Vec<(Range<Time>, CoreShares)>,
+    /// When it stopped waiting. It then reads its replicas with all its cores, which delays nothing that is timed.
+    pub ended: Option<Time>,
 }
 
 /// Everything that the parts of one run wrote down.
@@ -220,6 +222,7 @@ impl Merged {
             Entry::End { at } => {
                 self.first_ended = self.first_ended.min(at);
                 self.parts.insert(self.part.index, true);
+                self.machine().ended = Some(at);
                 self.ended = self.ended.max(at);
             }
         }

@@ -80,12 +80,12 @@ impl Boxes {
     }
 
     /// Waits until the devices that start in step beside a box have gone to it. Those that do not are left to the run to show.
-    pub fn await_devices(&self, stage: &Stage, fleet: &Fleet) {
+    pub async fn await_devices(&self, stage: &Stage, fleet: &Fleet) {
         let (plan, began) = (&stage.plan, Instant::now());
         let devices = self.0.keys().flat_map(|site| plan.devices_at(*site)).map(|device| device.index);
         let mut absent = Vec::from_iter(devices.filter(|device| starts_in_step(plan, *device)));
         while !absent.is_empty() && began.elapsed() < FINDING_LIMIT {
-            std::thread::sleep(LOOK_EVERY);
+            tokio::time::sleep(LOOK_EVERY).await;
             absent.retain(|device| !fleet.is_at_box(*device));
         }
         if let Some(first) = absent.first() {

@@ -370,9 +370,10 @@ fn load(
                 std::future::pending::<()>().await;
             }
         }
+        // A split run sets its start once all parts have ended this step, so nothing slow may follow.
+        stage.boxes.await_devices(stage, &fleet).await;
         Ok(())
     })?;
-    stage.boxes.await_devices(stage, &fleet);
     let start = start.learn(deadline)?;
     std::thread::sleep(start.saturating_duration_since(Instant::now() + WATCH_AHEAD));
     for (_, process) in stage.processes() {

@@ -223,3 +223,18 @@ fn a_run_that_was_short_of_cores_does_not_count() {
     assert_eq!(verdict(cores(5_000, 0.5, 1.0, 0.9)), "counts");
     assert!(verdict(cores(5_000, 0.5, 1.0, 0.5)).contains("other work kept the nodes"));
 }
+
+#[test]
+fn a_part_that_reads_its_replicas_while_another_still_waits_is_not_short_of_cores() {
+    let shortages = |from_ms: u64| {
+        let mut story = Story::honest();
+        let shares = CoreShares { runner: 1.0, nodes: 0.0, nodes_own: 0.0 };
+        story.entries.push(Entry::Cores { during: at(from_ms)..at(from_ms + 5_000), shares });
+        let mut run = Merged::new(story.plan);
+        story.entries.into_iter().try_for_each(|entry| run.add(entry)).unwrap();
+        run.ended = at(20_000);
+        crate::check::machines::shortages(&run).len()
+    };
+    // Its own wait ends at 11 s.
+    assert_eq!([8_000, 11_000].map(shortages), [1, 0]);
+}

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use instep_model::{DeviceId, Digest, OWNERS, Site, SpaceId};
+use instep_model::{DeviceId, Digest, OWNERS, Site, SpaceId, TypeName};
 use instep_wire::limits::DEFAULT_BEAT;
 use instep_wire::{
     Awaited, Backoff, Challenge, Channel, CutUpdate, Departure, End, Now, Position, RequestId, Seal, SiteChoice,
@@ -51,7 +51,7 @@ struct Door {
 }
 
 /// When a challenge was drawn, and for which barrier.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Drawn {
     token: u64,
     at: Now,
@@ -73,6 +73,10 @@ struct Stay {
     drawn_at: Now,
     sync_token: u64,
     beat_token: u64,
+    /// The last answer for whose sake it has asked for a further round.
+    asked_again_for: Option<Drawn>,
+    /// What has come of each type since its last signed state.
+    unproven_bytes: BTreeMap<TypeName, u64>,
     /// While the box is stale, the dial that looks for an owner.
     probe: Option<(Handle, Now)>,
     failed_probes: usize,
@@ -283,9 +287,10 @@ impl Visits {
             stay.challenge(now);
         }
         // The round that was asked for may have ended just short of the answer.
-        let answered = stay.answers.back().map(|(_, drawn)| drawn.token);
-        if answered > stay.fresh.map(|drawn| drawn.token) && stay.beat_token >= stay.sync_token && stay.passed.is_some()
-        {
+        let answered = stay.answers.back().map(|(_, drawn)| *drawn);
+        let is_ahead = answered.map(|drawn| drawn.token) > stay.fresh.map(|drawn| drawn.token);
+        if is_ahead && answered != stay.asked_again_for && stay.beat_token >= stay.sync_token && stay.passed.is_some() {
+            stay.asked_again_for = answered;
             stay.ask_round();
         }
         self.due_at = Some(stay.drawn_at + DEFAULT_BEAT);
@@ -369,7 +374,12 @@ impl Visits {
                 stay.beat_token = stay.beat_token.max(*token);
                 stay.passed.clone_from(&stay.signed);
             }
-            ToDevice::Feed { batch, .. } | ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => {
+            ToDevice::Feed { ty, batch, state, .. } => {
+                let bytes = stay.unproven_bytes.entry(ty.clone()).or_default();
+                *bytes += batch.len() as u64;
+                self.choice.note(SiteSign::Work(if state.is_some() { std::mem::take(bytes) } else { 0 }), now);
+            }
+            ToDevice::Page { batch, .. } | ToDevice::Pulled { batch, .. } => {
                 self.choice.note(SiteSign::Work(batch.len() as u64), now);
             }
             ToDevice::Gated { .. } | ToDevice::Lacked { .. } | ToDevice::Later { .. } => {
@@ -402,6 +412,8 @@ impl Stay {
             drawn_at: Now::ZERO,
             sync_token: 0,
             beat_token: 0,
+            asked_again_for: None,
+            unproven_bytes: BTreeMap::new(),
             probe: None,
             failed_probes: 0,
         }
