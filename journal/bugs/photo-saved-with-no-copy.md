@@ -6,6 +6,6 @@
 
 **Cause.** As in [the photo with one copy](photo-saved-with-one-copy.md): the record stood for the bytes.
 
-**Fix.** The same. The record is shown, since hiding it would stop the space. The author's repeated offer uploads the payload again, and is answered once two owners hold it. So the author is never told "saved" without the payload. The guarantees keep an exception for what other devices see meanwhile, and [the design](../payloads-and-saving.md#why-the-guarantees-keep-that-exception) says why.
+**Fix.** The same. The record is shown, since hiding it would stop the space. The author's repeated offer uploads the payload again, and is answered once two owners hold it. So the author is never told "saved" without the payload. The guarantees keep an exception for what other devices see meanwhile, and [the design](../payloads-and-saving.md) says why.
 
 **Test.** `payloads::verdicts::a_payload_that_both_pledged_owners_lose_in_turn_comes_from_its_author`.

@@ -1,4 +1,4 @@
-"""An object's value and conflicts at given heads, as docs/apps/concepts.md defines them."""
+"""An object's value and conflicts at given heads, as docs/internals/values.md defines them."""
 
 import heapq
 from collections import defaultdict

@@ -183,7 +183,7 @@ def test_metrics_pass_promtool_and_match_the_alerts_and_the_manual(cluster):
     subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
     samples = set(re.findall(r"^instep_\w+", metrics, re.MULTILINE))
     assert set(re.findall(r"(?<!:)instep_\w+", (CHECKOUT / "deploy/alerts.yml").read_text())) <= samples
-    manual = (CHECKOUT / "docs/operating/monitoring.md").read_text().split("## Metrics")[1].split("\n## ")[0]
+    manual = (CHECKOUT / "docs/reference/metrics.md").read_text().split("## Nodes")[1].split("\n## ")[0]
     documented = {
         name for row in re.findall(r"^\| (`.*?) \|", manual, re.MULTILINE) for name in re.findall(r"`(\w+)", row)
     }
