@@ -52,3 +52,25 @@ and then no type is current before the second round. A scenario in the simulator
 ## Rank
 
 A restart of the box forgets who came first. So returns are ranked by when they would end at 100,000 changes a second. Those that had got furthest are then first again, and a short return does not wait behind a join.
+
+## A second model, with the restart
+
+A finer model has steps that a restart throws away, the bytes that a try leaves in the sockets, noisy rates, and second rounds. It is the mean of 12 seeds. It is slower than the real run by about 7 s, so only differences count.
+
+| policy | time to step: median | p99 | the last | first type: p99 |
+|---|---|---|---|---|
+| all share fairly | 42.5 | 66.1 | 107.1 | 19.5 |
+| resting, as above | 41.8 | 66.3 | 109.2 | 13.4 |
+| and returns keep their arrival through the restart | 43.4 | 62.2 | 109.7 | 13.4 |
+| and rank by what is left now | 42.9 | 61.5 | 109.2 | 13.2 |
+| and those on their first type count among the half that flows | 45.0 | 62.9 | 109.6 | 12.3 |
+| and none rests after 35 s | 43.7 | 62.6 | 108.4 | 12.9 |
+| and later ones rest longer | 41.2 | 63.6 | 111.1 | 11.3 |
+| **and each end wakes the two earliest** | 40.2 | **61.6** | 110.7 | **11.5** |
+| two at a time on each radio, if the box knew the radios | 29.1 | 54.9 | 108.2 | 13.1 |
+
+**The wrong guess** was that a restart keeps the order. All waiters lacked about as much, and the earliest had been away since the earliest time, so their order was turned round. A return that has been cut short has its first type as at its arrival,
+and the marks now have times, so the box can tell when that was.
+
+**Order has little left to give.** The last tablet comes 59 s after the first, and the radios need 108 s for all bytes, so no order gets p99 much under 50 s. Finding a return's neighbours by their equal rates gave 59.6 to 61.3 s, and giving way sooner the later one came 59.7 to 63.1.
+Without the restart, the second row would be 18 s lower.

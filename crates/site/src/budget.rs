@@ -41,13 +41,34 @@ impl Budget {
         }
         is_due
     }
+
+    /// What to remember of a type of so many `bytes` that is given up now.
+    pub fn refusal(&self, bytes: u64) -> Refusal {
+        // A budget wavers as other programs write, and a new try costs the uplink the whole type.
+        Refusal { type_bytes: bytes, budget_bytes: self.used_bytes.max(self.bytes() / 10 * 11) }
+    }
+
+    /// Whether a type that has been given up fits again.
+    pub fn takes_back(&self, refusal: &Refusal, now: Now) -> bool {
+        let has_grown = self.bytes() >= refusal.budget_bytes.max(self.used_bytes);
+        let has_room = self.used_bytes.saturating_add(refusal.type_bytes.saturating_mul(2)) <= self.bytes();
+        now >= self.settled_at && (has_grown || has_room)
+    }
+}
+
+/// Why a type has been given up. It is tried again once the budget has grown, or has room for twice its size.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Refusal {
+    type_bytes: u64,
+    /// A budget that would have spared it.
+    budget_bytes: u64,
 }
 
 /// A type that could be given up. The least comes first: the one that the fewest devices follow, and then the largest.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Candidate {
     devices: usize,
-    bytes: std::cmp::Reverse<u64>,
+    pub bytes: std::cmp::Reverse<u64>,
     pub space: SpaceId,
     pub ty: TypeName,
 }

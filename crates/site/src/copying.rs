@@ -84,10 +84,10 @@ impl Slice {
             // The replica does not keep the bounds of batches. So only a whole cut is known to have no part of one.
             logged.ties.to_next = true;
             recorder.showing(&served.store, &logged);
-            let types = logged.ty.is_members().then(|| served.store.types(served.id).count());
+            let deletions = served.store.uncommitted_deletions();
             served.store.index_change(&logged)?;
-            // A cutoff has taken periods, which may be a small part of many files.
-            if types.is_some_and(|types| served.store.types(served.id).count() < types) {
+            // What a cutoff takes may be a small part of many files. After a crash some of it may be in no index.
+            if logged.ty.is_members() && served.store.uncommitted_deletions() > deletions {
                 served.store.search_for_dead(served.id, logged.end);
             }
         }

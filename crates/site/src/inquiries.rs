@@ -40,6 +40,8 @@ pub(crate) struct Inquiries {
     answered: Vec<(Position, Now)>,
     /// The served cut has all that was saved before this time.
     current_at: Option<Now>,
+    /// How far the box's stores had got at the last answer.
+    progress: [u64; 2],
 }
 
 impl Inquiries {
@@ -71,16 +73,18 @@ impl Inquiries {
         self.barrier_at.map(|at| at + GATHERING).or(spaced).filter(|_| self.sent.is_none())
     }
 
-    /// Passes on an answer that has come, and sends the next inquiry if it is due. Devices are asked to wait for the box only if its
-    /// copy `is_sound`.
-    pub fn tend(&mut self, relayed: &mut Relayed<'_>, is_sound: bool, notices: &mut Vec<Notice>, now: Now) {
+    /// Passes on an answer that has come, and sends the next inquiry if it is due. Devices are asked to wait for the box only while it
+    /// makes `progress`, which a copy that has failed does not.
+    pub fn tend(&mut self, relayed: &mut Relayed<'_>, progress: Option<[u64; 2]>, notices: &mut Vec<Notice>, now: Now) {
         if let Some((request, answer)) = relayed.take_answer()
             && let Some(Sent { at, tree, challenges, .. }) = self.sent.take_if(|sent| sent.request == request)
         {
             // Devices leave a box that brings them nothing, unless it says why.
             let is_late = self.answered.first().is_some_and(|(_, asked_at)| now >= *asked_at + LATE);
+            let has_got_on =
+                progress.is_some_and(|progress| std::mem::replace(&mut self.progress, progress) != progress);
             let lacked =
-                (is_late && is_sound).then(|| relayed.changes_behind()).flatten().map(|changes| changes.max(1));
+                (is_late && has_got_on).then(|| relayed.changes_behind()).flatten().map(|changes| changes.max(1));
             for (leaf, ((conn, channel), (request, _))) in challenges.into_iter().enumerate() {
                 let answer = ToDevice::Answer { channel, request, answer: answer.into(), path: tree.path(leaf) };
                 notices.push(Notice::Send(conn, answer.into()));

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use instep_store::{Offset, Result, Store};
 use instep_wire::Cut;
+use serde::{Deserialize, Serialize};
 
 const KEY: u8 = b'm';
 /// A device is sent at most about one part in this many again.
@@ -24,9 +25,17 @@ fn is_of_one_log(one: &Cut, other: &Cut) -> bool {
     log(one) == log(other)
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+struct Mark {
+    offset: Offset,
+    cut: Cut,
+    /// When its owner took the cut.
+    time_ms: u64,
+}
+
 /// By their numbers, which grow with their offsets.
 #[derive(Debug, Default)]
-pub(crate) struct Marks(BTreeMap<u64, (Offset, Cut)>);
+pub(crate) struct Marks(BTreeMap<u64, Mark>);
 
 impl Marks {
     pub fn load(store: &Store) -> Result<Self> {
@@ -40,13 +49,13 @@ impl Marks {
     }
 
     /// Adds one to the store's next commit.
-    pub fn add(&mut self, store: &mut Store, offset: Offset, cut: &Cut) -> Result<()> {
+    pub fn add(&mut self, store: &mut Store, offset: Offset, cut: &Cut, time_ms: u64) -> Result<()> {
         let number = match self.0.last_key_value() {
             // Of the cuts that stand for the same changes, most cursors reach the first.
-            Some((_, (last, earlier))) if *last == offset && is_of_one_log(earlier, cut) => return Ok(()),
+            Some((_, last)) if last.offset == offset && is_of_one_log(&last.cut, cut) => return Ok(()),
             last => last.map_or(0, |(number, _)| number + 1),
         };
-        let mark = (offset, cut.clone());
+        let mark = Mark { offset, cut: cut.clone(), time_ms };
         store.put_meta(&key(number), &instep_wire::encode(&mark))?;
         self.0.insert(number, mark);
         if number.is_multiple_of(THINNING) {
@@ -63,8 +72,8 @@ impl Marks {
         let (mut spare, mut marks) = (Vec::new(), self.0.iter().peekable());
         let Some((_, mut kept)) = marks.next() else { return spare };
         while let Some((number, mark)) = marks.next() {
-            let is_near = |(_, (next, _)): &(_, &(Offset, Cut))| next - kept.0 <= (end - next) / SPARE_SHARE;
-            if marks.peek().is_some_and(is_near) && is_of_one_log(&kept.1, &mark.1) {
+            let is_near = |(_, next): &(_, &Mark)| next.offset - kept.offset <= (end - next.offset) / SPARE_SHARE;
+            if marks.peek().is_some_and(is_near) && is_of_one_log(&kept.cut, &mark.cut) {
                 spare.push(*number);
             } else {
                 kept = mark;
@@ -75,7 +84,12 @@ impl Marks {
 
     /// The offset after which follows all that a device with this `cursor` lacks.
     pub fn locate(&self, cursor: &Cut) -> Offset {
-        self.0.values().rev().find(|(_, cut)| cursor.reaches(cut)).map_or(0, |(offset, _)| *offset)
+        self.0.values().rev().find(|mark| cursor.reaches(&mark.cut)).map_or(0, |mark| mark.offset)
+    }
+
+    /// The time of the last mark at or before `offset`, or else 0.
+    pub fn time_ms_at(&self, offset: Offset) -> u64 {
+        self.0.values().rev().find(|mark| mark.offset <= offset).map_or(0, |mark| mark.time_ms)
     }
 }
 
@@ -94,7 +108,7 @@ mod tests {
         let mut store = Store::open(instep_disk::SimDisk::new(0).shared(), instep_store::Config::node(0)).unwrap();
         let (mut marks, end, boot) = (Marks::default(), 20_000, |offset| offset / 7000);
         for offset in 100..=end {
-            marks.add(&mut store, offset, &cut(boot(offset), 3 * offset)).unwrap();
+            marks.add(&mut store, offset, &cut(boot(offset), 3 * offset), offset).unwrap();
         }
         store.commit().unwrap();
         let marks = Marks::load(&store).unwrap();

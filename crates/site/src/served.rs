@@ -153,7 +153,7 @@ impl Served {
                 .is_some_and(|(last, at)| Arc::ptr_eq(last, cut) && time_of_day.abs_diff(*at) < HEARD_EVERY)
         };
         if let Some(cut) = cut.filter(|cut| !is_stored(cut)) {
-            self.marks.add(&mut self.store, self.frontier, &cut.seal().cut)?;
+            self.marks.add(&mut self.store, self.frontier, &cut.seal().cut, cut.seal().time_ms)?;
             self.store.put_meta(CUT_KEY, &instep_wire::encode(&(&**cut, time_of_day)))?;
             self.last = Some((cut.clone(), time_of_day));
         }

@@ -105,6 +105,12 @@ impl Site {
         if std::mem::replace(&mut self.map_version, replica.map().version) != self.map_version {
             self.feed.hear(Notice::Map(replica.map().clone().into()), now);
         }
+        for (&id, space) in &mut self.spaces.all {
+            if let Some(types) = space.take_back(|refusal| self.budget.takes_back(refusal, now)) {
+                tracing::info!(space = %id, ?types, "the disk has room again for types that were given up");
+                self.to_keep.push((id, types));
+            }
+        }
         for (id, mut selection) in std::mem::take(&mut self.to_keep) {
             if let Some(relayed) = replica.relayed(id, replica_now) {
                 let kept = std::mem::replace(&mut selection, relayed.selection().clone());
@@ -178,11 +184,11 @@ impl Site {
                 candidates.extend(budget::candidates(&relayed, &self.spaces.payloads, id, &self.feed.selections(id)));
             }
         }
-        let Some(Candidate { space: id, ty, .. }) = candidates.into_iter().min() else { return };
+        let Some(Candidate { space: id, ty, bytes, .. }) = candidates.into_iter().min() else { return };
         let budget_bytes = self.budget.bytes();
         tracing::warn!(space = %id, %ty, budget_bytes, "a type does not fit on the disk; its devices will go to the cluster");
         if let Some((space, relayed)) = self.spaces.all.get_mut(&id).zip(replica.relayed(id, replica_now)) {
-            let selection = space.refuse(&relayed, ty);
+            let selection = space.refuse(&relayed, ty, self.budget.refusal(bytes.0));
             select((replica, replica_now), id, selection);
         }
     }

@@ -12,6 +12,7 @@ use instep_store::Result;
 use instep_wire::{Backoff, Now};
 
 use crate::{
+    budget::Refusal,
     copy::{Copy, Means, STALLED_AFTER},
     inquiries::Inquiries,
     served::Served,
@@ -21,7 +22,7 @@ use crate::{
 /// The folder that has a folder for each space.
 pub(crate) const FOLDER: &str = "served";
 /// A box that has had no cut for this long is behind. An owner signs one each second, or every three while it is hushed.
-pub(crate) const IN_STEP: Duration = Duration::from_secs(5);
+const IN_STEP: Duration = Duration::from_secs(5);
 /// The pauses before a copy that has failed is made again.
 const PAUSES: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(60));
 /// The wishes of so many devices are kept until the members are here.
@@ -41,8 +42,8 @@ pub(crate) struct Space {
     /// The replica's selection, and what devices have asked for beyond it.
     wanted: Selection,
     wishes: BTreeMap<DeviceId, Selection>,
-    /// The types that have not fitted on the disk. They are tried again after the next start.
-    refused: BTreeSet<TypeName>,
+    /// The types that have not fitted on the disk.
+    refused: BTreeMap<TypeName, Refusal>,
     pub inquiries: Inquiries,
     is_subscribed: bool,
     /// When the store last came to a cut, since the box was started.
@@ -66,7 +67,7 @@ impl Space {
             is_denied: false,
             wanted: Selection::from_iter([]),
             wishes: BTreeMap::new(),
-            refused: BTreeSet::new(),
+            refused: BTreeMap::new(),
             inquiries: Inquiries::default(),
             is_subscribed: false,
             cut_at: None,
@@ -107,8 +108,13 @@ impl Space {
         self.is_denied
     }
 
+    /// Whether it has had a cut of late.
+    pub fn is_in_step(&self, now: Now) -> bool {
+        self.cut_at.is_some() && self.silence(now) <= IN_STEP
+    }
+
     /// For how long it has had no cut, as far as this run of the box can tell.
-    pub fn silence(&self, now: Now) -> Duration {
+    fn silence(&self, now: Now) -> Duration {
         now.saturating_sub(self.cut_at.unwrap_or_default())
     }
 
@@ -138,7 +144,7 @@ impl Space {
             () if self.is_denied => Condition::Denied,
             () if self.is_stale(means, now) => Condition::Stale,
             () if self.open_store().is_none() => Condition::Filling,
-            () if self.cut_at.is_some() && self.silence(now) <= IN_STEP => Condition::InStep,
+            () if self.is_in_step(now) => Condition::InStep,
             () => Condition::Behind,
         };
         SpaceStatus {
@@ -148,7 +154,7 @@ impl Space {
             age: self.age(means, now),
             served: self.open_store().map_or(Selection::from_iter([]), |served| served.carried().clone()),
             wanted: self.wanted.clone(),
-            refused: self.refused.iter().cloned().collect(),
+            refused: self.refused.keys().cloned().collect(),
             devices,
             rebuilds: self.rebuilds,
             problem: self.problem.clone(),
@@ -180,18 +186,24 @@ impl Space {
 
     /// Whether it has given up one of these types.
     pub fn refuses(&self, selection: &Selection) -> bool {
-        self.refused.iter().any(|ty| selection.contains(ty))
+        self.refused.keys().any(|ty| selection.contains(ty))
     }
 
     /// Gives up a type, and says what the replica is to select from now on.
-    pub fn refuse(&mut self, relayed: &Relayed<'_>, ty: TypeName) -> Selection {
-        self.refused.insert(ty);
+    pub fn refuse(&mut self, relayed: &Relayed<'_>, ty: TypeName, refusal: Refusal) -> Selection {
+        self.refused.insert(ty, refusal);
         self.wishes.clear();
         let types = match &self.wanted {
             Selection::All => Vec::from_iter(relayed.store().types(self.id).map(|(period, _)| period.plain())),
             Selection::Only(types) => types.iter().cloned().collect(),
         };
-        types.into_iter().filter(|ty| !ty.is_members() && !self.refused.contains(ty)).collect()
+        types.into_iter().filter(|ty| !ty.is_members() && !self.refused.contains_key(ty)).collect()
+    }
+
+    /// Takes out the types that it has given up, and that `fit` again.
+    pub fn take_back(&mut self, fit: impl Fn(&Refusal) -> bool) -> Option<Selection> {
+        let types = Vec::from_iter(self.refused.extract_if(.., |_, refusal| fit(refusal)).map(|(ty, _)| ty));
+        (!types.is_empty()).then(|| types.into_iter().collect())
     }
 
     /// The replica's selection, if members want it wider than it is.
@@ -252,7 +264,9 @@ impl Space {
         {
             copy.close(means);
         }
-        self.inquiries.tend(relayed, self.problem.is_none() && !is_stalled, &mut means.notices, now);
+        let served = self.served().filter(|_| self.problem.is_none() && !is_stalled);
+        let progress = served.map(|served| [relayed.store().committed(), served.frontier()]);
+        self.inquiries.tend(relayed, progress, &mut means.notices, now);
         let cut = self.copy.as_ref().and_then(|copy| copy.served.last_cut());
         cut.is_some_and(|cut| self.inquiries.note_cut(cut.seal())) || has_new_cut
     }

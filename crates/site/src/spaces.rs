@@ -12,11 +12,7 @@ use instep_payload::Files;
 use instep_store::{Offset, Store};
 use instep_wire::{Challenge, Channel, ConnId, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId};
 
-use crate::{
-    copy::Means,
-    served::Served,
-    space::{IN_STEP, Space},
-};
+use crate::{copy::Means, served::Served, space::Space};
 
 /// A barrier waits this long for an owner, and not at all while the box is behind. The device then gets what the
 /// box has. Only an owner's answer tells it that this is fresh.
@@ -85,8 +81,8 @@ impl Source for Spaces {
         let is_waiting = barrier.is_some_and(|barrier| {
             let at = Duration::from_micros(barrier & !FOR_CONTENT);
             let awaits_content = barrier & FOR_CONTENT != 0 && !space.is_filled() && self.now < at + FILLING_PATIENCE;
-            let has_uplink = space.silence(self.now) < IN_STEP;
-            awaits_content || has_uplink && !space.inquiries.has_passed(at) && self.now < at + UPLINK_PATIENCE
+            awaits_content
+                || space.is_in_step(self.now) && !space.inquiries.has_passed(at) && self.now < at + UPLINK_PATIENCE
         });
         match space.open_store() {
             _ if is_waiting => Standing::Waiting,
@@ -150,6 +146,12 @@ impl Source for Spaces {
 
     fn locate(&self, space: SpaceId, cursor: &Cut) -> Option<Offset> {
         self.served(space).filter(|_| !cursor.0.is_empty()).map(|served| served.marks.locate(cursor))
+    }
+
+    fn age_at(&self, space: SpaceId, offset: Offset) -> Duration {
+        let served = self.served(space).and_then(|served| Some((served, served.last_cut()?.seal().time_ms)));
+        let age_ms = |(served, last_ms): (&Served, u64)| last_ms.saturating_sub(served.marks.time_ms_at(offset));
+        Duration::from_millis(served.map_or(0, age_ms))
     }
 
     fn payload_part(&mut self, key: &PayloadKey, part: PayloadPart) -> Option<Bytes> {

@@ -340,6 +340,11 @@ impl Store {
         &self.side.deletions.in_order
     }
 
+    /// How many more the next commit will list.
+    pub fn uncommitted_deletions(&self) -> usize {
+        self.side.deletions.uncommitted.len()
+    }
+
     /// A number that changes whenever further deletions have been durably indexed, or `None` while none has.
     pub fn deletions_mark(&self) -> Option<u64> {
         self.side.deletions.marks.iter().copied().rfind(|mark| *mark <= self.synced())

@@ -13,7 +13,7 @@ use instep_store::Offset;
 use instep_wire::{Channel, ConnId, Now};
 
 use super::state::Feed;
-use crate::session::Session;
+use crate::{seam::Source, session::Session};
 
 /// How often the returns' rates are measured.
 const LOOK_EVERY: Duration = Duration::from_millis(300);
@@ -24,15 +24,24 @@ const RATES: usize = 9;
 const GUESSED_BYTES_PER_S: f64 = 10e6;
 /// A rest takes from one to three times this, so that returns do not wake together.
 const REST: Duration = Duration::from_millis(900);
-/// A return ranks by when it would have ended at this pace. So a short one need not wait for a join, and after a restart of the
-/// box those that had got furthest are first again.
+/// Each try takes from those that flow. So a rest is longer by this many times itself if as many earlier returns rest as flow.
+const RESTS_PER_TURN: f64 = 3.0;
+/// A return that ends leaves room on a radio, so this many of the earliest try at once.
+const WOKEN_PER_END: usize = 2;
+/// No return rests once it has waited this long, since its device would soon [leave](instep_wire::SiteChoice) the box.
+const OVERDUE: Duration = Duration::from_secs(35);
+/// A return ranks by its arrival, and the time that the rest of it would take at this pace. So a short one need not wait for a join.
 const CHANGES_PER_S: f64 = 100_000.0;
 /// A cut is old if the box does not know that it had all that was saved this long ago.
 const STALE: Duration = Duration::from_secs(1);
+/// A device may have come before the box's clock began.
+const EPOCH: Duration = Duration::from_secs(3600);
 
 #[derive(Debug)]
 struct Return {
-    rank: Now,
+    /// When its device came, plus [`EPOCH`].
+    arrival: Duration,
+    rests_until: Now,
     /// When it began, while its goal is an old cut, since the box was catching up itself.
     stale_since: Option<Now>,
     /// What it had been sent at the last look, and whether it has flowed ever since.
@@ -70,20 +79,31 @@ impl Returns {
 
 impl Feed {
     /// Takes in a stream that has just begun.
-    pub(super) fn note_return(&mut self, conn: ConnId, channel: Channel) {
+    pub(super) fn note_return(&mut self, source: &impl Source, conn: ConnId, channel: Channel) {
         let stream = self.connections.get(&conn).and_then(|it| it.sessions.following(channel));
         let Some((stream, space)) = stream.and_then(|it| Some((it, self.spaces.peek(it.space)?))) else { return };
         let changes = space.cuts.newest().map_or(0, |newest| stream.changes_to(space, newest));
         if space.has_signed_source && changes >= self.config.long_round_changes {
-            let rank = self.now + Duration::from_secs_f64(changes as f64 / CHANGES_PER_S);
+            // A return that a restart or a lost connection has cut short has its first type as at its arrival, far beyond the others.
+            let ages =
+                stream.cursor_range(space).map(|it| [it.end(), it.start()].map(|at| source.age_at(space.id, *at)));
+            let waited = ages.filter(|[least, most]| 2 * *least < *most).map_or(Duration::ZERO, |[least, _]| least);
+            let arrival = self.now + EPOCH - waited.min(OVERDUE);
             let stale_since = (self.now > space.cuts.current_at(Offset::MAX) + STALE).then_some(self.now);
-            let begun = Return { rank, stale_since, sent_bytes: 0, has_flowed: false, peak_bytes_per_s: 0.0 };
+            let begun = Return {
+                arrival,
+                rests_until: Now::ZERO,
+                stale_since,
+                sent_bytes: 0,
+                has_flowed: false,
+                peak_bytes_per_s: 0.0,
+            };
             self.returns.open.insert((conn, channel), begun);
             self.flush_by(self.now);
         }
     }
 
-    /// Has the later half of the returns on crowded links rest.
+    /// Has the later half of the returns on crowded links rest. Those that may not rest count as the earliest.
     pub(super) fn tend_returns(&mut self) {
         let (now, returns) = (self.now, &mut self.returns);
         if returns.open.is_empty() || now < returns.looked_at + LOOK_EVERY {
@@ -91,6 +111,7 @@ impl Feed {
         }
         let elapsed = (now - std::mem::replace(&mut returns.looked_at, now)).as_secs_f64();
         let (least, mut crowded, mut ended) = (CROWDED_SHARE * returns.usual_bytes_per_s(), Vec::new(), Vec::new());
+        let mut resting = Vec::new();
         returns.open.retain(|&(conn, channel), it| {
             let Some(stream) = self.connections.get(&conn).and_then(|it| it.sessions.following(channel)) else {
                 return false;
@@ -105,25 +126,44 @@ impl Feed {
             if std::mem::replace(&mut it.has_flowed, stream.is_under_way(now)) && it.has_flowed && bytes > 0 {
                 let bytes_per_s = bytes as f64 / elapsed;
                 it.peak_bytes_per_s = it.peak_bytes_per_s.max(bytes_per_s);
-                if bytes_per_s < least && stream.has_sent_first_type(space) {
-                    crowded.push((it.rank, conn, channel));
+                if bytes_per_s < least {
+                    let may_rest = stream.has_sent_first_type(space) && now + EPOCH < it.arrival + OVERDUE;
+                    let left = space.cuts.newest().map_or(0, |newest| stream.changes_to(space, newest));
+                    let rank = it.arrival + Duration::from_secs_f64(left as f64 / CHANGES_PER_S);
+                    crowded.push((may_rest.then_some(rank), conn, channel));
                 }
             }
+            resting.extend((now < it.rests_until).then_some((it.arrival, conn, channel)));
             true
         });
+        resting.sort_unstable();
+        let woken = Vec::from_iter(resting.drain(..resting.len().min(WOKEN_PER_END * ended.len())));
         for peak in ended {
             returns.note_end(peak);
         }
         self.refresh_goals();
         crowded.sort_unstable();
-        for &(_, conn, channel) in &crowded[crowded.len().div_ceil(2)..] {
-            let until = now + self.returns.next_rest();
-            if let Some(stream) = self.session(conn, channel).and_then(Session::following_mut) {
-                stream.rest_until(until);
-            }
-            self.returns.open.entry((conn, channel)).and_modify(|it| it.has_flowed = false);
-            self.schedule(conn);
+        for (_, conn, channel) in woken {
+            self.rest_until(conn, channel, now);
         }
+        let flowing = self.returns.open.len() - resting.len();
+        for &(_, conn, channel) in crowded[crowded.len().div_ceil(2)..].iter().filter(|(rank, ..)| rank.is_some()) {
+            let arrival = self.returns.open[&(conn, channel)].arrival;
+            let turns = resting.partition_point(|(earlier, ..)| *earlier < arrival) as f64 / flowing.max(1) as f64;
+            let rest = self.returns.next_rest().mul_f64(1.0 + RESTS_PER_TURN * turns);
+            self.rest_until(conn, channel, (now + rest).min(arrival + OVERDUE - EPOCH));
+        }
+    }
+
+    fn rest_until(&mut self, conn: ConnId, channel: Channel, time: Now) {
+        if let Some(it) = self.returns.open.get_mut(&(conn, channel)) {
+            it.rests_until = time;
+            it.has_flowed = false;
+        }
+        if let Some(stream) = self.session(conn, channel).and_then(Session::following_mut) {
+            stream.rest_until(time);
+        }
+        self.schedule(conn);
     }
 
     /// Moves on the goals that were old when their returns began. Otherwise no type would be current before a second round.

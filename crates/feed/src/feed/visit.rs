@@ -143,7 +143,7 @@ impl Feed {
                 }
                 if !messages.is_empty() {
                     self.enter_gate(conn, channel);
-                    self.note_return(conn, channel);
+                    self.note_return(source, conn, channel);
                 }
             }
             Err(why) => self.turn_away(conn, channel, why),

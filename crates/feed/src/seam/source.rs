@@ -68,6 +68,11 @@ pub trait Source {
         None
     }
 
+    /// On a box, about how long before its newest cut the log had this length.
+    fn age_at(&self, _space: SpaceId, _offset: Offset) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     /// Takes in that a `device` wants the content of these types. If some is not here, it names a barrier that passes once it is.
     fn carry(&mut self, _space: SpaceId, _device: DeviceId, _selection: &Selection) -> Option<u64> {
         None

@@ -48,6 +48,13 @@ impl Following {
         rest.is_some_and(|rest| !rest.is_empty() && rest.start < *span.end() && *span.start() <= rest.end)
     }
 
+    /// The earliest and the latest cursor among the types that have changed since.
+    pub fn cursor_range(&self, space: &Space) -> Option<RangeInclusive<Offset>> {
+        let types = self.tracks.iter().zip(&space.types);
+        let cursors = types.filter(|(track, history)| track.heads < history.changed).map(|(track, _)| track.heads);
+        Some(cursors.clone().min()?..=cursors.max()?)
+    }
+
     /// What its round has sent so far.
     pub fn round_bytes(&self) -> usize {
         self.round.as_ref().map_or(0, |round| round.sent_bytes)

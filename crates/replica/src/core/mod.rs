@@ -86,6 +86,7 @@ impl Core {
             .and_then(|pace| meta::decode(&pace).ok())
             .unwrap_or_default();
         let mut links = Links::default();
+        links.set_right_of_way(config.relays);
         links.sites.recall(undamaged(store.meta(meta::SITE_KEY))?.flatten().and_then(|site| meta::decode(&site).ok()));
         let nonces = Arc::new(StdRng::from_rng(&mut rng).into());
         Ok(Self {

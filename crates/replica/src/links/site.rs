@@ -22,6 +22,11 @@ impl Estimators {
 }
 
 impl Links {
+    /// [`Estimator::has_right_of_way`].
+    pub fn set_right_of_way(&mut self, has_it: bool) {
+        self.estimators.nodes.has_right_of_way = has_it;
+    }
+
     /// That of the link over which feed and content come.
     pub(super) fn feeding(&self) -> &Estimator {
         self.estimators.of(self.open.values().any(|link| link.up && link.is_site))

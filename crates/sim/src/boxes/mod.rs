@@ -121,7 +121,7 @@ impl World {
         let (machine, mut config) = (&self.machines[host.0], self.options.site.clone());
         config.overlay_bytes = self.options.overlay_bytes.unwrap_or(config.overlay_bytes);
         let time = Duration::from_millis(self.time_ms(host));
-        let mut process = BoxProcess::open(replica, machine.disk.shared(), config, seed, time);
+        let mut process = BoxProcess::open(replica, machine.disk.clone(), config, seed, time);
         for (space, types) in self.boxes.all[&host].clone() {
             process.site.keep(space, types);
         }

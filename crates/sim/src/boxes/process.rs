@@ -1,8 +1,8 @@
 //! The driver of a box: a replica upstream, a feed downstream, and the site between them, all on one thread.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use instep_disk::Disk;
+use instep_disk::{Disk, SimDisk};
 use instep_feed::Switchboard;
 use instep_replica::Replica;
 use instep_site::{Config, Site};
@@ -16,15 +16,16 @@ pub(crate) const TAKEN: u64 = 1 << 62;
 pub(crate) struct BoxProcess {
     pub(crate) replica: Replica,
     pub(crate) site: Site,
+    disk: SimDisk,
     ports: Switchboard,
     /// A job has ended or its wake is due, and the site has not followed since.
     is_due: bool,
 }
 
 impl BoxProcess {
-    pub(crate) fn open(mut replica: Replica, disk: Arc<dyn Disk>, config: Config, seed: u64, time: Duration) -> Self {
-        let site = Site::open(disk, config, (&mut replica, Now::ZERO), (seed, time), Now::ZERO);
-        Self { replica, site, ports: Switchboard::default(), is_due: false }
+    pub(crate) fn open(mut replica: Replica, disk: SimDisk, config: Config, seed: u64, time: Duration) -> Self {
+        let site = Site::open(disk.shared(), config, (&mut replica, Now::ZERO), (seed, time), Now::ZERO);
+        Self { replica, site, disk, ports: Switchboard::default(), is_due: false }
     }
 
     pub(crate) fn handle(&mut self, input: Input, now: Now) {
@@ -44,6 +45,7 @@ impl BoxProcess {
             Input::Tick => {
                 feed.tick(now);
                 self.replica.tick(now);
+                self.site.note_disk(self.disk.used_bytes(), self.disk.room());
                 self.is_due = true;
             }
             upstream => drive_replica(&mut self.replica, upstream, now),

@@ -280,3 +280,37 @@ fn on_a_crowded_radio_the_earliest_returns_go_first_and_the_radio_stays_busy() {
     assert!(crowd[0] < alone * 7 / 2, "{alone:?} alone, {crowd:?} in the crowd");
     assert!(crowd.iter().all(|time| *time < alone * 13 / 2), "{alone:?} alone, {crowd:?} in the crowd");
 }
+
+#[test]
+fn returns_keep_their_order_through_a_restart_of_the_box() {
+    let mut depot = Depot::new(7);
+    let (tablets, radio) = (depot.absentees(6), depot.world.add_radio(8.0));
+    let Depot { world, office, the_box, .. } = &mut depot;
+    world.select(*office, &["signoff", "order"]);
+    fill(world, *office, "signoff", 1, None);
+    fill(world, *office, "order", 1500, Some(3000));
+    world.run_for(secs(60));
+    for tablet in &tablets {
+        world.use_radio(*tablet, radio);
+    }
+    let mut syncs = Vec::new();
+    for &tablet in &tablets {
+        fill(world, *office, "signoff", 1, None);
+        world.start(tablet);
+        syncs.push((tablet, world.start_sync(tablet).unwrap()));
+        world.run_for(secs(1));
+    }
+    fill(world, *office, "signoff", 1, None);
+    world.run_for(secs(1));
+    world.crash(*the_box, Crash::Kill);
+    // The last to have come are the first to be back.
+    tablets[..3].iter().for_each(|tablet| world.set_paused(tablet.host, true));
+    world.start(*the_box);
+    world.run_for(secs(1));
+    tablets[..3].iter().for_each(|tablet| world.set_paused(tablet.host, false));
+    let has_synced = |world: &mut World, (tablet, token): &(Tablet, _)| world.has_synced(*tablet, *token);
+    world.wait_until("one is in step", secs(60), |world| syncs.iter().any(|it| has_synced(world, it)));
+    assert!(!syncs[3..].iter().any(|it| has_synced(world, it)), "a late comer is first");
+    world.wait_until("all are in step", secs(60), |world| syncs.iter().all(|it| has_synced(world, it)));
+    assert!(tablets.iter().all(|tablet| world.source_of(*tablet) == Some(*the_box)));
+}

@@ -36,6 +36,8 @@ pub struct Estimator {
     round_trip: Duration,
     /// The round trip without any queue, as the last connection that was sure of it has found it.
     base: Option<Duration>,
+    /// Whether the way down never yields. A box's does not, since all the devices at its site wait for it.
+    pub has_right_of_way: bool,
     /// Whether the way up is too thin for yielding.
     is_narrow: bool,
     /// How long a message from a node waits behind feed and content, as of the last review.

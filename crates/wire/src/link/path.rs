@@ -338,7 +338,11 @@ impl Path {
         if link.is_narrow {
             self.up = Yielding::default();
         }
-        self.yield_down(mark, Sample { reading: down, target: TARGET_DOWN, least_bytes: least_bytes[1], ..sample });
+        self.yield_down(
+            link,
+            mark,
+            Sample { reading: down, target: TARGET_DOWN, least_bytes: least_bytes[1], ..sample },
+        );
     }
 
     /// Judges the way up by frames that have left together. A crowd delays those, but does not come between them.
@@ -353,7 +357,11 @@ impl Path {
         link.is_narrow = !self.has_been_quick;
     }
 
-    fn yield_down(&mut self, mark: Mark, sample: Sample) {
+    fn yield_down(&mut self, link: &Estimator, mark: Mark, sample: Sample) {
+        if link.has_right_of_way {
+            self.down = Yielding::default();
+            return;
+        }
         let (received, now) = (self.credit.received, sample.echoed_at);
         let new_bytes = (received - std::mem::replace(&mut self.echoed_bytes, received)) as f64;
         let flight_bytes = (received - mark.received_bytes) as f64;

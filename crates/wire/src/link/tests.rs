@@ -284,3 +284,16 @@ fn a_device_does_not_starve_beside_a_flow_that_never_yields() {
         check(Story { foreign_ms, ..own(is_up, 5.0, 40) }, 0.4, u128::MAX);
     }
 }
+
+#[test]
+fn a_queue_on_the_way_up_takes_no_credit_from_a_box() {
+    let credit = |has_right_of_way| {
+        let (mut link, ms) = (Estimator { has_right_of_way, ..Estimator::default() }, Duration::from_millis);
+        let mut path = Path::new(&mut link, ms(80));
+        assert!(path.probe(true, ms(80)));
+        path.note_echo(&mut link, 0, ms(620));
+        let Some(ToNode::Credit { until, .. }) = path.poll(&link, 1 << 20, ms(620)) else { panic!("no credit") };
+        until
+    };
+    assert!(credit(true) > credit(false));
+}
