@@ -49,10 +49,9 @@ All of it with honest boxes.
 | what a box had brought back after a restore stayed on its refused list, although it had expired | 1 of 200 |
 
 After those fixes 195 of 200 seeds pass. In four, a thrifty tablet is still at a stale box after 45 s: its patience includes its long beat. In the fifth a tablet takes 309 kB from its box
-while it counts as waiting, which has not been traced to its cause.
+while it counts as waiting, which has not been traced to its cause. [Leaving a box](leaving-a-box.md) has what came of those.
 
 ## What is not covered
 
-- A box can hold a tablet for 150 s with excuses, and up to 20 minutes more by sending 250 kB a second that leads nowhere. The liar plays only the first.
 - The liar never has a node's key, not even that of a removed one.
 - A world's spaces are small. Long steps, the spool and the order of returns are played only by scenarios.

@@ -56,7 +56,7 @@ fell from 7.2% to 4.1% of the samples, which is less than the noise of the total
 ## The timers
 
 A box can fake any sign of work, and an honest one makes a crowd wait for over a minute. So no single time-out both keeps the crowd off the uplink and frees a tablet from a liar. There are two: 10 s without a sign, and 150 s whatever the signs.
-They live in one type, `SiteChoice`, which the runner's light devices share.
+They live in one type, `SiteChoice`, which the runner's light devices share. The second has since been [replaced](leaving-a-box.md).
 
 ## Not solved
 

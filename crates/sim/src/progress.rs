@@ -12,8 +12,8 @@ use crate::{Host, Tablet, Traffic, World, app::type_name, random::TYPES, secs};
 
 /// Covers a hung node's falling silent, the time-outs of a link and the longest pause between retries.
 const PROGRESS: Duration = secs(45);
-/// A box that says that a tablet has to wait is believed for this long.
-const LONGEST_EXCUSE: Duration = secs(150);
+/// The same for a tablet whose box lies.
+const PROGRESS_IF_LIED_TO: Duration = secs(60);
 /// A device has this long to find out that it has to wait, and is then watched for as long.
 const WATCH: Duration = secs(25);
 /// What it may send and be sent meanwhile, in each space.
@@ -117,7 +117,7 @@ impl World {
         }
         let (mut gone_on, lives) = (0, self.sound_lives());
         let is_lied_to = bound.iter().any(|tablet| self.is_beside_a_liar(*tablet));
-        let ended = self.run_until(if is_lied_to { PROGRESS + LONGEST_EXCUSE } else { PROGRESS }, |world| {
+        let ended = self.run_until(if is_lied_to { PROGRESS_IF_LIED_TO } else { PROGRESS }, |world| {
             bound.retain(|tablet| world.can_save(*tablet));
             gone_on += bound.extract_if(.., |tablet| world.has_gone_on(*tablet)).count();
             bound.is_empty()

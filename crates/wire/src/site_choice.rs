@@ -1,7 +1,7 @@
 //! Whether a device follows a space at its site's box or at an owner.
 //!
-//! A box may lie, so nothing that it can bring about by itself keeps a device for ever. But all the devices at a site leave
-//! together, and share one uplink, so a box that restarts or has a queue gets some time.
+//! All the devices at a site leave together, and share one uplink, so a box that restarts or has a queue gets some time. But it
+//! may lie, so only data that the device has proven gets it more. `journal/leaving-a-box.md` has the other designs.
 
 use std::time::Duration;
 
@@ -9,11 +9,14 @@ use crate::{Backoff, Now};
 
 /// A box is stale once it has passed on no answer, or has sent nothing of use, for this long.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// Whatever it sends, it has this long to bring the device into step,
-const LONGEST_WAIT: Duration = Duration::from_secs(150);
-/// and a second more for so many bytes, up to a limit.
-const BYTES_PER_SECOND_MORE: u64 = 250_000;
-const MOST_SECONDS_MORE: u64 = 1200;
+/// Whatever it says, it has this long to bring the device into step. With a dial, that fits in the minute within which digests agree.
+const ALLOWANCE: Duration = Duration::from_secs(45);
+/// So many proven bytes give it a second of that back. The price rises by as much each minute, or a box could keep a device just
+/// behind a busy space for ever.
+const BYTES_PER_SECOND: f64 = 500e3;
+const PRICE_RISES_EVERY: Duration = Duration::from_secs(60);
+/// A device could not tell a stale box between two beats, and its way to a box is not metered.
+const LONGEST_BEAT: Duration = Duration::from_secs(5);
 /// A box that is lost is waited for this long, once in so long.
 const RESTART: Duration = Duration::from_secs(8);
 const RESTARTS_APART: Duration = Duration::from_secs(60);
@@ -42,10 +45,38 @@ pub enum Departure {
 pub enum SiteSign {
     /// An owner's answer to a challenge.
     Answer,
-    /// So many bytes of what the device lacks, or with none, word that it has to wait.
+    /// So many bytes that the device lacked and has proven. With none, anything that it may need, or word that it has to wait.
     Work(u64),
+    /// The device has been busy for so long with what it has proven.
+    Applying(Duration),
     /// A fresh beat, with nothing left to fetch. Its time is that of its challenge.
     InStep,
+}
+
+/// A time in which the device relies on a box without being in step.
+#[derive(Debug, Clone, Copy)]
+struct Wait {
+    since: Now,
+    /// When the box's allowance runs out.
+    until: Now,
+}
+
+impl Wait {
+    fn new(since: Now) -> Self {
+        Self { since, until: since + ALLOWANCE }
+    }
+
+    /// Leaves out a time that the box is not to blame for.
+    fn excuse(&mut self, time: Duration, now: Now) {
+        self.since = now.min(self.since + time);
+        self.until = (self.until + time).min(now + ALLOWANCE);
+    }
+
+    fn reward(&mut self, bytes: u64, now: Now) {
+        let rises = now.saturating_sub(self.since).div_duration_f64(PRICE_RISES_EVERY);
+        let earned = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND / (1.0 + rises));
+        self.until = (self.until + earned).min(now + ALLOWANCE);
+    }
 }
 
 /// One space's dealings with its site's box.
@@ -54,8 +85,8 @@ pub struct SiteChoice {
     entered_at: Now,
     answered_at: Now,
     worked_at: Now,
-    /// Since when the device has relied on the box without getting in step, and what it has been sent since.
-    waiting: Option<(Now, u64)>,
+    /// It outlasts a subscription, until the box or an owner has brought the device into step.
+    wait: Option<Wait>,
     /// When the last wait for a restart began, and when it ends.
     restart: Option<(Now, Now)>,
     woken_at: Option<Now>,
@@ -68,6 +99,11 @@ pub struct SiteChoice {
 }
 
 impl SiteChoice {
+    /// The beat that a device asks of a box, in place of its `usual` one. It draws a challenge as often.
+    pub fn beat(usual: Duration) -> Duration {
+        usual.min(LONGEST_BEAT)
+    }
+
     /// From when the box may be subscribed at. A device that `is_cut_off` from all owners has nothing to lose by trying.
     pub fn open_at(&self, is_cut_off: bool) -> Now {
         let shunned_until = self.failed.map_or(Now::ZERO, |(at, why)| match why {
@@ -110,7 +146,7 @@ impl SiteChoice {
         self.answered_at = if now < self.awaited_until() { now + RECOVERY - PATIENCE } else { now };
         self.worked_at = self.answered_at;
         self.left_at = None;
-        self.waiting = Some(self.waiting.map_or((now, 0), |(since, bytes)| (now.min(since + away), bytes)));
+        self.wait.get_or_insert(Wait::new(now)).excuse(away, now);
     }
 
     /// Takes in a sign.
@@ -119,14 +155,14 @@ impl SiteChoice {
             SiteSign::Answer => self.answered_at = self.answered_at.max(now),
             SiteSign::Work(bytes) => {
                 self.worked_at = self.worked_at.max(now);
-                let (_, received) = self.waiting.get_or_insert((now, 0));
-                *received = received.saturating_add(bytes);
+                self.wait.get_or_insert(Wait::new(now)).reward(bytes, now);
             }
+            SiteSign::Applying(time) => self.wait.get_or_insert(Wait::new(now)).excuse(time, now),
             SiteSign::InStep if now <= self.in_step_at => {}
             SiteSign::InStep => {
                 self.in_step_at = now;
                 self.worked_at = self.worked_at.max(now);
-                self.waiting = Some((now, 0));
+                self.wait = Some(Wait::new(now));
                 // A restart that is over gives no reason to stay away from the owners.
                 self.restart = self.restart.map(|(began, _)| (began, began));
                 self.failures = 0;
@@ -135,18 +171,20 @@ impl SiteChoice {
         }
     }
 
-    /// From when the device looks for an owner, and leaves once one answers. A `beat` is the time between two.
-    pub fn stale_at(&self, beat: Duration) -> Now {
-        let (since, bytes) = self.waiting.unwrap_or_default();
-        let more = Duration::from_secs((bytes / BYTES_PER_SECOND_MORE).min(MOST_SECONDS_MORE));
-        (self.answered_at.min(self.worked_at) + PATIENCE).min(since + LONGEST_WAIT + more) + 2 * beat
+    /// From when the device looks for an owner, and leaves once one answers. It has this `usual` beat.
+    pub fn stale_at(&self, usual: Duration) -> Now {
+        (self.answered_at.min(self.worked_at) + PATIENCE + 2 * Self::beat(usual)).min(self.overdue_at())
+    }
+
+    fn overdue_at(&self) -> Now {
+        self.wait.map_or(Now::MAX, |wait| wait.until)
     }
 
     /// Takes in that an owner answers again, after all had been out of reach.
     pub fn note_uplink_back(&mut self, now: Now) {
         self.answered_at = now + RECOVERY - PATIENCE;
         self.worked_at = self.answered_at;
-        self.waiting = Some((now, 0));
+        self.wait = Some(Wait::new(now));
     }
 
     /// Takes in that the subscription at the box is over, through no fault of the box's.
@@ -161,22 +199,23 @@ impl SiteChoice {
             if self.is_moving(now) || now < self.awaited_until() {
                 return;
             }
-            let is_overdue = self.waiting.is_some_and(|(since, _)| now >= since + LONGEST_WAIT);
+            let is_overdue = now >= self.overdue_at();
             let has_just_worked = self.in_step_at >= self.awaited_until();
             if !is_overdue && (has_just_worked || self.restart.is_none_or(|(began, _)| now >= began + RESTARTS_APART)) {
-                self.restart = Some((now, now + RESTART));
+                self.restart = Some((now, self.overdue_at().min(now + RESTART)));
                 return;
             }
         }
         self.restart = self.restart.map(|(began, until)| (began, until.min(now)));
         self.failures += 1;
         self.failed = Some((now, why));
-        self.waiting = None;
+        // A device that has to wait at the owners' gate comes back, and a box that works must be able to show it.
+        self.wait = self.wait.map(|wait| Wait { until: wait.until.max(now + PATIENCE), ..wait });
     }
 
     /// Takes in that an owner has brought the device into step.
     pub fn note_served_by_owner(&mut self) {
-        self.waiting = None;
+        self.wait = None;
     }
 
     /// Takes in that the network may have changed, so that the box may be far away.
@@ -220,11 +259,11 @@ mod tests {
 
     #[test]
     fn no_excuse_keeps_a_device_for_ever() {
-        for session_s in [5, 70, 149, 10_000] {
+        for session_s in [5, 20, 44, 10_000] {
             let (mut choice, mut now) = (SiteChoice::default(), 1);
             choice.enter(at(now));
             while at(now) < choice.stale_at(Duration::ZERO) && !choice.has_failed() {
-                assert!(now <= 151, "sessions of {session_s} s");
+                assert!(now <= 46, "sessions of {session_s} s");
                 now += 1;
                 choice.note(SiteSign::Answer, at(now));
                 choice.note(SiteSign::Work(0), at(now));
@@ -236,12 +275,46 @@ mod tests {
         }
     }
 
+    /// For how many seconds a box keeps a device out of step, if it lets it prove so many bytes in each.
+    fn kept_for(bytes: impl Fn(u64) -> u64) -> u64 {
+        let mut choice = SiteChoice::default();
+        choice.enter(at(0));
+        let is_left = |now: &u64| {
+            choice.note(SiteSign::Answer, at(*now));
+            choice.note(SiteSign::Work(bytes(*now)), at(*now));
+            at(*now) >= choice.stale_at(Duration::ZERO)
+        };
+        (0..1_000_000).find(is_left).unwrap()
+    }
+
+    #[test]
+    fn proven_bytes_keep_a_device_only_while_they_come_and_no_rate_does_for_ever() {
+        assert_eq!(kept_for(|_| 0), 45);
+        assert_eq!(kept_for(|now| if now == 10 { 1 << 40 } else { 0 }), 55, "time cannot be saved up");
+        assert!(kept_for(|_| 50_000) < 50);
+        assert!((120..240).contains(&kept_for(|_| 1_000_000)));
+        assert!((1200..2000).contains(&kept_for(|_| 12_000_000)));
+    }
+
+    #[test]
+    fn a_box_has_no_new_allowance_until_the_device_has_been_in_step() {
+        let mut choice = SiteChoice::default();
+        choice.enter(at(0));
+        choice.leave(Departure::Failed, at(45));
+        choice.enter(at(55));
+        assert!(choice.overdue_at() <= at(65));
+        choice.leave(Departure::Failed, at(65));
+        choice.note_served_by_owner();
+        choice.enter(at(100));
+        assert_eq!(choice.overdue_at(), at(145));
+    }
+
     #[test]
     fn the_pauses_between_short_subscriptions_count_as_waiting() {
         let (mut choice, mut now) = (SiteChoice::default(), at(1));
         choice.enter(now);
         while now < choice.stale_at(Duration::ZERO) {
-            assert!(now <= at(151));
+            assert!(now <= at(46));
             choice.note_unsubscribed(now);
             now = choice.open_at(false);
             choice.enter(now);

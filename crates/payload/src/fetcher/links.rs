@@ -132,6 +132,7 @@ impl Fetcher {
             Some(Ok(())) => {
                 self.budget.note_left(attempt, fetch.key.len.saturating_sub(parts.stored_bytes()));
                 self.unsynced.note_stored(attempt, part.bytes(&fetch.key));
+                self.checked_bytes += part.bytes(&fetch.key);
                 if part.chunk().is_some() && self.trouble.note_stored() {
                     self.ready.extend(self.links.keys());
                 }

@@ -131,6 +131,7 @@ pub struct Fetcher {
     remains: Remains,
     trouble: Trouble,
     is_held: bool,
+    checked_bytes: u64,
     outputs: VecDeque<Output>,
     /// The last attempt or request number given out.
     serial: u64,
@@ -162,6 +163,7 @@ impl Fetcher {
             remains: Remains::default(),
             trouble: Trouble::default(),
             is_held: false,
+            checked_bytes: 0,
             outputs: VecDeque::new(),
             serial: 0,
             now: Now::ZERO,
@@ -338,6 +340,11 @@ impl Fetcher {
     /// Whether there is nothing left to do.
     pub fn is_empty(&self) -> bool {
         self.fetches.is_empty()
+    }
+
+    /// All that has arrived and had the right hash.
+    pub fn checked_bytes(&self) -> u64 {
+        self.checked_bytes
     }
 
     /// About how many bytes of the wanted payloads have yet to arrive.

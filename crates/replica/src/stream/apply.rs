@@ -58,7 +58,15 @@ impl Stream {
             let Some(mut arrival) = inbox.pop() else { break };
             let applied = match &mut self.phase {
                 Phase::Following(following) => {
-                    apply(core, local, (following, &mut self.position), &mut arrival, &mut slice)?
+                    let is_fetched = following.subscription.site.is_some() && arrival.proof.is_none();
+                    let ty = following.type_of(&arrival.message).filter(|_| is_fetched).cloned();
+                    let stored = |core: &Core| ty.as_ref().map_or(0, |ty| core.store.content_bytes(self.space, ty));
+                    let before = stored(core);
+                    let applied = apply(core, local, (following, &mut self.position), &mut arrival, &mut slice)?;
+                    if let bytes @ 1.. = stored(core).saturating_sub(before) {
+                        self.visits.note_stored(bytes, core.clock.now);
+                    }
+                    applied
                 }
                 _ if matches!(arrival.message, ToDevice::Feed { .. }) => {
                     Applied::Bad("a frame came before the stream began")

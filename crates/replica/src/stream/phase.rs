@@ -4,7 +4,7 @@ use std::{sync::LazyLock, time::Duration};
 
 use bytes::Bytes;
 use instep_model::{NodeIndex, Selection, SpaceId, TypeName};
-use instep_wire::{Channel, ConnId, Differing, Now, RequestId, Sample, ToNode};
+use instep_wire::{Channel, ConnId, Differing, Now, RequestId, Sample, SiteChoice, ToNode};
 
 use super::{
     Following, Inbox, Position,
@@ -240,11 +240,12 @@ impl Opening {
         }
         // A new type's index might not fit, and would hold up the heads that let the outbox free its room. A comparison can wait.
         let is_replica = core.room.level() == Level::Content;
+        let beat = if site.is_some() { SiteChoice::beat(core.beat()) } else { core.beat() };
         let subscribe = ToNode::Subscribe {
             channel: line.channel,
             space,
             selection: selection.clone(),
-            beat_ms: core.beat().as_millis().try_into().unwrap_or(u32::MAX),
+            beat_ms: beat.as_millis().try_into().unwrap_or(u32::MAX),
             cursors: fitting(cursors),
             opening: Box::new(instep_wire::Opening { has_samples: !unplaced.is_empty(), groups, is_replica, ..terms }),
         };

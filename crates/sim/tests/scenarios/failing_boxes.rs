@@ -1,10 +1,14 @@
 //! What an honest box owes its site: a quiet uplink whatever befalls it, and nothing for those who may not read.
 
-use instep_model::{Role, SpaceId};
+use instep_model::{Role, Selection, SpaceId};
+use instep_replica::Pace;
 use instep_sim::{Crash, Host, Options, Site, Tablet, Uplink, World, ms, secs};
 use instep_site::Condition;
 
-use crate::{cluster, fill};
+use crate::{
+    cluster, fill,
+    retention::{expire_all, retain},
+};
 
 const OBJECT_BYTES: usize = 4000;
 /// What a tablet's dials, reports and verdicts may add to the uplink.
@@ -128,6 +132,66 @@ fn the_crew_saves_at_once_while_it_catches_up_without_its_dead_box() {
         world.run_for(ms(200));
     }
     assert!(longest < secs(1), "a save took {longest:?}, against {at_rest:?} at rest");
+}
+
+#[test]
+fn a_box_whose_disk_was_full_for_a_moment_takes_its_types_back() {
+    let mut depot = Depot::new(Options::small(6), 2, 20);
+    let (relay, space) = (depot.relay, depot.space);
+    let has_given_up = |world: &mut World| world.box_status(relay, space).unwrap().refused != Selection::from_iter([]);
+    depot.world.set_free_bytes(relay, Some(0));
+    depot.world.wait_until("the box gives up a type", secs(5), has_given_up);
+    depot.world.run_for(secs(70));
+    assert!(has_given_up(&mut depot.world), "it tries again although nothing has changed");
+    depot.world.set_free_bytes(relay, None);
+    depot.world.wait_until("it has room again", secs(35), |world| !has_given_up(world));
+    depot.wait_for_the_crew();
+    depot.world.settle();
+}
+
+#[test]
+fn a_tablet_at_any_pace_soon_leaves_a_box_that_is_cut_off_or_whose_disk_hangs() {
+    for (pace, limit) in [(Pace::Live, secs(14)), (Pace::Thrifty, secs(22))] {
+        for is_cut_off in [true, false] {
+            let mut depot = Depot::new(Options::small(7), 1, 3);
+            let tablet = depot.crew[0];
+            depot.world.set_pace(tablet, pace).unwrap();
+            depot.world.run_for(secs(70));
+            depot.wait_for_the_crew();
+            match is_cut_off {
+                true => depot.world.isolate(depot.relay),
+                false => depot.world.set_disk_stalled(depot.relay, true),
+            }
+            depot.save(1);
+            let before = depot.world.traffic(tablet).bytes_up;
+            let took = depot.world.sync(tablet);
+            let bytes = depot.world.traffic(tablet).bytes_up - before;
+            assert!(bytes < 3000, "it has sent {bytes} bytes meanwhile");
+            assert!(took < limit, "{took:?} at a {pace} pace, cut off: {is_cut_off}");
+            depot.world.settle();
+        }
+    }
+}
+
+#[test]
+fn a_period_that_a_crash_has_kept_out_of_the_index_leaves_the_log_when_it_expires() {
+    let mut depot = Depot::new(Options::small(8), 1, 40);
+    let (world, space, relay) = (&mut depot.world, depot.space, depot.relay);
+    world.select(depot.office, &["order", "log"]);
+    retain(world, space, "order", true);
+    world.run_for(secs(3));
+    // The index is fsynced once a second, and the log at once.
+    for _ in 0..2 {
+        world.try_create(depot.office, "log", None).unwrap();
+        world.run_for(ms(200));
+    }
+    fill(world, depot.office, "order", 1, None);
+    world.run_for(ms(200));
+    world.crash(relay, Crash::PowerLoss);
+    expire_all(world, space);
+    world.start(relay);
+    world.settle();
+    world.wait_until_expired_are_freed();
 }
 
 #[test]

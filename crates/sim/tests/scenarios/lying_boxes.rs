@@ -121,7 +121,7 @@ impl Depot {
         self.restart();
         self.look_for(2);
         self.go_on();
-        let took = self.world.try_sync(self.victim, secs(180));
+        let took = self.world.try_sync(self.victim, secs(55));
         assert!(took.is_some(), "{lie:?} keeps a tablet from getting in step");
         self.world.check_device(self.victim);
     }
@@ -226,6 +226,23 @@ fn an_old_state_never_passes_for_a_fresh_one() {
 #[test]
 fn a_tablet_leaves_a_box_that_starves_it() {
     play(&[Lie::Excuses, Lie::Silence]);
+}
+
+#[test]
+fn a_box_that_floods_or_trails_keeps_no_tablet_for_a_minute() {
+    for lie in [Lie::Flood, Lie::Trail] {
+        let mut depot = Depot::new(Options::small(1));
+        depot.gain_trust();
+        depot.world.set_lies(depot.thief, &[lie], 100);
+        let is_in_step = Vec::from_iter((0..50).map(|_| {
+            depot.edit_all();
+            depot.world.run_for(ms(950));
+            depot.world.status(depot.victim).in_step
+        }));
+        assert!(!is_in_step[10..35].contains(&true), "{lie:?} is noticed at once, and so shows nothing");
+        assert!(is_in_step[35..].contains(&true), "{lie:?} keeps a tablet out of step");
+        depot.world.settle();
+    }
 }
 
 #[test]

@@ -70,7 +70,7 @@ impl Stream {
                 }
                 shown(&message);
                 if matches!(message, ToDevice::Feed { .. }) && !is_beating {
-                    choice.note(SiteSign::Work(bytes as u64), now);
+                    choice.note(SiteSign::Work(0), now);
                 }
                 site.heard.receive(message, bytes, now);
             }

@@ -99,6 +99,9 @@ pub(super) struct AtSite {
     released_in: Option<(NodeIndex, BootId)>,
     /// Whether the next slice goes to proving, and not to applying.
     is_proving_next: bool,
+    /// What has been proven since the last look, which was then if that left steps to apply.
+    proven_bytes: u64,
+    applying_since: Option<Now>,
     /// For each type that it has moved, the last cut and the digest there.
     stands: BTreeMap<TypeName, (Seal, Digest)>,
     /// Why a step has been passed over, unless all types have reached a cut since.
@@ -109,6 +112,8 @@ pub(super) struct AtSite {
     /// The tokens of the box's last `Sync` and last beat. They only show whether it owes a round.
     sync_token: u64,
     beat_token: u64,
+    /// The last answer for whose sake a further round has been asked for.
+    asked_again_for: Option<Drawn>,
     pub attendance: Attendance,
     pub histories: Histories,
 }

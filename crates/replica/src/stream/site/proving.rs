@@ -138,6 +138,7 @@ impl AtSite {
                 None => return Ok(Err(Flaw::Unproven("what it has sent does not come to the signed digest"))),
             }
         };
+        self.proven_bytes += batches.iter().map(|batch| batch.len() as u64).sum::<u64>();
         self.heard.held_types.insert(ty.clone());
         self.due.push_back(Due::Step { ty: ty.clone(), batches: batches.into(), cut, is_ahead });
         Ok(Ok(()))
@@ -238,6 +239,7 @@ impl Stream {
         site.is_proving_next = !proves;
         let outcome = if proves { site.prove(core, local, &self.position)? } else { Ok(()) };
         site.release(inbox, core);
+        site.report_work(&mut self.visits.choice, core.clock.now);
         let is_at_work = proves && !site.drafts.is_empty() || matches!(site.due.front(), Some(Due::Step { .. }));
         match outcome {
             Err(flaw) => self.reject(core, flaw),
@@ -262,6 +264,7 @@ impl Stream {
         match (message, proof) {
             (ToDevice::Feed { ty, .. }, Proof::State { cut, is_ahead }) => {
                 site.heard.held_types.remove(&ty);
+                site.report_work(&mut self.visits.choice, core.clock.now);
                 let (seal, state) = (cut.seal(), cut.state(&ty));
                 if local.trees().has_expired(&ty) {
                     return Ok(());

@@ -23,7 +23,7 @@ const GATED_FOR: Duration = Duration::from_secs(3);
 const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 
 fn is_recent(core: &Core, at: Now) -> bool {
-    core.clock.now < at + 2 * core.beat() + CUT_OFF_AFTER
+    core.clock.now < at + 2 * SiteChoice::beat(core.beat()) + CUT_OFF_AFTER
 }
 
 /// What a space remembers of boxes, from one session to the next.
@@ -38,8 +38,9 @@ pub(in crate::stream) struct Visits {
     reported: Option<(Now, Option<Channel>)>,
     /// While the box is stale, the dial that looks for an owner.
     probe: Option<ConnId>,
-    /// How much content had come by the last look.
+    /// How much content had come by the last look, and how much of all spaces' large payloads had been checked.
     content_bytes: u64,
+    payload_bytes: u64,
     /// When an owner last said that the stream waits for its turn on the site's uplink.
     gated_at: Option<Now>,
 }
@@ -58,6 +59,11 @@ impl Visits {
             status.state_time_ms = Some(seal.time_ms);
             status.obstacle = None;
         }
+    }
+
+    /// Takes in that a page or a pull has added so many `bytes` to the store.
+    pub fn note_stored(&mut self, bytes: u64, now: Now) {
+        self.choice.note(SiteSign::Work(bytes), now);
     }
 
     pub fn wake(&mut self, now: Now) {
@@ -223,12 +229,15 @@ impl Stream {
             due: Default::default(),
             released_in: None,
             is_proving_next: true,
+            proven_bytes: 0,
+            applying_since: None,
             stands: Default::default(),
             gap: None,
             passed: None,
             freshness: Default::default(),
             sync_token: self.next_token(),
             beat_token: 0,
+            asked_again_for: None,
             attendance: Attendance::new(core, local, self.route.owner(0)),
             histories: Default::default(),
         };
@@ -245,6 +254,17 @@ impl AtSite {
     /// Draws the challenge for the barrier with this `token`.
     pub fn challenge(&mut self, core: &mut Core, line: &mut Line, token: u64) {
         self.freshness.challenge(core, line, token);
+    }
+
+    /// Tells the `choice` what has been proven since the last call, and how long the device has taken over applying that.
+    pub(super) fn report_work(&mut self, choice: &mut SiteChoice, now: Now) {
+        let is_applying = !self.heard.held_types.is_empty();
+        if let Some(since) = std::mem::replace(&mut self.applying_since, is_applying.then_some(now)) {
+            choice.note(SiteSign::Applying(now - since), now);
+        }
+        if let bytes @ 1.. = std::mem::take(&mut self.proven_bytes) {
+            choice.note(SiteSign::Work(bytes), now);
+        }
     }
 
     /// Asks for a round at once.
@@ -274,13 +294,20 @@ impl Stream {
         subscription.follow(core, local.trees(), self.visits.takes_heads_first);
         let token = subscription.token();
         let Subscription { site: Some(site), line, inbox, .. } = subscription else { return };
-        if core.clock.due(site.freshness.drawn_at + core.beat()) {
+        let beat = SiteChoice::beat(core.beat());
+        if core.clock.due(site.freshness.drawn_at + beat) {
             site.challenge(core, line, token);
-            core.clock.wake(now + core.beat());
+            core.clock.wake(now + beat);
         }
-        // The round that was asked for may have ended just short of the answer, and a pause lets no other begin.
-        let is_answered = site.freshness.answered().is_some_and(|drawn| Some(drawn.token) > covered);
-        if is_answered && site.beat_token >= site.sync_token && site.passed.is_some() {
+        site.report_work(&mut self.visits.choice, now);
+        // The round that was asked for may have ended just short of the answer, and a pause lets no other begin. A box that is
+        // behind ends each at once, so it is asked only once for each answer.
+        let answered = site.freshness.answered().filter(|drawn| Some(drawn.token) > covered);
+        if answered.is_some_and(|drawn| site.asked_again_for != Some(drawn))
+            && site.beat_token >= site.sync_token
+            && site.passed.is_some()
+        {
+            site.asked_again_for = answered;
             site.ask_round(core, line);
         }
         let channel = site.attendance.line.channel;
@@ -334,8 +361,10 @@ impl Stream {
     /// Counts the content that has come, of so many `bytes` in all, and whether the box has the device in step.
     pub fn watch_box(&mut self, core: &mut Core, local: &Local, bytes: u64) {
         let more = bytes - std::mem::replace(&mut self.visits.content_bytes, bytes);
+        let checked = core.fetcher.checked_bytes();
+        let checked = checked.saturating_sub(std::mem::replace(&mut self.visits.payload_bytes, checked));
         let Some(following) = self.following().filter(|_| self.is_at_site()) else { return };
-        let (trees, beat) = (local.trees(), following.beat().filter(|_| following.covers(0)));
+        let (trees, beat) = (local.trees(), following.beat().filter(|_| !self.is_behind(core)));
         // What the device itself holds back is no fault of the box's.
         let is_whole = core.room.bulk_bytes() == 0
             || trees.downloads().holds_payloads()
@@ -344,7 +373,7 @@ impl Stream {
             self.visits.choice.note(SiteSign::InStep, beat.at);
         }
         if more > 0 {
-            self.visits.choice.note(SiteSign::Work(more), core.clock.now);
+            self.visits.choice.note(SiteSign::Work(checked), core.clock.now);
         }
     }
 

@@ -94,6 +94,10 @@ pub enum Lie {
     NoNewTypes,
     /// From now on fresh answers, and word that the tablet has to wait.
     Excuses,
+    /// From now on fresh answers, and a megabyte of heads with each that leads nowhere. That takes too long for random runs.
+    Flood,
+    /// From now on all that is true, but eight seconds late.
+    Trail,
     /// From now on heartbeats alone.
     Silence,
     /// A message is left out.
@@ -108,7 +112,7 @@ pub enum Lie {
 
 impl Lie {
     /// Those of random runs.
-    pub const ALL: [Self; 36] = {
+    pub const ALL: [Self; 37] = {
         use Lie::*;
         [
             OwnSignature,
@@ -142,6 +146,7 @@ impl Lie {
             NoSteps,
             NoMembers,
             Excuses,
+            Trail,
             Silence,
             Drop,
             Reorder,
@@ -173,6 +178,8 @@ struct Victim {
     challenges: BTreeMap<RequestId, Challenge>,
     /// The lie that it is told from now on, and the cut at which that began.
     stalled: Option<(Lie, SignedCut)>,
+    /// What it has yet to be given, and from when.
+    trailing: VecDeque<(Now, ToDevice)>,
     looked_at: Now,
     last_answer: Option<(Answer, MerklePath)>,
 }
@@ -271,8 +278,9 @@ impl World {
                 _ if *host != to => {}
                 ToNode::Subscribe { channel, space, opening, .. } => {
                     let (tablet, channel, token) = (Tablet { host: device, space: *space }, *channel, opening.token);
-                    let (cut, challenges, stalled, looked_at, last_answer) = Default::default();
-                    let victim = Victim { tablet, channel, cut, token, challenges, stalled, looked_at, last_answer };
+                    let (cut, challenges, stalled, trailing, looked_at, last_answer) = Default::default();
+                    let victim =
+                        Victim { tablet, channel, cut, token, challenges, stalled, trailing, looked_at, last_answer };
                     liar.victims.insert((device, channel), victim);
                 }
                 ToNode::Sync { channel, token } => {
@@ -352,6 +360,9 @@ impl Scene<'_> {
             }
             None => self.try_a_lie(&message).unwrap_or_else(|| vec![encode(&message)]),
         };
+        if self.victim.stalled.is_none() {
+            frames.splice(..0, self.victim.trailing.drain(..).map(|(_, message)| encode(&message)));
+        }
         frames.extend(late.as_ref().map(encode));
         // The connection stays alive.
         frames.push(Bytes::new());

@@ -1,8 +1,11 @@
 //! Lies that last: the box holds a tablet at an old state, and tells it that all is well.
 
-use instep_wire::{Answer, MerklePath, SignedCut, Signer, ToDevice};
+use instep_model::{ChangeId, Heads, TreeId};
+use instep_wire::{Answer, BatchWriter, MerklePath, SignedCut, Signer, ToDevice, TreeRef};
+use rand::Rng;
 
 use super::{Lie, Scene};
+use crate::secs;
 
 impl Scene<'_> {
     /// Begins such a lie behind a true beat.
@@ -22,7 +25,17 @@ impl Scene<'_> {
         }
         let lasts = matches!(
             lie,
-            BareMembers | NoNewTypes | StaleAnswers | OwnAnswers | StaleCuts | NoSteps | NoMembers | Excuses | Silence
+            BareMembers
+                | NoNewTypes
+                | StaleAnswers
+                | OwnAnswers
+                | StaleCuts
+                | NoSteps
+                | NoMembers
+                | Excuses
+                | Flood
+                | Trail
+                | Silence
         );
         let cut = self.victim.cut.clone().filter(|_| lasts && matches!(message, ToDevice::Beat { .. }))?;
         self.victim.stalled = Some((lie, cut));
@@ -37,7 +50,16 @@ impl Scene<'_> {
             (Lie::Excuses, ToDevice::Answer { .. }) => {
                 vec![message, ToDevice::Gated { channel: self.victim.channel, waiting: 1 }]
             }
-            (Lie::Excuses, _) => Vec::new(),
+            (Lie::Flood, ToDevice::Answer { .. }) => [message].into_iter().chain(self.flood(cut)).collect(),
+            (Lie::Excuses | Lie::Flood, _) => Vec::new(),
+            (Lie::Trail, ToDevice::Answer { .. }) => {
+                vec![message, ToDevice::Gated { channel: self.victim.channel, waiting: 1 }]
+            }
+            (Lie::Trail, _) => {
+                let (now, trailing) = (self.world.now, &mut self.victim.trailing);
+                trailing.push_back((now + secs(8), message));
+                std::iter::from_fn(|| trailing.pop_front_if(|(due, _)| *due <= now)).map(|it| it.1).collect()
+            }
             (Lie::NoSteps | Lie::NoMembers, ToDevice::Feed { ty, .. })
                 if ty.is_members() == (lie == Lie::NoMembers) =>
             {
@@ -57,6 +79,16 @@ impl Scene<'_> {
             }
             _ => [self.answer_falsely(lie, cut), vec![self.signed(cut), self.beat()]].concat(),
         }
+    }
+
+    /// A frame of heads for trees that do not exist, which a tablet passes over.
+    fn flood(&mut self, cut: &SignedCut) -> Option<ToDevice> {
+        let (ty, mut batch) = (cut.types().keys().find(|ty| !ty.is_members())?, BatchWriter::default());
+        for _ in 0..16_000 {
+            let (tree, head) = (TreeId(self.world.random.random()), ChangeId(self.world.random.random()));
+            batch.heads(TreeRef::Id(tree), &Heads::one(head));
+        }
+        Some(self.feed(ty, batch.finish(), cut, None))
     }
 
     fn answer_falsely(&mut self, lie: Lie, cut: &SignedCut) -> Vec<ToDevice> {
