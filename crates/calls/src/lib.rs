@@ -43,7 +43,7 @@ pub use space::{Space, check_limit};
 pub use turns::Turns;
 pub use waiters::{Listener, Waiters};
 pub use waits::Topic;
-pub use write::{Content, Write, Written};
+pub use write::{Content, Upload, Write, Written};
 
 /// Locks a mutex even after a panic, which has stopped the device by then.
 pub fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

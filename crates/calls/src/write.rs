@@ -4,7 +4,7 @@ use std::{fmt::Display, io::Read};
 
 use bytes::Bytes;
 use instep_model::{ChangeId, Heads, Kind, Name, Origin, SpaceId, TreeId, TypeName, limits};
-use instep_replica::{Put, Puts, Staged, Stager, Target};
+use instep_replica::{Put, Puts, Staged, Stager, Target, Unfinished};
 use serde::Serialize;
 
 use crate::{Error, Result};
@@ -20,6 +20,17 @@ pub struct Content<'a> {
 enum Source<'a> {
     Memory(Bytes),
     Reader(Box<dyn Read + 'a>),
+    Upload(Upload),
+}
+
+/// Opaque bytes that are handed over a part at a time, by an app that has no reader which may block.
+#[doc(hidden)]
+pub struct Upload(pub(crate) Box<Unfinished>);
+
+impl From<Upload> for Content<'_> {
+    fn from(upload: Upload) -> Self {
+        Self { kind: Kind::Opaque, source: Source::Upload(upload) }
+    }
 }
 
 impl<'a> Content<'a> {
@@ -51,6 +62,7 @@ impl<'a> Content<'a> {
     fn stage(self, stager: &Stager) -> Result<instep_replica::Content> {
         let bytes = match (self.kind, self.source) {
             (_, Source::Memory(bytes)) => bytes,
+            (_, Source::Upload(upload)) => return Ok(upload.0.finish()?),
             (Kind::Opaque, Source::Reader(mut reader)) => return Ok(stager.stream(&mut reader)?),
             (_, Source::Reader(reader)) => {
                 let mut bytes = Vec::new();
@@ -144,7 +156,7 @@ impl<'a> Write<'a> {
     pub(crate) fn may_be_large(&self) -> bool {
         self.contents.iter().any(|content| match &content.source {
             Source::Memory(bytes) => bytes.len() > limits::INLINE_PAYLOAD_BYTES,
-            Source::Reader(_) => true,
+            Source::Reader(_) | Source::Upload(_) => true,
         })
     }
 

@@ -3,9 +3,10 @@
 //! `Instant` stands still meanwhile. The clock that counts from the boot does not, and where the system has none, or a
 //! virtual machine was paused, the wall clock shows the gap. Setting that clock forward costs a reconnection at most.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 
 use instep_replica::Now;
+use web_time::{Instant, SystemTime};
 
 /// A shorter gap is taken for a correction of the wall clock.
 const SHORTEST_SLEEP: Duration = Duration::from_millis(500);

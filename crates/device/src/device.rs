@@ -1,22 +1,20 @@
-//! Making, opening and stopping a device.
+//! Making, opening and checking a device's folder.
 
 use std::{
-    fmt,
     path::Path,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
-use instep_calls::{Host, changed_in_all_spaces, check_limit};
 use instep_disk::{Disk, ImpatientDisk};
-use instep_model::{ClusterMap, DeviceId, SecretKey, Selection, SpaceId};
+use instep_model::{ClusterMap, DeviceId, SecretKey, SpaceId};
 use instep_net::{Dialer, Endpoint, NetworkSettings, TcpDialer};
-use instep_replica::{Config, Now, Pace, Replica};
+use instep_replica::{Config, Now, Replica};
 
 use crate::{
-    ChangedPage, ChangedQuery, Event, Result, Space, Verified,
+    Error, Event, Result, Verified,
     derived::Derivations,
-    driver::{ClusterFile, Driver, Handle, Stop, block_on},
+    driver::{ClusterFile, Driver, Handle},
     folder,
 };
 
@@ -44,7 +42,7 @@ pub struct Options {
     /// Do not connect before [`Device::go_online`].
     pub offline: bool,
     /// Never connect, and leave the folder as it is, so that it need not be writable. Calls that write or wait for the
-    /// cluster fail with [`Error::ReadOnly`](crate::Error::ReadOnly).
+    /// cluster fail with [`Error::ReadOnly`].
     pub read_only: bool,
     /// Leaves the folder's sync to [`Device::sync_folder`], for a program that may only read. It must call that before it
     /// writes or goes online.
@@ -57,12 +55,12 @@ pub struct Options {
 
 /// An open device folder. Clones share it; it closes when the last clone and [`Space`] is dropped.
 ///
-/// It belongs to the process that opened it. In a fork, calls fail with [`Error::Forked`](crate::Error::Forked).
+/// It belongs to the process that opened it. In a fork, calls fail with [`Error::Forked`].
 #[derive(Clone)]
 pub struct Device {
     pub(crate) driver: Handle,
-    id: DeviceId,
-    admin: DeviceId,
+    pub(crate) id: DeviceId,
+    pub(crate) admin: DeviceId,
     /// Until the whole folder has been synced.
     unsynced: Arc<Mutex<Option<Arc<dyn Disk>>>>,
 }
@@ -94,6 +92,22 @@ impl Device {
     /// Opens a device folder, and starts syncing its spaces.
     pub fn open(dir: impl AsRef<Path>) -> Result<Self> {
         Self::open_with(dir, Options::default())
+    }
+
+    /// [`Device::open_with`], which makes the folder if it has no device yet. One of another cluster is refused.
+    #[doc(hidden)]
+    pub fn open_or_init(dir: impl AsRef<Path>, cluster: &ClusterMap, options: Options) -> Result<Self> {
+        match Self::init_with(&dir, cluster, &instep_net::generate_key()) {
+            Ok(_) | Err(Error::Exists(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let device = Self::open_with(&dir, options)?;
+        if device.admin != cluster.admin {
+            return Err(Error::Invalid(format!("{} belongs to another cluster", dir.as_ref().display())));
+        }
+        // The nodes of the folder's own map may all be gone.
+        device.lend_replica(|replica, now| replica.use_cluster_file(cluster.clone(), now))?;
+        Ok(device)
     }
 
     /// [`Device::open`], with options.
@@ -129,7 +143,7 @@ impl Device {
         }
         disk.end_start();
         let (id, admin) = (replica.id(), replica.map().admin);
-        let derivations = Arc::new(Derivations::new(dir.as_ref())?);
+        let derivations = Arc::new(Derivations::new(&std::path::absolute(&dir)?));
         if !options.read_only {
             derivations.keep_only(&replica.spaces())?;
             derivations.drop_erased(derivations.last_erasures(&replica))?;
@@ -157,101 +171,12 @@ impl Device {
         self.driver.inspect_core(|core, _| Ok(core.bytes_received())).unwrap_or(0)
     }
 
-    /// The public key, which a space's admin grants access to.
-    pub fn id(&self) -> DeviceId {
-        self.id
-    }
-
-    /// The id of the space called `name` in this device's cluster.
-    pub fn space_id(&self, name: &str) -> SpaceId {
-        SpaceId::named(&self.admin, name)
-    }
-
-    /// Joins a space, or changes its selection. Durable on return; works offline.
-    pub fn join(&self, space: SpaceId, types: Selection) -> Result<Space> {
-        let space = Space::new(self.driver.clone(), space);
-        space.select(types)?;
-        Ok(space)
-    }
-
-    /// [`Device::join`], with [on-demand types](Space::select_with_on_demand).
-    pub fn join_with_on_demand(
-        &self,
-        space: SpaceId,
-        types: Selection,
-        on_demand: &[impl AsRef<str>],
-    ) -> Result<Space> {
-        let space = Space::new(self.driver.clone(), space);
-        space.select_with_on_demand(types, on_demand)?;
-        Ok(space)
-    }
-
-    /// A space that the device has joined.
-    pub fn space(&self, space: SpaceId) -> Result<Space> {
-        self.driver.read(|replica| replica.members(space).map(drop))?;
-        Ok(Space::new(self.driver.clone(), space))
-    }
-
-    /// Every space that the device has joined.
-    pub fn spaces(&self) -> Result<Vec<SpaceId>> {
-        self.driver.read(|replica| Ok(replica.spaces()))
-    }
-
-    /// [`Space::changed`] over all spaces, those that are joined later included. The cursor's size, and the cost of a call
-    /// that finds nothing, do not depend on their number.
-    pub fn changed(&self, query: &ChangedQuery) -> Result<ChangedPage> {
-        check_limit(query.limit)?;
-        self.driver.ensure_unforked()?;
-        block_on(changed_in_all_spaces(&*self.driver, &self.driver.events, query))
-    }
-
-    /// How freely the device uses its link.
-    pub fn pace(&self) -> Result<Pace> {
-        self.driver.read(|replica| Ok(replica.pace()))
-    }
-
-    /// Changes that for all spaces, and stops the transfers that the new pace does not allow. Durable on return.
-    pub fn set_pace(&self, pace: Pace) -> Result<()> {
-        self.driver.set(None, |replica, now| replica.set_pace(pace, now))
-    }
-
-    /// The network is back: reconnect now.
-    pub fn wake(&self) {
-        // This fails only once the device is closed, when there is nothing to wake.
-        let _ = self.driver.update_core(|core, now| {
-            core.replica.wake(now);
-            Ok(())
-        });
-    }
-
     /// Has a device that was opened [offline](Options::offline) connect. One that is read-only stays offline.
     pub fn go_online(&self) {
         let _ = self.driver.update_core(|core, now| {
             core.go_online(now);
             Ok(())
         });
-    }
-
-    /// Durably discards where each feed left off, so that the next connection compares ranges.
-    pub fn forget_cursors(&self) -> Result<()> {
-        self.driver.set(None, Replica::forget_cursors)
-    }
-
-    /// Finishes the writes in progress, stops, and unlocks the folder. Later calls on any clone fail.
-    pub fn close(&self) -> Result<()> {
-        self.driver.stop(Stop::Cleanly)
-    }
-
-    /// Stops with no goodbye, and unlocks the folder. Writes that are not durable yet fail. It makes a last fsync only
-    /// if a call is waiting for one.
-    pub fn abort(&self) {
-        let _ = self.driver.stop(Stop::Abruptly);
-    }
-}
-
-impl fmt::Debug for Device {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Device({:?})", self.id)
     }
 }
 

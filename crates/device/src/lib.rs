@@ -30,35 +30,49 @@
 //! ```
 //!
 //! The protocol itself is in `instep-replica`, and the logic of the calls in `instep-calls`. This crate gives them a disk, a clock, links and threads.
+//! For WebAssembly it has another driver, which needs no threads.
 
+mod background;
 mod clock;
 mod derived;
+#[cfg(not(target_family = "wasm"))]
 mod device;
+#[cfg_attr(target_family = "wasm", path = "browser/mod.rs")]
 mod driver;
+#[cfg(not(target_family = "wasm"))]
 mod folder;
+#[cfg(not(target_family = "wasm"))]
 mod key;
 mod moments;
+#[cfg(not(target_family = "wasm"))]
 #[doc(hidden)]
 pub mod output_file;
 mod space;
+mod spaces;
 mod views;
 
+pub use background::Background;
 #[doc(hidden)]
 pub use derived::Derived;
+#[cfg(not(target_family = "wasm"))]
 pub use device::{Device, Observer, Options, repair, verify};
+#[cfg(target_family = "wasm")]
+pub use driver::{Device, Heard, Sockets, poll_calls, turn};
 #[doc(hidden)]
-pub use driver::fair_lock::FairLock;
+pub use driver::{block_on, fair_lock::FairLock};
 #[doc(hidden)]
 pub use instep_calls::Identity;
 pub use instep_calls::{
     ChangedPage, ChangedQuery, Content, Edits, Error, Event, EventCursor, HeldValue, Progress, PutRow, Result, SyncId,
-    Write, Written,
+    Upload, Write, Written,
 };
+#[cfg(not(target_family = "wasm"))]
 pub use instep_disk::close_inherited_locks;
 pub use instep_model::{
     ChangeId, ClusterMap, DeviceId, Digest, Heads, Json, Kind, PayloadHash, Role, SecretKey, Selection, SpaceId,
     TreeId, TypeName,
 };
+#[cfg(not(target_family = "wasm"))]
 pub use instep_net::{Approach, Dialer, Dialing, Gateway, NameForServers, NetworkSettings, Stream, TcpDialer, Way};
 #[doc(hidden)]
 pub use instep_replica::row_of_first_put;

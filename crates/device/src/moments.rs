@@ -3,13 +3,10 @@
 //! Writes cannot wait for so long. So the reader names a *moment*, the device notes its own changes from then on, and the
 //! reader leaves those out.
 
-use std::{
-    collections::HashMap,
-    sync::Mutex,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, sync::Mutex, time::Duration};
 
 use instep_model::{ChangeId, TreeId};
+use web_time::Instant;
 
 use crate::{Space, driver::locked};
 

@@ -2,7 +2,6 @@
 
 use instep_calls::Progress;
 use instep_model::{Digest, NodeIndex, Role, Selection, TreeId, TypeName};
-use instep_net::Traffic;
 use instep_replica::{Counts, Filter, Link, Problem, Report, SiteStatus, State};
 use serde::Serialize;
 
@@ -96,7 +95,11 @@ pub struct Status {
 
 impl Status {
     /// `link_failure` is why the last connection failed or ended.
-    pub(crate) fn new(status: instep_replica::Status, traffic: &Traffic, link_failure: Option<&str>) -> Self {
+    pub(crate) fn new(
+        status: instep_replica::Status,
+        (bytes_received, bytes_sent): (u64, u64),
+        link_failure: Option<&str>,
+    ) -> Self {
         let progress = (status.counts.pending > 0).then(|| Progress::of(&status));
         let node = if let Link::Connected(node) = status.link { Some(node) } else { None };
         let storage_blocked = matches!(status.problem, Some(Problem::DiskFull | Problem::Storage(_)));
@@ -122,8 +125,8 @@ impl Status {
             refused: status.refused,
             refused_after_restore: status.refused_after_restore,
             lost_objects: status.lost_objects,
-            bytes_received: traffic.bytes_received(),
-            bytes_sent: traffic.bytes_sent(),
+            bytes_received,
+            bytes_sent,
             digest_mismatches: status.digest_mismatches,
             progress,
             storage_blocked,

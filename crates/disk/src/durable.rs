@@ -25,6 +25,18 @@ pub fn keep(draft: NamedTempFile, path: &Path) -> io::Result<()> {
     sync_name(path)
 }
 
+/// Puts these bytes in the place of `path`, atomically and durably.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut draft = draft_of(path)?;
+    io::Write::write_all(&mut draft, bytes)?;
+    keep(draft, path)
+}
+
+/// Makes the bytes of a file durable.
+pub fn sync_file(path: &Path) -> io::Result<()> {
+    fs::File::options().write(true).open(path)?.sync_all()
+}
+
 /// [`keep`], which fails if there is a file at `path`.
 pub fn keep_new(draft: NamedTempFile, path: &Path) -> io::Result<()> {
     draft.as_file().sync_all()?;

@@ -12,32 +12,55 @@
 //! A full disk is [`io::ErrorKind::StorageFull`]. A sync fails with [`GONE`] if somebody else has taken the file's name,
 //! and so does every call by path but [`Disk::open_to_read`], once a locked directory is no longer where it was.
 
+#[cfg(target_family = "wasm")]
+mod browser;
+#[cfg(not(target_family = "wasm"))]
 pub mod durable;
 mod forgiving;
+#[cfg(not(target_family = "wasm"))]
 mod impatient;
 mod job;
+#[cfg(not(target_family = "wasm"))]
 mod lock;
+#[cfg(not(target_family = "wasm"))]
 mod real;
 mod room;
+#[cfg(not(target_family = "wasm"))]
 mod shadow;
 mod simulated;
 mod subfolder;
 mod sys;
+mod volume;
 
+/// Files by their paths, for code that runs in a browser too.
+#[cfg(not(target_family = "wasm"))]
+pub use std::fs;
 use std::{fmt::Debug, io, sync::Arc};
 
+#[cfg(target_family = "wasm")]
+pub use browser::{durable, fs, has_failed_checks, is_damaged_file, mount, mounted};
 pub use forgiving::{ForgivingDisk, PAGE_BYTES, is_bad_sector};
+#[cfg(not(target_family = "wasm"))]
 pub use impatient::ImpatientDisk;
 pub use job::{Job, Ticket};
+#[cfg(not(target_family = "wasm"))]
 pub use lock::{FILE as LOCK_FILE, close_inherited_locks, usable_name};
+#[cfg(not(target_family = "wasm"))]
 pub use real::{
     RealDisk,
     errors::{has_failed_checks, is_damaged_file},
 };
 pub use room::Room;
+#[cfg(not(target_family = "wasm"))]
 pub use shadow::ShadowDisk;
 pub use simulated::{Misread, SimDisk};
 pub use subfolder::Subfolder;
+pub use volume::Volume;
+
+/// Whether there is a file or folder at this path.
+pub fn exists(path: &std::path::Path) -> bool {
+    fs::metadata(path).is_ok()
+}
 
 /// The kind of error for a file or folder that was removed, moved or replaced while it was in use.
 pub const GONE: io::ErrorKind = io::ErrorKind::StaleNetworkFileHandle;

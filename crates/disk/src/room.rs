@@ -18,6 +18,12 @@ impl Room {
     /// A disk whose size is not known. Only a failed write tells that it is full.
     pub const UNKNOWN: Self = Self { free_bytes: u64::MAX, total_bytes: u64::MAX };
 
+    /// That of the disk which has this folder.
+    #[cfg(not(target_family = "wasm"))]
+    pub fn around(folder: &std::path::Path) -> Self {
+        crate::RealDisk::open(folder).map_or(Self::UNKNOWN, |disk| crate::Disk::room(&disk))
+    }
+
     /// What bulk data leaves free, so that heads and small writes go on: a tenth of the disk, from 12 to 256 MiB.
     /// On a tiny disk it is a quarter.
     pub fn headroom_bytes(self) -> u64 {

@@ -37,9 +37,9 @@ pub use files::{
     ClusterFolder, FileError, fresh_random, generate_key, is_secret_file, read_cluster, read_key, read_network,
     write_cluster, write_key, write_network, write_token,
 };
-pub use hello::Mismatch;
 #[cfg(feature = "http-server")]
 pub use http_server::serve_http;
+pub use instep_tls::versions::Mismatch;
 pub use instep_wire::Approach;
 pub use link::{Connection, Link, LinkEvent, Outgoing};
 pub use meter::Traffic;

@@ -1,5 +1,4 @@
-//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) at both ends. There are no certificates, so nothing expires and no
-//! clock is consulted.
+//! Dialling and answering, up to a connection whose other end has proved its key. `instep-tls` has the settings of TLS.
 
 use std::io;
 use std::net::Ipv4Addr;
@@ -8,16 +7,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use instep_model::{ClusterMap, DeviceId, SecretKey};
+use instep_tls::versions;
 use instep_wire::limits::{FRAME_BYTES, LONGEST_DIAL};
 use instep_wire::{Approach, Hello, Protocol, ToDevice, ToNode};
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
-use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring};
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
-use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{Acceptor, AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
-use rustls::sign::CertifiedKey;
-use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme};
+use rustls::pki_types::ServerName;
+use rustls::server::Acceptor;
+use rustls::{ClientConfig, ServerConfig};
 use tokio::time::Instant;
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
@@ -25,9 +20,6 @@ use crate::dial::first_greeted;
 use crate::meter::Metered;
 use crate::{Connection, Dialer, LinkError, SharedStream, Stream, Traffic, hello, websocket};
 
-/// RFC 8410's encodings of an Ed25519 key are these fixed prefixes, followed by the key's 32 bytes.
-const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
-const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// How long a key that was not expected gets to show its map, beyond what the link has shown that it takes.
 const MAP_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -51,39 +43,7 @@ impl Endpoint {
 
     /// The same, for dials in this protocol. It answers in either.
     pub fn dialling_in(protocol: Protocol, key: &SecretKey) -> Self {
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds for tablets with only cc")]
-        let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![
-                ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
-                ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
-            ],
-            kx_groups: vec![ring::kx_group::X25519],
-            ..ring::default_provider()
-        });
-        let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, key.seed()].concat());
-        let signer = ring::sign::any_eddsa_type(&secret).expect("any 32 bytes are an Ed25519 key");
-        let public = CertificateDer::from([PUBLIC_KEY_PREFIX, &key.id().0].concat());
-        let identity = Arc::new(CertifiedKey::new(vec![public], signer));
-        let verifier = Arc::new(HoldsItsKey(provider.signature_verification_algorithms));
-
-        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(NoClock))
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("the provider has TLS 1.3 suites")
-            .dangerous()
-            .with_custom_certificate_verifier(verifier.clone())
-            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity.clone())));
-        client.resumption = Resumption::disabled();
-        client.alpn_protocols = hello::names(protocol);
-
-        let mut server = ServerConfig::builder_with_details(provider, Arc::new(NoClock))
-            .with_protocol_versions(&[&rustls::version::TLS13])
-            .expect("the provider has TLS 1.3 suites")
-            .with_client_cert_verifier(verifier)
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity)));
-        server.session_storage = Arc::new(NoServerSessionStorage {});
-        server.send_tls13_tickets = 0;
-        server.alpn_protocols = hello::PROTOCOLS.map(hello::names).concat();
-
+        let (client, server) = (instep_tls::for_calling(key, protocol), instep_tls::for_answering(key));
         let (traffic, approach) = Default::default();
         Self {
             connector: Arc::new(client).into(),
@@ -138,14 +98,14 @@ impl Endpoint {
             Ok(connection) if connection.protocol == Protocol::Node => in_time(self.exchange_hellos(connection)).await,
             Ok(connection) => in_time(self.say_hello(connection)).await,
             // Any TLS server may have sent that alert. Only a node takes some version, and has the key.
-            Err(LinkError::Version(mismatch)) => Err(match again_offering(hello::names_of_any_release()).await {
+            Err(LinkError::Version(mismatch)) => Err(match again_offering(versions::names_of_any_release()).await {
                 Ok(_) => LinkError::Version(mismatch),
                 Err(LinkError::Version(_)) => hello::stranger(),
                 Err(error) => error,
             }),
             // A node shows its map only to those who call as devices.
             Err(error @ LinkError::OtherKey { protocol: Protocol::Node, .. }) => {
-                Err(again_offering(hello::names(Protocol::Device)).await.err().unwrap_or(error))
+                Err(again_offering(versions::names(Protocol::Device)).await.err().unwrap_or(error))
             }
             Err(error) => Err(error),
         }
@@ -212,7 +172,7 @@ impl Endpoint {
                 stream = Metered::new(tunnel, Arc::default());
             }
             let begun = LazyConfigAcceptor::new(Acceptor::default(), stream).await.map_err(LinkError::Handshake)?;
-            if let Some(mismatch) = begun.client_hello().alpn().and_then(hello::mismatch) {
+            if let Some(mismatch) = begun.client_hello().alpn().and_then(versions::mismatch) {
                 return Err(hello::refuse(begun.io, mismatch).await);
             }
             let stream = begun.into_stream(self.server.clone()).await.map_err(LinkError::Handshake)?;
@@ -245,94 +205,13 @@ async fn in_time(handshake: impl Future<Output = Result<Connection, LinkError>>)
 }
 
 fn established(stream: TlsStream<Metered>) -> Result<Connection, LinkError> {
-    let Some((protocol, _)) = stream.get_ref().1.alpn_protocol().and_then(hello::parse) else {
+    let Some((protocol, _)) = stream.get_ref().1.alpn_protocol().and_then(versions::parse) else {
         return Err(LinkError::Handshake(io::Error::other("the other end names no version of instep's protocol")));
     };
-    let presented = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let peer = presented.and_then(public_key).ok_or_else(|| LinkError::Handshake(io::Error::other("no key shown")))?;
+    let peer = instep_tls::peer_of(stream.get_ref().1);
+    let peer = peer.ok_or_else(|| LinkError::Handshake(io::Error::other("no key shown")))?;
     let stream = SharedStream::new(stream);
     Ok(Connection { stream, peer, protocol, hello: None, frame_bytes_max: FRAME_BYTES, turnstile: None })
-}
-
-fn public_key(presented: &CertificateDer<'_>) -> Option<DeviceId> {
-    Some(DeviceId(presented.strip_prefix(PUBLIC_KEY_PREFIX)?.try_into().ok()?))
-}
-
-/// Checks that the other end signed the handshake with the Ed25519 key that it showed.
-#[derive(Debug)]
-struct HoldsItsKey(WebPkiSupportedAlgorithms);
-
-/// rustls has one verifier trait for each end, and this is what they have in common.
-macro_rules! verify_raw_ed25519 {
-    () => {
-        fn verify_tls12_signature(
-            &self,
-            _: &[u8],
-            _: &CertificateDer<'_>,
-            _: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, rustls::Error> {
-            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
-        }
-
-        fn verify_tls13_signature(
-            &self,
-            message: &[u8],
-            key: &CertificateDer<'_>,
-            signature: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, rustls::Error> {
-            rustls::crypto::verify_tls13_signature_with_raw_key(message, &key.as_ref().into(), signature, &self.0)
-        }
-
-        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            vec![SignatureScheme::ED25519]
-        }
-
-        fn requires_raw_public_keys(&self) -> bool {
-            true
-        }
-    };
-}
-
-impl ServerCertVerifier for HoldsItsKey {
-    fn verify_server_cert(
-        &self,
-        key: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: &ServerName<'_>,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        public_key(key).map(|_| ServerCertVerified::assertion()).ok_or(CertificateError::BadEncoding.into())
-    }
-
-    verify_raw_ed25519!();
-}
-
-impl ClientCertVerifier for HoldsItsKey {
-    fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        &[]
-    }
-
-    fn verify_client_cert(
-        &self,
-        key: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
-        _: UnixTime,
-    ) -> Result<ClientCertVerified, rustls::Error> {
-        public_key(key).map(|_| ClientCertVerified::assertion()).ok_or(CertificateError::BadEncoding.into())
-    }
-
-    verify_raw_ed25519!();
-}
-
-/// rustls asks for the time even when nothing depends on it, and its default fails on a clock set before 1970.
-#[derive(Debug)]
-pub(crate) struct NoClock;
-
-impl rustls::time_provider::TimeProvider for NoClock {
-    fn current_time(&self) -> Option<UnixTime> {
-        Some(UnixTime::since_unix_epoch(Duration::ZERO))
-    }
 }
 
 #[cfg(test)]
@@ -399,7 +278,7 @@ mod tests {
     #[tokio::test]
     async fn only_a_node_is_taken_for_another_version_of_instep() {
         let key = generate_key();
-        for caller in hello::PROTOCOLS.map(|protocol| Endpoint::dialling_in(protocol, &generate_key())) {
+        for caller in versions::PROTOCOLS.map(|protocol| Endpoint::dialling_in(protocol, &generate_key())) {
             for (name, cause) in [("instep/4", "too old"), ("instep/1", "too old"), ("h2", "no instep node")] {
                 let error = caller.connect(&Speaking(Endpoint::new(&key), name), "a:1", key.id()).await.err().unwrap();
                 assert!(error.to_string().contains(cause), "{name}: {error}");

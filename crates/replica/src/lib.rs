@@ -68,7 +68,7 @@ pub use problem::Problem;
 pub use read::{Changed, ChangedCursor, Passed, Snapshot};
 pub use replica::{Relayed, Replica};
 pub use stage::{
-    Content, Edit, Overridden, PayloadReader, Put, Puts, Stager, Target, Written, row_of_first_put,
+    Content, Edit, Overridden, PayloadReader, Put, Puts, Stager, Target, Unfinished, Written, row_of_first_put,
     write_key::{Staged, WriteKey},
 };
 pub use stream::{HEADS_JOB, PREPARE_JOB};

@@ -1,8 +1,8 @@
 //! Which tables the app has asked for. They are stored apart from the database, so that they outlast its loss.
 
-use std::{collections::BTreeMap, fs, io, path::Path};
+use std::{collections::BTreeMap, io, path::Path};
 
-use instep_disk::{durable, is_bad_sector};
+use instep_disk::{durable, fs, is_bad_sector};
 use instep_model::TypeName;
 use serde::{Deserialize, Serialize};
 
@@ -44,8 +44,5 @@ pub(crate) fn load(folder: &Path) -> io::Result<Option<Definitions>> {
 }
 
 pub(crate) fn store(folder: &Path, definitions: &Definitions) -> io::Result<()> {
-    let path = folder.join(FILE);
-    let mut draft = durable::draft_of(&path)?;
-    io::Write::write_all(&mut draft, &serde_json::to_vec(definitions)?)?;
-    durable::keep(draft, &path)
+    durable::replace(&folder.join(FILE), &serde_json::to_vec(definitions)?)
 }

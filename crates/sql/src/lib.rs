@@ -20,6 +20,7 @@ mod connection;
 mod database;
 mod definitions;
 mod error;
+mod live;
 mod reader;
 mod rows;
 mod schema;
@@ -27,21 +28,17 @@ mod shortage;
 mod state;
 mod writer;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use instep_device::{Error, Result, Space};
+use instep_device::{Error, Result, Space, block_on};
 use serde_json::Value;
 
-use crate::database::{Database, Watch};
+use crate::database::Database;
 pub use crate::{
     definitions::Table,
+    live::LiveQuery,
     reader::{QUERY_TIME, RESULT_BYTES, Rows},
 };
-
-/// A waiting query rests this many times as long as its last run took, so that a busy space cannot make it take a core.
-const REST_RATIO: u32 = 4;
-/// A longer one, such as the making of a table, does not lengthen that rest.
-const USUAL_CATCH_UP: Duration = Duration::from_secs(1);
 
 /// Tables and queries. All of it works offline.
 pub trait Sql {
@@ -65,50 +62,38 @@ pub trait Sql {
 
 impl Sql for Space {
     fn keep_table(&self, ty: &str, table: &Table) -> Result<()> {
-        with_database(self, |database| database.define(self, &ty.parse()?, Some(table)))
+        block_on(define(self, ty, Some(table)))
     }
 
     fn drop_table(&self, ty: &str) -> Result<()> {
-        with_database(self, |database| database.define(self, &ty.parse()?, None))
+        block_on(define(self, ty, None))
     }
 
     fn query(&self, sql: &str, params: &[Value]) -> Result<Rows> {
-        with_database(self, |database| database.query(self, sql, params))
+        block_on(query(self, sql, params))
     }
 
     fn query_after(&self, sql: &str, params: &[Value], after: &str, timeout: Duration) -> Result<Rows> {
-        let started = Instant::now();
-        let left = || timeout.saturating_sub(started.elapsed());
-        let (mut watch, mut is_first) = (Watch::default(), true);
-        loop {
-            let cursor = self.event_cursor();
-            let run_started = Instant::now();
-            // After a time-out it runs once more, since a result can depend on the clock.
-            let is_last = left().is_zero();
-            if is_last {
-                watch = Watch::default();
-            }
-            let statement_took =
-                match with_database(self, |database| database.query_again(self, (sql, params), &mut watch))? {
-                    Some((rows, _)) if rows.next != after || is_last => return Ok(rows),
-                    answer => answer.map(|(_, took)| took).unwrap_or_default(),
-                };
-            let run_took = run_started.elapsed().min(statement_took + USUAL_CATCH_UP);
-            // The first run has only confirmed what the app has.
-            let rested_at =
-                Instant::now() + if std::mem::take(&mut is_first) { Duration::ZERO } else { REST_RATIO * run_took };
-            match self.events(cursor, left()) {
-                Ok(_) | Err(Error::EventsMissed) => {}
-                Err(error) => return Err(error),
-            }
-            self.pause(rested_at.saturating_duration_since(Instant::now()).min(left()))?;
-        }
+        let query = LiveQuery::new(self.clone(), sql.into(), params.into(), Some(after.into()));
+        block_on(query.next(timeout, None)).map(|(_, rows)| rows)
     }
 }
 
+/// [`Sql::keep_table`] or [`Sql::drop_table`], which gives way between its steps.
+#[doc(hidden)]
+pub async fn define(space: &Space, ty: &str, table: Option<&Table>) -> Result<()> {
+    with_database(space, async |database| database.define(space, &ty.parse()?, table).await).await
+}
+
+/// [`Sql::query`], likewise.
+#[doc(hidden)]
+pub async fn query(space: &Space, sql: &str, params: &[Value]) -> Result<Rows> {
+    with_database(space, async |database| database.query(space, sql, params).await).await
+}
+
 /// Leaving the space closes its database, and so does closing the device. The error says which of the two it was.
-fn with_database<T>(space: &Space, work: impl FnOnce(&Database) -> Result<T>) -> Result<T> {
-    match work(&*space.derived(Database::new)?) {
+async fn with_database<T>(space: &Space, work: impl AsyncFnOnce(&Database) -> Result<T>) -> Result<T> {
+    match work(&*space.derived(Database::new)?).await {
         Err(Error::Closed) => space.derived(Database::new).and(Err(Error::NotJoined(space.id()))),
         outcome => outcome,
     }
@@ -131,8 +116,8 @@ fn a_waiting_query_runs_again_only_for_the_tables_that_it_reads() {
         space.keep_table(ty, &Table::default().search(["title"])).unwrap();
     }
     for sql in [r#"SELECT count(*) FROM "order""#, "SELECT count(*) FROM order_search('clip')"] {
-        let mut watch = Watch::default();
-        let mut runs = || with_database(&space, |it| it.query_again(&space, (sql, &[]), &mut watch)).unwrap().is_some();
+        let (mut watch, database) = (database::Watch::default(), space.derived(Database::new).unwrap());
+        let mut runs = || block_on(database.query_again(&space, (sql, &[]), &mut watch)).unwrap().is_some();
         assert!(runs());
         save("note");
         assert!(!runs());

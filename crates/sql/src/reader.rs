@@ -8,7 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use instep_device::Error;
@@ -22,6 +22,7 @@ use rusqlite::{
 };
 use serde::Serialize;
 use serde_json::Value;
+use web_time::Instant;
 
 use crate::{
     connection,

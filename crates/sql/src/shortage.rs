@@ -1,12 +1,10 @@
 //! When tables that have not fitted on the disk are tried again. Each try takes most of the free disk for a moment.
 
-use std::{
-    path::Path,
-    time::{Duration, Instant},
-};
+use std::{path::Path, time::Duration};
 
-use instep_disk::{Disk, RealDisk, Room};
+use instep_disk::Room;
 use instep_wire::Backoff;
+use web_time::Instant;
 
 const PAUSES: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
 /// A pause ends early once the free space has doubled, and has grown by this much too.
@@ -22,14 +20,11 @@ pub(crate) struct Shortage {
 impl Shortage {
     pub fn following(last: Option<Self>, folder: &Path) -> Self {
         let pause = PAUSES.following(last.map_or(Duration::ZERO, |last| last.pause));
-        Self { at: Instant::now(), pause, free_bytes: room_in(folder).free_bytes }
+        Self { at: Instant::now(), pause, free_bytes: Room::around(folder).free_bytes }
     }
 
     pub fn lasts(&self, folder: &Path) -> bool {
-        self.at.elapsed() < self.pause && room_in(folder).free_bytes.saturating_sub(MORE_BYTES) / 2 <= self.free_bytes
+        self.at.elapsed() < self.pause
+            && Room::around(folder).free_bytes.saturating_sub(MORE_BYTES) / 2 <= self.free_bytes
     }
-}
-
-pub(crate) fn room_in(folder: &Path) -> Room {
-    RealDisk::open(folder).map_or(Room::UNKNOWN, |disk| disk.room())
 }

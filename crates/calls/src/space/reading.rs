@@ -43,9 +43,14 @@ impl<H: Host> Space<'_, H> {
 
     /// The payload of the object's last opaque change, if it has one and is not deleted.
     pub async fn bytes(self, object: TreeId) -> Result<Option<PayloadReader>> {
+        self.last_opaque(object).await?.map(|change| self.payload(object, change)).transpose()
+    }
+
+    /// That change.
+    pub async fn last_opaque(self, object: TreeId) -> Result<Option<ChangeId>> {
         let last = self.host.lend(|lend| Replica::last_opaque(lend, self.id, object))?;
         self.host.make_lasting(self.id, &[object]).await?;
-        last.map(|change| self.payload(object, change)).transpose()
+        Ok(last)
     }
 
     /// Joins the replica's short pages into a full one, letting other threads in between them.

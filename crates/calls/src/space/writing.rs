@@ -5,7 +5,7 @@ use instep_replica::{Renewal, State, Status, Target};
 
 use super::Space;
 use crate::{
-    Content, Device, Error, Host, Result, Write, Written,
+    Content, Device, Error, Host, Result, Upload, Write, Written,
     batch::{Batch, Closed},
     commits::Effect,
     device::wait_for_disk,
@@ -44,6 +44,14 @@ impl<'h, H: Host> Space<'h, H> {
             access.waiters.when_durable(access.replica, commit, Effect::Change, then);
             Ok(written.remove(0))
         })
+    }
+
+    /// Adds to an upload, or begins one. A failure uses it up.
+    pub fn upload(self, so_far: Option<Upload>, bytes: &[u8]) -> Result<Upload> {
+        self.host.ensure_writable()?;
+        let mut upload = so_far.unwrap_or_else(|| Upload(self.host.stager().begin().into()));
+        std::io::Write::write_all(&mut upload.0, bytes).map_err(instep_replica::Error::from)?;
+        Ok(upload)
     }
 
     /// Does all for a batch but its commit.

@@ -4,20 +4,21 @@
 
 use std::{
     collections::BTreeSet,
-    fs, io,
+    io,
     sync::{Arc, Mutex, OnceLock, Weak},
-    thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use instep_calls::Host;
-use instep_disk::durable;
+use instep_disk::{durable, exists, fs};
 use instep_model::SpaceId;
 use instep_replica::Replica;
+use web_time::Instant;
 
 use super::Derivations;
 use crate::{
     Error, Result, Space,
+    background::{alarm::sleep, run_apart},
     driver::{Driver, Handle, locked},
 };
 
@@ -44,12 +45,12 @@ impl Derivations {
 
     /// Has what is derived from a space wiped soon.
     pub fn note_erasure(self: &Arc<Self>, space: SpaceId) {
-        if !self.folder_of(space).exists() {
+        if !exists(&self.folder_of(space)) {
             return;
         }
         let (mut due, this) = (locked(&self.wiper.due), self.clone());
         if due.is_none()
-            && let Err(error) = thread::Builder::new().name("instep-wipe".into()).spawn(move || this.wipe_all_due())
+            && let Err(error) = run_apart("instep-wipe", async move || this.wipe_all_due().await)
         {
             return tracing::warn!(%error, "erased objects stay in the tables' files until the device closes");
         }
@@ -63,7 +64,7 @@ impl Derivations {
         due.as_mut().map(std::mem::take)
     }
 
-    fn wipe_all_due(&self) {
+    async fn wipe_all_due(&self) {
         for space in std::iter::from_fn(|| self.take_due()).flatten() {
             let began = Instant::now();
             let Some(driver) = Handle::for_background(self.wiper.driver.wait()) else { return };
@@ -72,10 +73,10 @@ impl Derivations {
                 Err(error) => {
                     tracing::warn!(%error, "cannot wipe erased objects from the tables' files yet");
                     locked(&self.wiper.due).get_or_insert_default().insert(space);
-                    thread::sleep(RETRY_PAUSE);
+                    sleep(RETRY_PAUSE).await;
                 }
             }
-            thread::sleep(REST_RATIO * began.elapsed());
+            sleep(REST_RATIO * began.elapsed()).await;
         }
     }
 
@@ -95,7 +96,7 @@ impl Derivations {
 
     /// The last erasure of each space from which anything is derived.
     pub fn last_erasures(&self, replica: &Replica) -> Vec<(SpaceId, u64)> {
-        let spaces = replica.spaces().into_iter().filter(|space| self.folder_of(*space).exists());
+        let spaces = replica.spaces().into_iter().filter(|space| exists(&self.folder_of(*space)));
         spaces.filter_map(|space| Some((space, replica.last_erasure(space).ok()?))).collect()
     }
 

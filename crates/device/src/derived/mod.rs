@@ -6,20 +6,16 @@ mod erasure;
 use std::{
     any::Any,
     collections::{HashMap, VecDeque, hash_map::Entry},
-    fs, io,
+    io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
-    time::Duration,
 };
 
 use instep_calls::Host;
-use instep_disk::durable;
+use instep_disk::{durable, fs};
 use instep_model::{SpaceId, TreeId};
 
-use crate::{
-    ChangedCursor, Error, Result, Space,
-    driver::{block_on, locked},
-};
+use crate::{ChangedCursor, Error, Result, Space, driver::locked};
 
 const FOLDER: &str = "derived";
 /// Only the spaces that were used last keep their files open.
@@ -51,9 +47,9 @@ pub(crate) struct Derivations {
 }
 
 impl Derivations {
-    pub fn new(device_folder: &Path) -> io::Result<Self> {
-        let folder = std::path::absolute(device_folder)?.join(FOLDER);
-        Ok(Self { folder, open: Mutex::new(Some(HashMap::new())), ..Self::default() })
+    /// The folder's path must not depend on the working directory.
+    pub fn new(device_folder: &Path) -> Self {
+        Self { folder: device_folder.join(FOLDER), open: Mutex::new(Some(HashMap::new())), ..Self::default() }
     }
 
     fn folder_of(&self, space: SpaceId) -> PathBuf {
@@ -136,13 +132,6 @@ impl Space {
         derivations.note_use(&derived);
         let derived: Arc<dyn Any + Send + Sync> = derived;
         Ok(derived.downcast().expect("only one kind of thing is derived"))
-    }
-
-    /// Sleeps, but not past the device's closing.
-    pub fn pause(&self, time: Duration) -> Result<()> {
-        self.driver.ensure_unforked()?;
-        block_on(self.driver.events.wait_for_closing(&*self.driver, time));
-        Ok(())
     }
 
     /// A cursor from which [`Space::changed`] lists only what changes after this call.

@@ -1,19 +1,14 @@
 //! Runs a call's future on the caller's thread, which needs no runtime and no thread for timers.
 
 use std::{
-    cell::Cell,
-    future::poll_fn,
     pin::pin,
     sync::Arc,
     task::{Context, Poll, Wake, Waker},
     thread::{self, Thread},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
-thread_local! {
-    /// The earliest end of the sleeps that this thread has just polled.
-    static ALARM: Cell<Option<Instant>> = const { Cell::new(None) };
-}
+use crate::background::alarm;
 
 struct Unpark(Thread);
 
@@ -23,8 +18,9 @@ impl Wake for Unpark {
     }
 }
 
+/// Waits for a call.
 #[inline]
-pub(crate) fn block_on<T>(call: impl Future<Output = T>) -> T {
+pub fn block_on<T>(call: impl Future<Output = T>) -> T {
     let mut call = pin!(call);
     // Most calls never wait, so they are spared the making of a waker.
     let mut waker = None;
@@ -33,22 +29,10 @@ pub(crate) fn block_on<T>(call: impl Future<Output = T>) -> T {
         if let Poll::Ready(outcome) = call.as_mut().poll(&mut context) {
             return outcome;
         }
-        match (&waker, ALARM.take()) {
+        match (&waker, alarm::take()) {
             (None, _) => waker = Some(Waker::from(Arc::new(Unpark(thread::current())))),
             (Some(_), Some(alarm)) => thread::park_timeout(alarm.saturating_duration_since(Instant::now())),
             (Some(_), None) => thread::park(),
         }
     }
-}
-
-/// Only [`block_on`] wakes this.
-pub(super) fn sleep(time: Duration) -> impl Future<Output = ()> {
-    let end = Instant::now().checked_add(time);
-    poll_fn(move |_| {
-        if end.is_some_and(|end| end <= Instant::now()) {
-            return Poll::Ready(());
-        }
-        ALARM.set(ALARM.get().into_iter().chain(end).min());
-        Poll::Pending
-    })
 }

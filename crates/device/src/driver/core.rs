@@ -67,7 +67,8 @@ impl Core {
     pub(crate) fn status(&self, space: SpaceId, now: Now) -> Result<Status> {
         let status = self.replica.status(space, now)?;
         let failure = self.links.failure(status.problem.as_ref());
-        Ok(Status::new(status, self.links.traffic(), failure.as_deref()))
+        let traffic = self.links.traffic();
+        Ok(Status::new(status, (traffic.bytes_received(), traffic.bytes_sent()), failure.as_deref()))
     }
 
     pub(crate) fn bytes_received(&self) -> u64 {

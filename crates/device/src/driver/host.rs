@@ -11,8 +11,8 @@ use instep_calls::{Access, Clock, EventLog, Host, Listener, Turns};
 use instep_model::{ChangeId, SpaceId, TreeId};
 use instep_replica::{Now, Replica, Stager};
 
-use super::{Driver, Signal, blocking, locked};
-use crate::{Error, Event, Observer, Result};
+use super::{Driver, Signal, locked};
+use crate::{Error, Event, Observer, Result, background::alarm};
 
 impl Clock for Driver {
     fn uptime(&self) -> Duration {
@@ -24,7 +24,7 @@ impl Clock for Driver {
     }
 
     fn sleep(&self, time: Duration) -> impl Future<Output = ()> {
-        blocking::sleep(time)
+        alarm::sleep(time)
     }
 }
 

@@ -43,7 +43,8 @@ use tokio::{
 
 pub(crate) use instep_calls::locked;
 
-pub(crate) use self::{blocking::block_on, cluster_file::ClusterFile, core::Core, handle::Handle};
+pub use self::blocking::block_on;
+pub(crate) use self::{cluster_file::ClusterFile, core::Core, handle::Handle};
 use crate::{
     Error, Options, Result,
     derived::Derivations,
@@ -395,10 +396,10 @@ impl Shared {
 }
 
 /// A runtime that, unlike a bare one, can be dropped anywhere and without waiting for its threads.
-struct OwnRuntime(Option<Runtime>);
+pub(crate) struct OwnRuntime(pub Option<Runtime>);
 
 impl OwnRuntime {
-    fn get(&self) -> &Runtime {
+    pub fn get(&self) -> &Runtime {
         self.0.as_ref().expect("it is taken only at the end")
     }
 }

@@ -22,7 +22,7 @@ fn open(disk: &SimDisk) -> (Handle, Space) {
     let config = Config::new(key(8), ClusterMap::new(&key(9), (0..3).map(node).collect()).unwrap());
     let replica = Replica::open(disk.shared(), config, disk.writes(), Now::ZERO).unwrap();
     let options = Options { offline: true, ..Options::default() };
-    let derivations = Arc::new(crate::derived::Derivations::new("unused".as_ref()).unwrap());
+    let derivations = Arc::new(crate::derived::Derivations::new("unused".as_ref()));
     let cluster_file = crate::driver::ClusterFile::new(Default::default(), replica.map().clone());
     let driver = Handle::new(
         Driver::start(replica, Endpoint::new(&key(8)), cluster_file, Arc::default(), derivations, options).unwrap(),

@@ -10,11 +10,12 @@ use std::{
         atomic::{AtomicU64, Ordering::SeqCst},
     },
     thread::{self, ThreadId},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use instep_calls::Host;
 use instep_model::SpaceId;
+use web_time::Instant;
 
 use super::{Driver, fair_lock::FairLock, locked};
 use crate::Error;
@@ -47,6 +48,7 @@ struct Hold<'a>(Passage<'a>);
 
 impl Passage<'_> {
     /// Call this under the replica's lock, and make the change before giving that up.
+    #[cfg_attr(target_family = "wasm", expect(dead_code, reason = "one thread changes nothing while it reads"))]
     pub(super) fn count_change(self) {
         self.gate.changes.fetch_add(1, SeqCst);
     }

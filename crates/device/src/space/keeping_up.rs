@@ -97,7 +97,6 @@ impl Space {
     ///
     /// Fails with [`Error::EventsMissed`](crate::Error::EventsMissed) if the cursor is too old, from an earlier opening, or from before the space was left.
     pub fn events(&self, cursor: EventCursor, timeout: Duration) -> Result<Vec<(EventCursor, Event)>> {
-        self.driver.ensure_unforked()?;
-        block_on(self.driver.events.after(&*self.driver, self.id, cursor, timeout))
+        block_on(self.next_events(cursor, timeout))
     }
 }

@@ -1,5 +1,6 @@
 //! One space of a device, and what it keeps.
 
+mod futures;
 mod inquiry;
 mod keeping_up;
 mod named;

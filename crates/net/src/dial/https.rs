@@ -13,7 +13,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, SignatureScheme};
 use tokio_rustls::TlsConnector;
 
-use crate::tls::NoClock;
+use instep_tls::NoClock;
 
 pub(super) fn connector() -> TlsConnector {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds for tablets with only cc")]

@@ -7,6 +7,7 @@ mod overridden;
 mod periods;
 mod row_text;
 mod sign;
+mod unfinished;
 pub(crate) mod write_key;
 
 use std::{
@@ -29,6 +30,7 @@ pub use self::named::{Put, Puts};
 pub use self::overridden::Overridden;
 pub use self::row_text::row_of_first_put;
 pub(crate) use self::sign::Signed;
+pub use self::unfinished::Unfinished;
 use self::{periods::Periods, sign::Guess, write_key::Derived};
 use crate::{Error, Result};
 
@@ -103,25 +105,19 @@ impl Stager {
 
     /// Opaque bytes.
     pub fn bytes(&self, bytes: Bytes) -> Result<Content> {
-        if bytes.len() <= INLINE_PAYLOAD_BYTES { Ok(Content::inline(Kind::Opaque, bytes)) } else { self.large(&*bytes) }
+        if bytes.len() <= INLINE_PAYLOAD_BYTES {
+            return Ok(Content::inline(Kind::Opaque, bytes));
+        }
+        let mut payload = self.begin();
+        io::Write::write_all(&mut payload, &bytes)?;
+        payload.finish()
     }
 
     /// Opaque bytes of any length, never whole in memory.
     pub fn stream(&self, input: &mut dyn Read) -> Result<Content> {
-        let mut start = Vec::new();
-        input.take(INLINE_PAYLOAD_BYTES as u64 + 1).read_to_end(&mut start)?;
-        if start.len() <= INLINE_PAYLOAD_BYTES {
-            start.shrink_to_fit();
-            return self.bytes(start.into());
-        }
-        self.large(start.as_slice().chain(input))
-    }
-
-    fn large(&self, mut input: impl Read) -> Result<Content> {
-        let mut writer = self.files.writer()?;
-        io::copy(&mut input, &mut writer)?;
-        let draft = writer.finish()?;
-        Ok(Content { payload: draft.payload(), draft: Some(draft), ..Content::inline(Kind::Opaque, Bytes::new()) })
+        let mut payload = self.begin();
+        io::copy(input, &mut payload)?;
+        payload.finish()
     }
 }
 

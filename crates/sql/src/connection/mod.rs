@@ -2,6 +2,8 @@
 //!
 //! SQLite takes both only as tables of C functions, which `rusqlite` does not wrap. So all of the crate's `unsafe` is here.
 
+#[cfg(target_family = "wasm")]
+mod browser;
 mod checksums;
 mod searched;
 mod tokenizer;

@@ -22,7 +22,10 @@ use super::{
 
 const NAME: &CStr = c"instep";
 /// Only one process has a device's folder. So the index of the log can be in memory, and reading needs no free disk.
+#[cfg(not(target_family = "wasm"))]
 const SYSTEM: &CStr = if cfg!(unix) { c"unix-excl" } else { c"win32" };
+#[cfg(target_family = "wasm")]
+const SYSTEM: &CStr = super::browser::NAME;
 const REQUIRED: &str = "SQLite requires this method of every VFS";
 
 /// What an open file's `pMethods` points to, from [`open`] until [`close`].
@@ -41,6 +44,8 @@ pub(super) fn registered() -> &'static CStr {
     // SAFETY: the system's VFS is a static of SQLite's, and its methods use only the fields that the copy has too. The copy
     // and its name are never freed.
     REGISTER.call_once(|| unsafe {
+        #[cfg(target_family = "wasm")]
+        super::browser::register();
         if let Some(system) = ffi::sqlite3_vfs_find(SYSTEM.as_ptr()).as_ref() {
             let ours = sqlite3_vfs { zName: NAME.as_ptr(), xOpen: Some(open), ..*system };
             ffi::sqlite3_vfs_register(Box::leak(Box::new(ours)), 0);
@@ -54,7 +59,7 @@ fn temporary_name() -> Option<CString> {
     static NEXT: AtomicU64 = AtomicU64::new(0);
     let folder = workplace::folder()?;
     let mut paths = std::iter::repeat_with(|| folder.join(format!("rows.temporary-{}", NEXT.fetch_add(1, Relaxed))));
-    CString::new(paths.find(|path| !path.exists())?.into_os_string().into_encoded_bytes()).ok()
+    CString::new(paths.find(|path| !instep_disk::exists(path))?.into_os_string().into_encoded_bytes()).ok()
 }
 
 unsafe extern "C" fn open(

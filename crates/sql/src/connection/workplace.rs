@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use crate::shortage::room_in;
+use instep_disk::Room;
 
 /// The disk is looked at whenever a file's writes cross a multiple of this.
 const STEP_BYTES: u64 = 256 << 10;
@@ -40,7 +40,7 @@ pub(super) fn folder() -> Option<PathBuf> {
 pub(super) fn has_room_to_write(offset: u64, len: u64) -> bool {
     CURRENT.with_borrow_mut(|current| match current {
         Some(Workplace { folder, floor_bytes }) if offset % STEP_BYTES + len >= STEP_BYTES => {
-            let room = room_in(folder);
+            let room = Room::around(folder);
             room.free_bytes >= *floor_bytes.get_or_insert(room.headroom_bytes().min(room.free_bytes) / 2)
         }
         _ => true,

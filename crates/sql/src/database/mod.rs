@@ -4,7 +4,7 @@ mod querying;
 
 use std::{
     collections::BTreeSet,
-    fs, io,
+    io,
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockWriteGuard,
@@ -13,7 +13,7 @@ use std::{
 };
 
 use instep_device::{Derived, Error, FairLock, Space};
-use instep_disk::durable;
+use instep_disk::{durable, exists, fs};
 use instep_model::TypeName;
 
 pub(crate) use self::querying::Watch;
@@ -63,12 +63,14 @@ impl Database {
     }
 
     /// Makes, changes or drops a table. If that fails, the definition is as it was.
-    pub fn define(&self, space: &Space, ty: &TypeName, table: Option<&Table>) -> instep_device::Result<()> {
+    pub async fn define(&self, space: &Space, ty: &TypeName, table: Option<&Table>) -> instep_device::Result<()> {
         let _defining = self.definers.clone();
         let before = self.write(|writer| Ok(writer.wanted(ty).cloned()))?;
-        let define =
-            |table| self.write(|writer| writer.want(ty, table)).and_then(|()| self.finish(space, &[ty.clone()].into()));
-        let outcome = define(table);
+        let define = async |table| {
+            self.write(|writer| writer.want(ty, table))?;
+            self.finish(space, &[ty.clone()].into()).await
+        };
+        let outcome = define(table).await;
         match &outcome {
             // Dropping a table takes room, and removing the database does not.
             Err(Failure::NoRoom) if table.is_none() => {
@@ -77,7 +79,7 @@ impl Database {
             }
             Err(Failure::NoRoom) => {
                 self.remove_log()?;
-                if let Err(Failure::NoRoom | Failure::Other(Error::StorageFull)) = define(before.as_ref()) {
+                if let Err(Failure::NoRoom | Failure::Other(Error::StorageFull)) = define(before.as_ref()).await {
                     self.discard()?;
                     self.write(|writer| writer.want(ty, before.as_ref()))?;
                 }
@@ -95,8 +97,10 @@ impl Database {
     }
 
     /// Takes all steps for these types' tables, with other calls' turns between them.
-    fn finish(&self, space: &Space, types: &BTreeSet<TypeName>) -> Result<()> {
-        while self.write(|writer| writer.step(space, types))? {}
+    async fn finish(&self, space: &Space, types: &BTreeSet<TypeName>) -> Result<()> {
+        while self.write(|writer| writer.step(space, types))? {
+            space.give_way().await;
+        }
         Ok(())
     }
 
@@ -114,7 +118,7 @@ impl Database {
     /// Gives the log's room back, with that of any failed transaction. If the database cannot take the log in, both go.
     fn remove_log(&self) -> instep_device::Result<()> {
         let _alone = self.disconnect()?;
-        if self.folder.join(LOG).exists() { self.remove_files(&FILES) } else { Ok(()) }
+        if exists(&self.folder.join(LOG)) { self.remove_files(&FILES) } else { Ok(()) }
     }
 
     fn write<T>(&self, work: impl Fn(&mut Writer) -> Result<T>) -> Result<T> {

@@ -1,14 +1,11 @@
 //! Running a query on rows that are current, without waiting for tables that it does not read.
 
-use std::{
-    collections::BTreeSet,
-    sync::MutexGuard,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, sync::MutexGuard, time::Duration};
 
 use instep_device::{Error, Space};
 use instep_model::TypeName;
 use serde_json::Value;
+use web_time::Instant;
 
 use super::{Connections, Database, FILE, locked};
 use crate::{
@@ -54,28 +51,28 @@ enum Outcome {
 }
 
 impl Database {
-    pub fn query(&self, space: &Space, sql: &str, params: &[Value]) -> instep_device::Result<Rows> {
-        let (rows, ..) = self.ask(Question { space, sql, params, watch: None })?.expect("it has no last result");
+    pub async fn query(&self, space: &Space, sql: &str, params: &[Value]) -> instep_device::Result<Rows> {
+        let (rows, ..) = self.ask(Question { space, sql, params, watch: None }).await?.expect("it has no last result");
         Ok(rows)
     }
 
     /// The result, and how long the statement itself has taken. `None` if no table that it reads has changed since the last.
-    pub fn query_again(
+    pub async fn query_again(
         &self,
         space: &Space,
         (sql, params): (&str, &[Value]),
         watch: &mut Watch,
     ) -> instep_device::Result<Option<(Rows, Duration)>> {
-        let answer = self.ask(Question { space, sql, params, watch: Some(watch) })?;
+        let answer = self.ask(Question { space, sql, params, watch: Some(watch) }).await?;
         Ok(answer.map(|(rows, took, next)| {
             *watch = next;
             (rows, took)
         }))
     }
 
-    fn ask(&self, question: Question<'_>) -> instep_device::Result<Option<(Rows, Duration, Watch)>> {
+    async fn ask(&self, question: Question<'_>) -> instep_device::Result<Option<(Rows, Duration, Watch)>> {
         let is_short = locked(&self.shortage).as_ref().is_some_and(|shortage| shortage.lasts(self.parent()));
-        if is_short && !self.folder.join(FILE).exists() {
+        if is_short && !instep_disk::exists(&self.folder.join(FILE)) {
             return Err(Error::StorageFull);
         }
         // That call sees to the log, which is long while an index is made.
@@ -84,7 +81,7 @@ impl Database {
         }
         // Changing rows takes room beside the old ones. A new database does not, so it may fit where that has not.
         for _ in 0..2 {
-            match self.answer(question) {
+            match self.answer(question).await {
                 Err(Failure::NoRoom) => self.discard()?,
                 outcome => {
                     *locked(&self.shortage) = None;
@@ -97,7 +94,7 @@ impl Database {
         Err(Error::StorageFull)
     }
 
-    fn answer(&self, question: Question<'_>) -> Result<Option<(Rows, Duration, Watch)>> {
+    async fn answer(&self, question: Question<'_>) -> Result<Option<(Rows, Duration, Watch)>> {
         let mut needed = BTreeSet::new();
         loop {
             match self.mending(|connections| self.try_to_answer(connections, question, &needed))? {
@@ -105,7 +102,7 @@ impl Database {
                 Outcome::Unchanged => return Ok(None),
                 Outcome::Needs(types) => needed.extend(types),
             }
-            self.finish(question.space, &needed)?;
+            self.finish(question.space, &needed).await?;
         }
     }
 

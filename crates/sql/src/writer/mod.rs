@@ -9,7 +9,6 @@ mod making;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -18,6 +17,7 @@ use std::{
 };
 
 use instep_device::Space;
+use instep_disk::{durable, fs};
 use instep_model::TypeName;
 use rusqlite::{Connection, OpenFlags};
 
@@ -82,7 +82,7 @@ impl Writer {
     pub fn open(folder: &Path, file: &Path, is_closed: Arc<AtomicBool>) -> Result<Self> {
         let mut connection = connection::open(file, OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE)?;
         // It writes, which would keep a database on a full disk from opening.
-        if file.metadata()?.len() == 0 {
+        if fs::metadata(file)?.len() == 0 {
             connection::lay_out(&connection)?;
             connection.execute_batch("PRAGMA auto_vacuum = FULL")?;
         }
@@ -137,7 +137,7 @@ impl Writer {
             self.connection.execute(&format!("INSERT INTO {search} ({search}) VALUES ('rebuild')"), [])?;
         }
         self.connection.execute("VACUUM INTO CAST(? AS TEXT)", [file.as_os_str().as_encoded_bytes()])?;
-        Ok(File::options().write(true).open(file)?.sync_all()?)
+        Ok(durable::sync_file(file)?)
     }
 }
 
