@@ -88,6 +88,16 @@ need() {
   done
 }
 
+# Installs the conda-forge package of each COMMAND:PACKAGE, and puts it last on PATH.
+need_conda() {
+  local pair home
+  for pair; do
+    home=$target/conda/${pair%:*}
+    installing sh -c '[ -x "$0/bin/$1" ] || micromamba create -q -y -p "$0" -c conda-forge "$2"' "$home" "${pair%:*}" "${pair#*:}"
+    PATH=$PATH:$home/bin
+  done
+}
+
 # Installs Python packages for this step alone, and puts their commands on PATH.
 need_python() {
   python3 -m venv "$work/venv"

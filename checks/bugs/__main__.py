@@ -19,6 +19,7 @@ from waits import now
 APART = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", '"$@"; exit', "sh"]
 TOOLS = ["unshare", "ip", "nft", "strace", "prlimit", "mkfs.ext4", "mkfs.btrfs", "mkfs.exfat", "mount.exfat-fuse"]
 TOOLS += ["mkntfs", "lowntfs-3g", "faketime", "setpriv", "nginx", "openssl"]
+OF_THE_USER = ("INSTEP_", "AWS_")
 # Some set-ups have to win a race. Only a set-up is tried again, never a case that has given its verdict.
 SET_UP_TRIES = 3
 GIB_PER_JOB = 3
@@ -50,7 +51,7 @@ def default_jobs() -> int:
 
 
 def play_once(case: Case, options: argparse.Namespace, log: Path) -> Seen | None:
-    environment = {k: v for k, v in os.environ.items() if not k.startswith("INSTEP_") and "proxy" not in k.lower()}
+    environment = {k: v for k, v in os.environ.items() if not k.startswith(OF_THE_USER) and "proxy" not in k.lower()}
     with tempfile.TemporaryDirectory(prefix="instep-") as scratch, log.open("w") as out:
         folder, verdict = Path(scratch, "case"), Path(scratch, "verdict")
         folder.mkdir()

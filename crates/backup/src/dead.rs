@@ -23,6 +23,10 @@ impl FromIterator<(SpaceId, Deletion)> for Dead {
 }
 
 impl Dead {
+    pub fn spaces(&self) -> Vec<SpaceId> {
+        self.0.keys().copied().collect()
+    }
+
     pub fn has_any_in(&self, space: SpaceId) -> bool {
         self.0.contains_key(&space)
     }

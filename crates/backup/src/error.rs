@@ -7,7 +7,10 @@ use instep_model::SpaceId;
 pub enum Error {
     /// The disk has failed.
     #[error(transparent)]
-    Io(#[from] std::io::Error),
+    Io(std::io::Error),
+    /// The bucket has failed.
+    #[error(transparent)]
+    Bucket(BucketError),
     /// A node's folder cannot be read.
     #[error(transparent)]
     Folder(#[from] instep_node::Error),
@@ -23,6 +26,9 @@ pub enum Error {
     /// A source is no known kind of folder.
     #[error("it is neither a backup nor the folder of a node or a device")]
     NoSource,
+    /// A place that can only be a backup has no catalog.
+    #[error("it has no backup")]
+    NoBackup,
     /// The folder has another admin key's spaces.
     #[error("it is of another cluster")]
     OtherCluster,
@@ -51,7 +57,39 @@ pub enum Error {
     Interrupted,
 }
 
+/// Why a bucket has not done something. That says nothing of its files, so it never counts as damage. A [`Storage`](crate::Storage)
+/// gives it inside an [`std::io::Error`].
+#[derive(Debug, Clone, thiserror::Error)]
+pub enum BucketError {
+    /// It may pass by itself.
+    #[error("the bucket does not answer: {0}")]
+    Unreachable(String),
+    /// It takes a person, as a wrong credential does.
+    #[error("{0}")]
+    Refused(String),
+    /// The lease has run out, as when the process was paused, and another writer has taken it.
+    #[error("another backup has taken it over")]
+    TakenOver,
+}
+
+impl From<BucketError> for std::io::Error {
+    fn from(error: BucketError) -> Self {
+        Self::other(error)
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        error.downcast().map_or_else(Self::Io, Self::Bucket)
+    }
+}
+
 impl Error {
+    /// Whether a backup that follows waits for it to pass.
+    pub(crate) fn may_pass(&self) -> bool {
+        self.is_disk_full() || matches!(self, Self::Bucket(BucketError::Unreachable(_)))
+    }
+
     /// Whether a write has found no room.
     pub fn is_disk_full(&self) -> bool {
         matches!(self, Self::Io(error) if error.kind() == std::io::ErrorKind::StorageFull)

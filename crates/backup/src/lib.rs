@@ -5,6 +5,7 @@
 //!
 //! | module | job |
 //! |---|---|
+//! | `storage` | what a backup needs of a folder or a bucket |
 //! | `archive` | the files of a backup, and taking deleted data out of them |
 //! | `backing_up` | getting what is new from the nodes, once or all the time |
 //! | `restoring` | offering what backups and the folders of nodes and devices have |
@@ -17,14 +18,16 @@ mod error;
 mod journal;
 mod network;
 mod restoring;
+mod storage;
 
 pub use archive::{Archive, Pruned};
 pub use backing_up::{
     BackedUp, BackupOptions, Clock, FollowOptions, News, Surroundings, back_up, back_up_and_prune, follow,
 };
-pub use error::{Error, Result};
+pub use error::{BucketError, Error, Result};
 pub use journal::{
     Entry, Gap, Handed, Intent, Journal, JournalCopy, JournalFetcher, Pending, Reach, Scope, Signer, hand_over,
 };
 pub use network::{Heard, Lane, Link, Network};
 pub use restoring::{Clash, DevicePlan, DeviceSource, InCluster, Outlived, Plan, Restored, Source, Timelines, Version};
+pub use storage::{FileDraft, FileVersion, PayloadDraft, PayloadStore, Place, Storage, StoredFile};

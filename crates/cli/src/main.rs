@@ -5,7 +5,7 @@ mod allocator;
 mod everyday;
 mod exit;
 mod link;
-mod local_folder;
+mod location;
 mod logging;
 mod operate;
 mod output;

@@ -1,9 +1,6 @@
 //! `instep verify`: checks a stopped device's or node's folder, or a backup.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -15,6 +12,7 @@ use serde_json::json;
 
 use crate::{
     exit::failure,
+    location::Location,
     output::{Format, count, plain, spinner},
     ownership::why_read_only,
 };
@@ -28,9 +26,9 @@ const READINGS_OF_A_BACKUP: usize = 3;
 #[derive(Args)]
 #[command(after_help = "Example:\n  instep verify tablet")]
 pub struct Verify {
-    /// A device's folder, a node's data folder, or a backup
-    #[arg(env = "INSTEP_DEVICE", value_parser = crate::local_folder::parser())]
-    dir: PathBuf,
+    /// A device's folder, a node's data folder, or a backup, which may be at s3://BUCKET/PREFIX
+    #[arg(env = "INSTEP_DEVICE", value_parser = Location::parser())]
+    dir: Location,
     /// Drop whatever cannot be trusted, so that the next start fetches it again
     #[arg(long)]
     repair: bool,
@@ -59,40 +57,54 @@ impl Verify {
         let report =
             json!({"sound": sound, "objects": objects, "changes": changes, "problems": problems, "notes": notes});
         let printed = self.format.print(&report, lines.join("\n"));
-        let advice = if ShadowDisk::over(&self.dir).is_ok_and(|disk| matches!(Archive::is_in(&disk), Ok(true))) {
+        let advice = if self.is_backup().unwrap_or(false) {
             "`instep cluster backup --full` takes everything again"
         } else if self.repair {
             "it fetches what it lacks at its next start"
         } else {
             "after `instep verify --repair`, it fetches what it lacks at its next start"
         };
-        let dir = self.dir.display();
+        let dir = &self.dir;
         ensure!(problems.is_empty(), "{dir} is damaged; {advice}");
         ensure!(sound || !self.strict, "{dir} may be damaged: see the notes");
         printed
     }
 
+    fn is_backup(&self) -> Result<bool> {
+        match &self.dir {
+            Location::Folder(path) => Ok(Archive::is_in(&ShadowDisk::over(path)?)?),
+            Location::Bucket(_) => Ok(true),
+        }
+    }
+
     /// The outcome, and the notes.
     fn check(&self) -> Result<(Verified, Vec<String>)> {
-        let dir = self.dir.display();
-        if !self.dir.is_dir() {
-            return Err(failure(Code::Invalid, format!("{dir} is not a folder")));
+        let dir = &self.dir;
+        if let Location::Folder(path) = dir {
+            if !path.is_dir() {
+                return Err(failure(Code::Invalid, format!("{dir} is not a folder")));
+            }
+            if let Some(why) = why_read_only(path).filter(|_| self.repair) {
+                return Err(failure(Code::Invalid, format!("nothing was repaired: {dir} {why}")));
+            }
+            if !self.is_backup().with_context(|| format!("cannot verify {dir}"))? {
+                return self.check_store(path);
+            }
         }
-        if let Some(why) = why_read_only(&self.dir).filter(|_| self.repair) {
-            return Err(failure(Code::Invalid, format!("nothing was repaired: {dir} {why}")));
-        }
-        if Archive::is_in(&ShadowDisk::over(&self.dir)?).with_context(|| format!("cannot verify {dir}"))? {
-            return check_backup(&self.dir).with_context(|| format!("cannot verify {dir}"));
-        }
+        check_backup(dir).with_context(|| format!("cannot verify {dir}"))
+    }
+
+    fn check_store(&self, path: &Path) -> Result<(Verified, Vec<String>)> {
+        let dir = &self.dir;
         let disk: Arc<dyn Disk> =
-            if self.repair { Arc::new(RealDisk::open(&self.dir)?) } else { Arc::new(ShadowDisk::over(&self.dir)?) };
+            if self.repair { Arc::new(RealDisk::open(path)?) } else { Arc::new(ShadowDisk::over(path)?) };
         if instep_node::is_node_folder(&*disk) {
             let report = instep_node::verify(disk);
             let mut report = report.with_context(|| format!("cannot verify {dir}; is its node stopped?"))?;
             let notes = std::mem::take(&mut report.notes);
             return Ok((report.into(), notes));
         }
-        match if self.repair { instep_device::repair(&self.dir) } else { instep_device::verify(&self.dir) } {
+        match if self.repair { instep_device::repair(path) } else { instep_device::verify(path) } {
             Err(Error::Locked(_)) => bail!("{dir} is in use; stop the device first"),
             Err(Error::NotADevice(_)) => {
                 Err(failure(Code::Invalid, format!("{dir} is neither a device's folder nor a node's data folder")))
@@ -103,9 +115,9 @@ impl Verify {
 }
 
 /// A backup that is being pruned is read again, since the files that have gone look like damage.
-fn check_backup(dir: &Path) -> Result<(Verified, Vec<String>)> {
+fn check_backup(location: &Location) -> Result<(Verified, Vec<String>)> {
     for _ in 0..READINGS_OF_A_BACKUP {
-        let archive = Archive::open_to_read(Arc::new(ShadowDisk::over(dir)?))?;
+        let archive = Archive::open_to_read(location.open_to_read()?)?;
         let (verified, notes) = check_archive(&archive)?;
         if verified.problems.is_empty() || !archive.has_changed() {
             return Ok((verified, notes));
@@ -121,7 +133,7 @@ fn check_archive(archive: &Archive) -> Result<(Verified, Vec<String>)> {
         objects += offered.records.iter().filter(|it| it.nonce.is_some() && !it.ty.is_members()).count() as u64;
         changes += offered.records.len() as u64;
     })?;
-    let lacking = archive.absent_payload_count();
+    let lacking = archive.absent_payload_count()?;
     let note = (lacking > 0).then(|| format!("it lacks {} that no owner has given", count(lacking, "large payload")));
     let partial = archive.partial_spaces(u64::MAX).into_iter();
     let notes = partial.map(|space| format!("no run has reached the end of space {space}")).chain(note);

@@ -59,7 +59,7 @@ mod verify;
 pub use backup::NodeFolder;
 pub use driver::{Config, DialId, Error, Output, WallClock};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats, StoredRuns};
-pub use journal_copies::{Kept, Shelf};
+pub use journal_copies::{Kept, OnDisk, Shelf, WholeFiles};
 pub use ledger::{COPIES as LEDGER_FILES, Closure, LogHistory, LossId, RestoreMark};
 pub use links::{LAZY_TICK, TICK};
 pub use memory::Memory;

@@ -56,7 +56,8 @@ pub(crate) fn type_folder(space: SpaceId, ty: &TypeName) -> String {
     format!("payloads/{space}/{}", hex::encode(ty.as_str()))
 }
 
-pub(crate) fn path(key: &PayloadKey) -> String {
+/// Where a payload's whole file is.
+pub fn path(key: &PayloadKey) -> String {
     format!("{}/{}-{}-{}", type_folder(key.space, &key.ty), key.tree, key.hash, key.len)
 }
 
@@ -72,13 +73,24 @@ fn key_of(space: SpaceId, ty: &TypeName, name: &str) -> Option<PayloadKey> {
     Some(PayloadKey { space, ty: ty.clone(), tree, hash, len })
 }
 
+fn type_of(folder_name: &str) -> Option<TypeName> {
+    TypeName::stored(str::from_utf8(&hex::decode(folder_name).ok()?).ok()?).ok()
+}
+
+/// The payload that has this [`path`].
+pub fn key_at(path: &str) -> Option<PayloadKey> {
+    let ["payloads", space, ty, name] = Vec::from_iter(path.split('/'))[..] else { return None };
+    key_of(space.parse().ok()?, &type_of(ty)?, name)
+}
+
 /// Where a chunk starts, and its length.
 pub(crate) fn chunk_span(key: &PayloadKey, chunk: u32) -> (u64, usize) {
     let start = u64::from(chunk) * limits::CHUNK_BYTES as u64;
     (start, key.len.saturating_sub(start).min(limits::CHUNK_BYTES as u64) as usize)
 }
 
-pub(crate) fn is_hash_list(key: &PayloadKey, bytes: &[u8]) -> bool {
+/// Whether these are the hashes of a payload's chunks, which end its file.
+pub fn is_hash_list(key: &PayloadKey, bytes: &[u8]) -> bool {
     bytes.len() as u64 == chunk_count(key.len) * HASH_BYTES
         && large_payload_hash(key.len, bytes.as_chunks().0) == key.hash
 }
@@ -424,8 +436,7 @@ impl Files {
 
     /// The types of a space that have a folder.
     pub fn types(&self, space: SpaceId) -> io::Result<Vec<TypeName>> {
-        let type_of = |name| TypeName::stored(str::from_utf8(&hex::decode(name).ok()?).ok()?).ok();
-        Ok(self.disk.list(&format!("payloads/{space}"))?.into_iter().filter_map(type_of).collect())
+        Ok(self.disk.list(&format!("payloads/{space}"))?.iter().filter_map(|name| type_of(name)).collect())
     }
 
     /// The payloads of a type that are here, whole or not.

@@ -16,7 +16,7 @@ mod stream;
 mod window;
 
 pub use fetcher::{Fetcher, Output, Setback, is_fsync};
-pub use files::{DamagedPayload, Files};
+pub use files::{DamagedPayload, Files, is_hash_list, key_at, path};
 pub use gauge::{Gauge, Start};
 pub use leases::{Lease, Notes, Sweep};
 pub use shares::Share;

@@ -92,6 +92,7 @@ impl Surroundings for Machine {
                     shared.claim = Some((shared.now.saturating_sub(Duration::from_millis(lag_ms + 1)), disk));
                 }
             }
+            News::RoundEnded => {}
             News::Damage(damage) => shared.followed.damage.push(damage.into()),
             News::Pruned(pruned) => shared.followed.pruned_changes += pruned.changes,
         }

@@ -5,10 +5,8 @@ use std::{
     sync::Arc,
 };
 
-use instep_disk::Disk;
 use instep_model::{NodeIndex, SpaceId};
 use instep_node::backup_protocol::{Horizon, Parcel};
-use instep_payload::Files;
 use instep_wire::{Cut, PayloadKey};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +15,7 @@ use super::{
     catalog::{Forgotten, NOT_YET, Pack, Run, Undoable},
     pack::{self, PackWriter},
 };
-use crate::Result;
+use crate::{PayloadStore, Place, Result};
 
 /// What the catalog has to learn together with some blocks.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,8 +44,8 @@ pub(crate) enum Target {
 }
 
 pub(crate) struct Additions {
-    disk: Arc<dyn Disk>,
-    pub files: Files,
+    place: Place,
+    pub payloads: Arc<dyn PayloadStore>,
     pub run: Run,
     /// Where each space goes on. One that has an empty cut has to begin afresh.
     cuts: BTreeMap<SpaceId, Cut>,
@@ -72,8 +70,8 @@ impl Archive {
         catalog.forgotten = Forgotten::default();
         let first_runs = catalog.first_runs.iter().filter(|(_, times)| times.end == NOT_YET);
         Additions {
-            disk: self.disk.clone(),
-            files: self.files.clone(),
+            place: self.place.clone(),
+            payloads: self.payloads.clone(),
             run: catalog.run,
             cuts: catalog.spaces.iter().map(|(space, progress)| (*space, progress.cut.clone())).collect(),
             horizons: catalog.horizons.clone(),
@@ -92,7 +90,7 @@ impl Archive {
 
     /// Ends the pack of `additions`, and has the next commit make it count.
     pub(crate) fn take_pack(&mut self, additions: &mut Additions) -> Result<()> {
-        let pack = additions.writer.take().map(|writer| writer.finish(&*self.disk)).transpose()?;
+        let pack = additions.writer.take().map(|writer| writer.finish(&*self.place)).transpose()?;
         additions.note_all_cuts();
         self.catalog.last_pack = additions.last_number;
         self.take_in(additions.run, pack, additions.take_notes());
@@ -110,7 +108,7 @@ impl Archive {
 impl Additions {
     /// Objects and payloads leave up to 64 MiB free, so that a deletion can still be added, and a pack written again.
     pub fn spare_bytes(&self) -> u64 {
-        let room = self.disk.room();
+        let Some(room) = self.place.disk().map(|disk| disk.room()) else { return u64::MAX };
         room.free_bytes.saturating_sub(room.headroom_bytes() / 4)
     }
 
@@ -241,12 +239,12 @@ impl Additions {
     /// Makes all that has been added count, in one new file. After an error, open the backup again.
     pub fn seal_segment(&mut self) -> Result<()> {
         let notes = self.take_notes();
-        if self.writer.is_none() && notes == Notes::default() {
-            return Ok(());
+        if self.writer.is_some() || notes != Notes::default() {
+            self.writer()?;
+            self.writer.take().expect("it has just been made").finish_segment(self.run, notes)?;
         }
-        self.writer()?;
-        let writer = self.writer.take().expect("it has just been made");
-        writer.finish_segment(&*self.disk, self.run, notes)
+        // A segment that comes after another writer has opened the backup does not count.
+        Ok(self.place.confirm_lock()?)
     }
 
     fn take_notes(&mut self) -> Notes {
@@ -260,7 +258,7 @@ impl Additions {
             Some(writer) => writer,
             None => {
                 self.last_number += 1;
-                PackWriter::create(&*self.disk, self.last_number, self.run)?
+                PackWriter::create(&*self.place, self.last_number, self.run)?
             }
         };
         Ok(self.writer.insert(writer))

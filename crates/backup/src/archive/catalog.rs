@@ -5,7 +5,6 @@ use std::{
     ops::Range,
 };
 
-use instep_disk::Disk;
 use instep_model::{Deletion, DeviceId, NodeIndex, SpaceId};
 use instep_node::backup_protocol::Horizon;
 use instep_wire::{Cut, PayloadKey};
@@ -17,11 +16,13 @@ use super::{
     pack::{self, Span},
     sealed::{seal, unseal},
 };
-use crate::{Error, Result};
+use crate::{Error, FileVersion, Result, Storage};
 
 /// They are replaced in this order, so the first that is sound counts.
 pub(super) const COPIES: [&str; 2] = ["catalog", "spare-catalog"];
 const FORMAT: u8 = 2;
+/// Each opening of a bucket has so many numbers to itself, for packs and for segments. They last a century.
+const NUMBERS_OF_AN_OPENING: u64 = 10_000_000_000;
 /// The end of a first run that is under way.
 pub(super) const NOT_YET: u64 = u64::MAX;
 
@@ -59,6 +60,9 @@ pub(crate) struct Catalog {
     pub undoable_from_ms: u64,
     #[serde(skip)]
     pub forgotten: Forgotten,
+    /// That of the first copy, when it was last read or written.
+    #[serde(skip)]
+    pub version: FileVersion,
 }
 
 /// The fork of the cluster's map. A separate cluster has the real one's admin key, and its deletions must not reach the real data.
@@ -126,30 +130,38 @@ impl Progress {
 
 impl Catalog {
     /// `None` if neither copy exists.
-    pub fn load(disk: &dyn Disk) -> Result<Option<Self>> {
-        let mut failure = None;
-        for path in COPIES {
-            match Self::load_copy(disk, path) {
+    pub fn load(storage: &dyn Storage) -> Result<Option<Self>> {
+        let (mut failure, mut versions) = (None, [None, None]);
+        for (place, path) in COPIES.into_iter().enumerate() {
+            match Self::load_copy(storage, path, &mut versions[place]) {
                 Ok(None) => {}
-                Ok(catalog) => return Ok(catalog),
-                Err(error @ Error::Format(_)) => return Err(error),
+                Ok(Some(catalog)) => return Ok(Some(Self { version: versions[0].take(), ..catalog })),
+                Err(error @ (Error::Format(_) | Error::Bucket(_))) => return Err(error),
                 Err(error) => failure = Some(error),
             }
         }
         failure.map_or(Ok(None), Err)
     }
 
-    pub(super) fn load_copy(disk: &dyn Disk, path: &str) -> Result<Option<Self>> {
-        let Some(bytes) = disk.read(path)? else { return Ok(None) };
+    /// It gives the `version` of a damaged copy too.
+    pub(super) fn load_copy(storage: &dyn Storage, path: &str, version: &mut FileVersion) -> Result<Option<Self>> {
+        let bytes;
+        (bytes, *version) = storage.read_version(path)?;
+        let Some(bytes) = bytes else { return Ok(None) };
         let catalog = match unseal(&bytes) {
             Some([FORMAT, fields @ ..]) => instep_wire::decode(fields).ok(),
             Some([1, fields @ ..]) => {
-                instep_wire::decode::<format_1::Catalog>(fields).ok().map(|old| old.upgrade(disk)).transpose()?
+                instep_wire::decode::<format_1::Catalog>(fields).ok().map(|old| old.upgrade(storage)).transpose()?
             }
             Some([later, ..]) => return Err(Error::Format(*later)),
             _ => None,
         };
         catalog.map(Some).ok_or_else(|| Error::Damaged(path.into()))
+    }
+
+    /// The packs and segments from this number on are a later writer's.
+    pub fn end_of_numbers(&self) -> u64 {
+        (self.last_pack / NUMBERS_OF_AN_OPENING + 1) * NUMBERS_OF_AN_OPENING
     }
 
     /// Takes in what a `run` says of the blocks that it has added.
@@ -242,11 +254,10 @@ impl Catalog {
         }
     }
 
-    pub fn store(&self, disk: &dyn Disk) -> Result<()> {
-        let bytes = seal(&(FORMAT, self));
-        for path in COPIES {
-            disk.replace(path, &bytes)?;
-        }
-        format_1::remove_files(disk)
+    pub fn store(&mut self, storage: &dyn Storage) -> Result<()> {
+        let bytes = seal(&(FORMAT, &*self));
+        self.version = storage.swap(COPIES[0], &bytes, &self.version)?;
+        storage.replace(COPIES[1], &bytes)?;
+        format_1::remove_files(storage)
     }
 }

@@ -1,6 +1,6 @@
 //! Finding damage in a backup: all of it on request, and a share of it in each run.
 
-use std::{collections::BTreeSet, io::ErrorKind};
+use std::collections::BTreeSet;
 
 use instep_node::{Shelf, backup_protocol::Block, journal_protocol::Issuer};
 use instep_wire::{Offered, PayloadKey};
@@ -13,7 +13,7 @@ use super::{
     pack::{self, PackReader},
     reading::Flaw,
 };
-use crate::{Error, Result};
+use crate::{Error, Result, storage::side_by_side};
 
 /// The runs of so long a time read all of the backup between them.
 const SCRUB_PERIOD_MS: u64 = 7 * 24 * 60 * 60 * 1000;
@@ -27,6 +27,14 @@ fn is_turn_of(pack: &Pack, last_run_ms: u64, now_ms: u64) -> bool {
     (last_run_ms + lead_ms) / SCRUB_PERIOD_MS < (now_ms + lead_ms) / SCRUB_PERIOD_MS
 }
 
+/// How closely payloads are checked.
+#[derive(Clone, Copy)]
+enum Depth {
+    AllBytes,
+    /// A bucket checks its own bytes, and charges for each that is read.
+    Lengths,
+}
+
 fn describe(key: &PayloadKey) -> String {
     format!("a payload of object {} is missing or damaged", key.tree)
 }
@@ -34,7 +42,7 @@ fn describe(key: &PayloadKey) -> String {
 impl Archive {
     /// Reads every change and payload, and shows `see` the batches of each block. Returns what is wrong, in words.
     pub fn verify(&self, see: impl FnMut(&Offered)) -> Result<Vec<String>> {
-        let (flaws, payloads) = self.check(&self.catalog.packs, see)?;
+        let (flaws, payloads) = self.check(&self.catalog.packs, Depth::AllBytes, see)?;
         let mut problems = Vec::from_iter(payloads.iter().map(describe));
         for flaw in flaws {
             if flaw.is_damage() && flaw.pack.run.era != self.catalog.run.era {
@@ -44,13 +52,16 @@ impl Archive {
             }
         }
         for pack in &self.catalog.packs {
-            problems.extend(self.spare_blocks(pack).err().map(|error| error.to_string()));
+            match self.spare_blocks(pack) {
+                Err(error @ Error::Bucket(_)) => return Err(error),
+                outcome => problems.extend(outcome.err().map(|error| error.to_string())),
+            }
         }
         // A first run may have been killed between the two copies.
         if self.catalog.run.number > 0 {
-            problems.extend(self.unsound_catalogs().map(|path| format!("{path} is missing or damaged")));
+            problems.extend(self.unsound_catalogs()?.iter().map(|path| format!("{path} is missing or damaged")));
         }
-        let journals = Shelf::new(self.disk.clone(), Issuer { admin: self.catalog.admin, fork: None });
+        let journals = Shelf::among(self.place.0.clone(), Issuer { admin: self.catalog.admin, fork: None });
         for path in journals.lost_pieces()? {
             problems.push(format!(
                 "{path} is missing or damaged. If no run replaces that copy of the journal, remove its files"
@@ -64,6 +75,7 @@ impl Archive {
     fn check<'a>(
         &self,
         packs: impl IntoIterator<Item = &'a Pack>,
+        depth: Depth,
         mut see: impl FnMut(&Offered),
     ) -> Result<(Vec<Flaw>, BTreeSet<PayloadKey>)> {
         // Pruning removes payloads before their changes, and may have been killed in between.
@@ -72,12 +84,15 @@ impl Archive {
         let check = |block: Block| {
             let offered = decode(&block)?;
             see(&offered);
-            for key in offered.records.iter().filter_map(|record| record.large_payload(block.space)) {
-                let is_expected = !self.catalog.lacking.contains(&key) && !given_up.has_payload(&key);
-                if is_expected && self.files.inspect(&key).is_err() {
-                    unsound.insert(key);
-                }
-            }
+            let keys = offered.records.iter().filter_map(|record| record.large_payload(block.space));
+            let keys =
+                Vec::from_iter(keys.filter(|key| !self.catalog.lacking.contains(key) && !given_up.has_payload(key)));
+            let payloads = &*self.payloads;
+            let verdicts = side_by_side(payloads.at_once(), &keys, |key| match depth {
+                Depth::AllBytes => payloads.is_sound(key),
+                Depth::Lengths => payloads.has(key),
+            })?;
+            unsound.extend(keys.into_iter().zip(verdicts).filter(|(_, is_sound)| !is_sound).map(|(key, _)| key));
             Ok(())
         };
         let flaws = self.read(packs, |_, _| true, check)?;
@@ -87,14 +102,20 @@ impl Archive {
     /// [`Self::scrub`] for the packs whose turn has come between the run before and this one.
     pub(crate) fn scrub_share(&mut self, last_run_ms: u64) -> Result<Vec<String>> {
         let now_ms = self.catalog.run.time_ms;
-        self.scrub(|pack| is_turn_of(pack, last_run_ms, now_ms))
+        let depth = if self.payloads.needs_scrubbing() { Depth::AllBytes } else { Depth::Lengths };
+        self.scrub(depth, |pack| is_turn_of(pack, last_run_ms, now_ms))
+    }
+
+    /// [`Self::scrub`] for all of the backup.
+    pub(crate) fn scrub_all(&mut self) -> Result<Vec<String>> {
+        self.scrub(Depth::AllBytes, |_| true)
     }
 
     /// Reads the chosen packs with their payloads, and notes durably that whatever is not sound has to be taken again.
     /// Returns that, in words.
-    pub(crate) fn scrub(&mut self, is_chosen: impl Fn(&Pack) -> bool) -> Result<Vec<String>> {
+    fn scrub(&mut self, depth: Depth, is_chosen: impl Fn(&Pack) -> bool) -> Result<Vec<String>> {
         let due = self.catalog.packs.iter().filter(|pack| is_chosen(pack));
-        let (flaws, payloads) = self.check(due, |_| ())?;
+        let (flaws, payloads) = self.check(due, depth, |_| ())?;
         let mut found = Vec::from_iter(flaws.iter().map(Flaw::to_string).chain(payloads.iter().map(describe)));
         found.dedup();
         self.catalog.lost_payloads.extend(payloads.iter().cloned());
@@ -113,23 +134,16 @@ impl Archive {
 
     /// Returns the paths of the packs that are newly gone or cut short. If there are any, every space begins afresh.
     pub(crate) fn find_lost_packs(&mut self) -> Result<Vec<String>> {
-        let mut lost = Vec::new();
-        for pack in &self.catalog.packs {
-            let is_lost = match self.disk.open_to_read(&pack::path(pack.number)).and_then(|file| file.len()) {
-                Ok(len) => len < pack.index.end(),
-                Err(error) if error.kind() == ErrorKind::NotFound => true,
-                Err(error) => return Err(error.into()),
-            };
-            if is_lost {
-                lost.push(pack.number);
-            }
-        }
+        let packs = &self.catalog.packs;
+        let lengths = self.place.lengths(&Vec::from_iter(packs.iter().map(|pack| pack::path(pack.number))))?;
+        let short = packs.iter().zip(lengths).filter(|(pack, len)| len.is_none_or(|len| len < pack.index.end()));
+        let mut lost = Vec::from_iter(short.map(|(pack, _)| pack.number));
         lost.retain(|number| self.catalog.note_lost_pack(*number));
         Ok(lost.into_iter().map(pack::path).collect())
     }
 
     pub(super) fn has_lost_its_list(&self, pack: &Pack) -> bool {
-        matches!(PackReader::open(&*self.disk, pack), Err(Error::Damaged(_)))
+        matches!(PackReader::open(&*self.place, pack), Err(Error::Damaged(_)))
     }
 
     /// Until it is made up for, a lost pack stays listed, so that `verify` and a restore report it.

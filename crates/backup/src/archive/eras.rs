@@ -46,7 +46,7 @@ impl Archive {
         let is_covered =
             |reader: PackReader| reader.index.iter().all(|it| whole.contains(&it.space) && reader.read(it).is_ok());
         for pack in self.catalog.packs.iter_mut().filter(|pack| pack.run.era != era) {
-            if PackReader::open(&*self.disk, pack).is_ok_and(is_covered) {
+            if PackReader::open(&*self.place, pack).is_ok_and(is_covered) {
                 pack.run.era = era;
             }
         }

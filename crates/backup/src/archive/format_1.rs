@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_disk::Disk;
 use instep_model::{DeviceId, NodeIndex, SpaceId, TypeName};
 use instep_node::backup_protocol::Horizon;
 use instep_wire::PayloadKey;
@@ -12,7 +11,7 @@ use super::{
     catalog::{self, Fork, NOT_YET, Pack, Progress, Run, Undoable},
     sealed,
 };
-use crate::{Error, Result};
+use crate::{Error, Result, Storage};
 
 const FIRST_RUNS: &str = "first-runs";
 const LOST_PAYLOADS: &str = "lost-payloads";
@@ -37,15 +36,18 @@ pub(super) struct Catalog {
 }
 
 impl Catalog {
-    pub fn upgrade(self, disk: &dyn Disk) -> Result<catalog::Catalog> {
-        let first_runs = match sealed::load(disk, FIRST_RUNS) {
+    pub fn upgrade(self, storage: &dyn Storage) -> Result<catalog::Catalog> {
+        let first_runs = match sealed::load(storage, FIRST_RUNS) {
             // No space is known to be whole.
             Err(Error::Damaged(_)) => self.spaces.keys().map(|space| (*space, 0..NOT_YET)).collect(),
             stored => stored?.unwrap_or_default(),
         };
         // Without a sound file all count as lost, so that a restore leaves no change out.
-        let lost_payloads = sealed::load(disk, LOST_PAYLOADS).ok().flatten().unwrap_or_else(|| self.lacking.clone());
-        let names = disk.list("")?;
+        let lost_payloads = match sealed::load(storage, LOST_PAYLOADS) {
+            Err(error @ Error::Bucket(_)) => return Err(error),
+            stored => stored.ok().flatten().unwrap_or_else(|| self.lacking.clone()),
+        };
+        let names = storage.list("")?;
         let fork = names.iter().find_map(|name| name.strip_prefix(FORK_PREFIX)).map(|fork| Fork(fork.parse().ok()));
         Ok(catalog::Catalog {
             admin: self.admin,
@@ -65,15 +67,16 @@ impl Catalog {
             pruned_ms: self.pruned_ms,
             undoable_from_ms: self.undoable_from_ms,
             forgotten: Default::default(),
+            version: None,
         })
     }
 }
 
 /// Call it once both copies of the catalog have a later format.
-pub(super) fn remove_files(disk: &dyn Disk) -> Result<()> {
-    for name in disk.list("")? {
+pub(super) fn remove_files(storage: &dyn Storage) -> Result<()> {
+    for name in storage.list("")? {
         if name == FIRST_RUNS || name == LOST_PAYLOADS || name.starts_with(FORK_PREFIX) {
-            disk.remove(&name)?;
+            storage.remove(&name)?;
         }
     }
     Ok(())

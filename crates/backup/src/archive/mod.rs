@@ -1,6 +1,6 @@
-//! The folder of a backup: packs of changes, large payloads as a node keeps them, and the catalog that makes them count.
+//! The files of a backup: packs of changes, large payloads as a node keeps them, and the catalog that makes them count.
 //!
-//! No file but the catalog changes once it has its name, so the same layout fits a bucket.
+//! No file but the catalog changes once it has its name, so a folder and a bucket have the same layout.
 
 pub(crate) mod additions;
 pub(crate) mod catalog;
@@ -16,26 +16,26 @@ mod sealed;
 pub(crate) mod segments;
 mod spares;
 
-use std::{collections::BTreeSet, io::ErrorKind, sync::Arc};
+use std::{collections::BTreeSet, fmt::Debug, io::ErrorKind, sync::Arc};
 
 use catalog::{Catalog, NOT_YET, Run};
-use instep_disk::{Disk, LOCK_FILE, Lock};
+use instep_disk::{Disk, LOCK_FILE};
 use instep_model::{DeviceId, SpaceId};
 use instep_node::backup_protocol::Block;
-use instep_payload::Files;
 use instep_wire::{Offered, PayloadKey, Record};
 use pack::PackWriter;
+pub(crate) use pack::SEGMENTS_FOLDER;
 pub use pruning::Pruned;
 
-use crate::{Error, Result};
+use crate::{Error, PayloadStore, Place, Result, Storage};
 
 /// What an empty folder may have, as the root of a file system or after a first run that was killed at once.
 const NO_CONTENT: [&str; 3] = [LOCK_FILE, "lost+found", "catalog.new"];
 
-/// A backup's folder.
+/// A backup.
 pub struct Archive {
-    disk: Arc<dyn Disk>,
-    pub(crate) files: Files,
+    place: Place,
+    pub(crate) payloads: Arc<dyn PayloadStore>,
     pub(crate) catalog: Catalog,
     /// The time of the latest deletion that this run has brought. It may have been saved after the run began.
     latest_deletion_ms: u64,
@@ -43,8 +43,14 @@ pub struct Archive {
     lock: Option<Lock>,
 }
 
-fn lock(disk: &dyn Disk) -> Result<Lock> {
-    disk.lock().map_err(|error| if error.kind() == ErrorKind::WouldBlock { Error::Locked } else { error.into() })
+type Lock = Box<dyn Debug + Send + Sync>;
+
+fn has_a_catalog(names: &[String]) -> bool {
+    names.iter().any(|name| catalog::COPIES.contains(&name.as_str()))
+}
+
+fn lock(storage: &dyn Storage) -> Result<Lock> {
+    storage.lock().map_err(|error| if error.kind() == ErrorKind::WouldBlock { Error::Locked } else { error.into() })
 }
 
 pub(crate) fn decode(block: &Block) -> Result<Offered> {
@@ -69,23 +75,29 @@ pub(crate) fn filter(block: &Block, keep: impl Fn(&Record) -> bool) -> Result<Bl
 impl Archive {
     /// Whether the folder is a backup.
     pub fn is_in(disk: &dyn Disk) -> Result<bool> {
-        Ok(disk.list("")?.iter().any(|name| catalog::COPIES.contains(&name.as_str())))
+        Ok(has_a_catalog(&disk.list("")?))
     }
 
-    /// Opens a backup as it is now, even while a run adds to it. Give it a disk that keeps its writes in memory.
-    pub fn open_to_read(disk: Arc<dyn Disk>) -> Result<Self> {
-        let is_being_written = matches!(lock(&*disk), Err(Error::Locked));
+    /// The same for any place.
+    pub fn is_at(place: &Place) -> Result<bool> {
+        Ok(has_a_catalog(&place.list("")?))
+    }
+
+    /// Opens a backup as it is now, even while a run adds to it. A disk has to be one that keeps its writes in memory.
+    pub fn open_to_read(place: impl Into<Place>) -> Result<Self> {
+        let place = place.into();
+        let is_being_written = place.may_have_a_writer();
         loop {
-            let catalog = Catalog::load(&*disk)?.ok_or(Error::NoSource)?;
+            let catalog = Catalog::load(&*place)?.ok_or(Error::NoBackup)?;
             let last_pack = catalog.last_pack;
-            let archive = Self::with(disk.clone(), catalog, None).and_then(|archive| {
+            let archive = Self::with(place.clone(), catalog, None).and_then(|archive| {
                 if is_being_written {
                     archive.hold_segments_in_memory()?;
                 }
                 Ok(archive)
             });
             // Otherwise a merge may have removed segments before they were read.
-            if Catalog::load(&*disk)?.is_some_and(|later| later.last_pack == last_pack) {
+            if Catalog::load(&*place)?.is_some_and(|later| later.last_pack == last_pack) {
                 return archive;
             }
         }
@@ -93,7 +105,7 @@ impl Archive {
 
     /// Whether a run has taken out or replaced anything since the backup was opened. To a reader, that looks like damage.
     pub fn has_changed(&self) -> bool {
-        let Ok(Some(later)) = Catalog::load(&*self.disk) else { return false };
+        let Ok(Some(later)) = Catalog::load(&*self.place) else { return false };
         let listed = BTreeSet::from_iter(later.packs.iter().map(|pack| pack.number));
         let is_gone = |pack: &catalog::Pack| match pack.is_segment() {
             true => pack.number <= pack::SEGMENTS + later.last_segment && self.has_lost_its_list(pack),
@@ -104,55 +116,77 @@ impl Archive {
     }
 
     /// Opens a backup, and locks it.
-    pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
-        Self::open_or(disk, |_| Err(Error::NoSource))
+    pub fn open(place: impl Into<Place>) -> Result<Self> {
+        Self::open_or(place.into(), |_| Err(Error::NoSource))?.fenced()
     }
 
-    /// Opens the backup of the cluster with this `admin` key, or makes one in an empty folder.
-    pub fn open_or_create(disk: Arc<dyn Disk>, admin: DeviceId) -> Result<Self> {
-        if !Self::is_in(&*disk)? && disk.list("")?.iter().any(|name| !NO_CONTENT.contains(&name.as_str())) {
+    /// Opens the backup of the cluster with this `admin` key, or makes one in an empty place.
+    pub fn open_or_create(place: impl Into<Place>, admin: DeviceId) -> Result<Self> {
+        let place = place.into();
+        let names = place.list("")?;
+        if !has_a_catalog(&names) && names.iter().any(|name| !NO_CONTENT.contains(&name.as_str())) {
             return Err(Error::NotEmpty);
         }
-        let archive = Self::open_or(disk, |disk| {
-            let catalog = Catalog { admin, ..Catalog::default() };
-            catalog.store(disk)?;
+        let mut archive = Self::open_or(place, |storage| {
+            let mut catalog = Catalog { admin, ..Catalog::default() };
+            catalog.store(storage)?;
             Ok(catalog)
         })?;
         if archive.catalog.admin != admin {
             return Err(Error::OtherCluster);
         }
         // Otherwise runs that are killed between the two copies could leave packs that only one of them names.
-        if archive.unsound_catalogs().next().is_some() {
-            archive.catalog.store(&*archive.disk)?;
+        if !archive.unsound_catalogs()?.is_empty() {
+            archive.commit()?;
         }
-        Ok(archive)
+        archive.fenced()
     }
 
-    fn unsound_catalogs(&self) -> impl Iterator<Item = &'static str> {
-        catalog::COPIES.into_iter().filter(|path| !matches!(Catalog::load_copy(&*self.disk, path), Ok(Some(_))))
-    }
-
-    fn open_or(disk: Arc<dyn Disk>, create: impl FnOnce(&dyn Disk) -> Result<Catalog>) -> Result<Self> {
-        let lock = lock(&*disk)?;
-        let catalog = Catalog::load(&*disk)?.map_or_else(|| create(&*disk), Ok)?;
-        // No pruning would reach what a kill has left there.
-        let draft = pack::draft_path(u64::MAX);
-        if disk.open(&draft).is_ok() {
-            disk.remove(&draft)?;
-            disk.sync_dir(pack::SEGMENTS_FOLDER)?;
+    /// A bucket's earlier writer may only be paused. This commit fails all of its later ones, and moves on to numbers that it neither
+    /// writes nor removes. So whatever else it goes on to write counts for nothing, and is removed in time.
+    fn fenced(mut self) -> Result<Self> {
+        if self.place.disk().is_none() {
+            let first = self.catalog.end_of_numbers();
+            (self.catalog.last_pack, self.catalog.last_segment) = (first, first);
+            self.commit()?;
         }
-        Self::with(disk, catalog, Some(lock))
+        Ok(self)
     }
 
-    fn with(disk: Arc<dyn Disk>, catalog: Catalog, lock: Option<Lock>) -> Result<Self> {
-        let mut archive = Self { files: Files::open(disk.clone())?, disk, catalog, latest_deletion_ms: 0, lock };
+    fn unsound_catalogs(&self) -> Result<Vec<&'static str>> {
+        let mut unsound = Vec::new();
+        for path in catalog::COPIES {
+            match Catalog::load_copy(&*self.place, path, &mut None) {
+                Ok(Some(_)) => {}
+                Err(error @ Error::Bucket(_)) => return Err(error),
+                Ok(None) | Err(_) => unsound.push(path),
+            }
+        }
+        Ok(unsound)
+    }
+
+    fn open_or(place: Place, create: impl FnOnce(&dyn Storage) -> Result<Catalog>) -> Result<Self> {
+        let lock = lock(&*place)?;
+        let catalog = Catalog::load(&*place)?.map_or_else(|| create(&*place), Ok)?;
+        Self::with(place, catalog, Some(lock))
+    }
+
+    fn with(place: Place, catalog: Catalog, lock: Option<Lock>) -> Result<Self> {
+        let mut archive = Self { payloads: place.payloads()?, place, catalog, latest_deletion_ms: 0, lock };
         archive.take_in_segments()?;
         Ok(archive)
     }
 
-    /// Goes back to what is on the disk, as is needed after an error.
+    /// Goes back to what is stored, as is needed after an error.
     pub(crate) fn reload(&mut self) -> Result<()> {
-        let stored = Catalog::load(&*self.disk)?.ok_or(Error::NoSource)?;
+        let mut stored = Catalog::load(&*self.place)?.ok_or(Error::NoSource)?;
+        if stored.end_of_numbers() != self.catalog.end_of_numbers() {
+            return Err(Error::Locked);
+        }
+        // A request that has failed may yet reach a bucket, so no number is used twice there.
+        if self.place.disk().is_none() {
+            stored.last_pack = stored.last_pack.max(self.catalog.last_pack);
+        }
         self.catalog = Catalog { forgotten: std::mem::take(&mut self.catalog.forgotten), ..stored };
         self.take_in_segments()
     }
@@ -170,8 +204,8 @@ impl Archive {
     }
 
     /// How many of them have no file. The others have come since the last segment or catalog was written.
-    pub fn absent_payload_count(&self) -> u64 {
-        self.lacking_payloads().filter(|key| self.files.lacks(key)).count() as u64
+    pub fn absent_payload_count(&self) -> Result<u64> {
+        self.lacking_payloads().map(|key| Ok(u64::from(self.payloads.lacks(key)?))).sum()
     }
 
     /// The lacking payloads that a run has only not come to. A restore leaves their changes out.
@@ -186,29 +220,28 @@ impl Archive {
 
     fn new_pack(&mut self, run: Run) -> Result<PackWriter> {
         self.catalog.last_pack += 1;
-        PackWriter::create(&*self.disk, self.catalog.last_pack, run)
+        PackWriter::create(&*self.place, self.catalog.last_pack, run)
     }
 
     /// Makes the packs that have been added count, together with the cuts that describe them. After an error, open the backup again.
     pub(crate) fn commit(&mut self) -> Result<()> {
-        self.catalog.store(&*self.disk)
+        self.catalog.store(&*self.place)
     }
 
     /// Deletes the packs and segments that have been replaced, or that a killed run has left. The catalog on the disk has to name
     /// the same packs as the one in memory.
     pub(crate) fn remove_unlisted_packs(&self) -> Result<()> {
         let listed = BTreeSet::from_iter(self.catalog.packs.iter().map(|pack| pack.number));
-        let last_known = pack::SEGMENTS + self.catalog.last_segment;
-        for (folder, base) in [(pack::FOLDER, 0), (spares::FOLDER, 0), (pack::SEGMENTS_FOLDER, pack::SEGMENTS)] {
-            let is_unlisted = |number: u64| number <= last_known && !listed.contains(&number);
-            let mut names = self.disk.list(folder)?;
-            names.retain(|name| name.parse().is_ok_and(|count| is_unlisted(base.saturating_add(count))));
-            for name in &names {
-                self.disk.remove(&format!("{folder}/{name}"))?;
-            }
-            if !names.is_empty() {
-                self.disk.sync_dir(folder)?;
-            }
+        let (packs_end, segments_end) = (self.catalog.end_of_numbers(), self.catalog.last_segment + 1);
+        let folders = [
+            (pack::FOLDER, 0, packs_end),
+            (spares::FOLDER, 0, packs_end),
+            (SEGMENTS_FOLDER, pack::SEGMENTS, segments_end),
+        ];
+        for (folder, base, end) in folders {
+            let mut names = self.place.list(folder)?;
+            names.retain(|name| name.parse().is_ok_and(|count: u64| count < end && !listed.contains(&(base + count))));
+            self.place.remove_all(folder, &names)?;
         }
         Ok(())
     }

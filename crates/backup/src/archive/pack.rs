@@ -2,10 +2,12 @@
 //!
 //! All spaces share a pack. A file for each would cost every run an fsync and an inode for each space that has changed.
 
-use std::{collections::BTreeMap, io::ErrorKind, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io::{self, ErrorKind},
+};
 
 use bytes::Bytes;
-use instep_disk::{Disk, File};
 use instep_model::SpaceId;
 use instep_node::backup_protocol::{Block, Tier};
 use serde::{Deserialize, Serialize};
@@ -16,10 +18,10 @@ use super::{
     catalog::{Pack, Run},
     sealed, spares,
 };
-use crate::{Error, Result};
+use crate::{Error, FileDraft, Result, Storage, StoredFile};
 
 pub(super) const FOLDER: &str = "packs";
-pub(super) const SEGMENTS_FOLDER: &str = "segments";
+pub(crate) const SEGMENTS_FOLDER: &str = "segments";
 /// The numbers above this one are those of segments.
 pub(super) const SEGMENTS: u64 = 1 << 62;
 /// Begins a list of blocks with dates. A list of format 1 begins with its length, which is never 0.
@@ -35,11 +37,6 @@ pub(super) fn path(number: u64) -> String {
         Some(count) => format!("{SEGMENTS_FOLDER}/{count:012}"),
         None => format!("{FOLDER}/{number:08}"),
     }
-}
-
-/// Where a file is written. A segment gets its name only once it is whole, as an object in a bucket does.
-pub(super) fn draft_path(number: u64) -> String {
-    if number > SEGMENTS { format!("{SEGMENTS_FOLDER}/new") } else { path(number) }
 }
 
 /// Some bytes of a pack.
@@ -97,9 +94,9 @@ pub(super) struct Tail {
 }
 
 impl Tail {
-    pub fn read(disk: &dyn Disk, number: u64) -> Result<Self> {
-        let file = PackFile::open(disk, number)?;
-        let file_len = file.file.len().map_err(|error| Error::Unreadable(file.path.clone(), error))?;
+    pub fn read(storage: &dyn Storage, number: u64) -> Result<Self> {
+        let file = PackFile::open(storage, number)?;
+        let file_len = file.file.size().map_err(|error| unreadable(&file.path, error))?;
         let end = file_len.checked_sub(4).ok_or_else(|| file.damage())?;
         let len = u32::from_le_bytes(file.read_unchecked(end, 4)?.try_into().expect("four bytes"));
         let start = end.checked_sub(len.into()).ok_or_else(|| file.damage())?;
@@ -112,7 +109,7 @@ impl Tail {
 pub(crate) struct PackWriter {
     number: u64,
     run: Run,
-    file: Arc<dyn File>,
+    file: Box<dyn FileDraft>,
     compressor: zstd::bulk::Compressor<'static>,
     gathered: BTreeMap<(SpaceId, Tier), Gathered>,
     gathered_bytes: usize,
@@ -125,11 +122,11 @@ pub(crate) struct PackWriter {
 }
 
 impl PackWriter {
-    pub fn create(disk: &dyn Disk, number: u64, run: Run) -> Result<Self> {
+    pub fn create(storage: &dyn Storage, number: u64, run: Run) -> Result<Self> {
         Ok(Self {
             number,
             run,
-            file: disk.create(&draft_path(number))?,
+            file: storage.create(&path(number))?,
             compressor: zstd::bulk::Compressor::new(ZSTD_LEVEL)?,
             gathered: BTreeMap::new(),
             gathered_bytes: 0,
@@ -218,7 +215,7 @@ impl PackWriter {
     }
 
     fn write(&mut self) -> Result<()> {
-        self.file.write_at(self.written_bytes, &self.unwritten)?;
+        self.file.append(&self.unwritten)?;
         self.written_bytes += self.unwritten.len() as u64;
         self.unwritten.clear();
         Ok(())
@@ -230,43 +227,44 @@ impl PackWriter {
         Ok(Pack { number: self.number, run: self.run, index })
     }
 
-    fn sync(&mut self) -> Result<()> {
-        self.write()?;
-        self.file.sync()?;
-        Ok(())
-    }
-
     /// Makes the pack durable, so that a catalog may name it.
-    pub fn finish(mut self, disk: &dyn Disk) -> Result<Pack> {
+    pub fn finish(mut self, storage: &dyn Storage) -> Result<Pack> {
         let pack = self.append_index()?;
-        self.sync()?;
-        disk.sync_dir(FOLDER)?;
-        spares::store(disk, self.number, &self.spare_blocks)?;
+        self.write()?;
+        self.file.finish()?;
+        spares::store(storage, self.number, &self.spare_blocks)?;
         Ok(pack)
     }
 
     /// Makes the segment durable, and with that it counts.
-    pub fn finish_segment(mut self, disk: &dyn Disk, run: Run, notes: Notes) -> Result<()> {
+    pub fn finish_segment(mut self, run: Run, notes: Notes) -> Result<()> {
         let tail = sealed::seal(&Tail { pack: self.append_index()?, run, notes });
         self.append(&tail)?;
         self.append(&(tail.len() as u32).to_le_bytes())?;
-        self.sync()?;
-        disk.rename(&draft_path(self.number), &path(self.number))?;
-        Ok(disk.sync_dir(SEGMENTS_FOLDER)?)
+        self.write()?;
+        Ok(self.file.finish()?)
+    }
+}
+
+/// A disk that fails a read has a fault in that file. A bucket that does is failing as a whole.
+fn unreadable(path: &str, error: io::Error) -> Error {
+    match error.into() {
+        Error::Io(error) => Error::Unreadable(path.into(), error),
+        other => other,
     }
 }
 
 struct PackFile {
     path: String,
-    file: Arc<dyn File>,
+    file: Box<dyn StoredFile>,
 }
 
 impl PackFile {
-    fn open(disk: &dyn Disk, number: u64) -> Result<Self> {
+    fn open(storage: &dyn Storage, number: u64) -> Result<Self> {
         let path = path(number);
-        let file = disk.open_to_read(&path).map_err(|error| match error.kind() {
+        let file = storage.open(&path).map_err(|error| match error.kind() {
             ErrorKind::NotFound => Error::Damaged(path.clone()),
-            _ => Error::Unreadable(path.clone(), error),
+            _ => unreadable(&path, error),
         })?;
         Ok(Self { path, file })
     }
@@ -280,8 +278,8 @@ impl PackFile {
         let mut bytes = vec![0; len as usize];
         match self.file.read_at(start, &mut bytes) {
             Ok(()) => Ok(bytes),
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(self.damage()),
-            Err(error) => Err(Error::Unreadable(self.path.clone(), error)),
+            Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::NotFound) => Err(self.damage()),
+            Err(error) => Err(unreadable(&self.path, error)),
         }
     }
 
@@ -312,8 +310,8 @@ fn decode_undated_index(bytes: &[u8], time_ms: u64) -> Option<Vec<Listed>> {
 }
 
 impl PackReader {
-    pub fn open(disk: &dyn Disk, pack: &Pack) -> Result<Self> {
-        let file = PackFile::open(disk, pack.number)?;
+    pub fn open(storage: &dyn Storage, pack: &Pack) -> Result<Self> {
+        let file = PackFile::open(storage, pack.number)?;
         let index = match &file.read(pack.index)?[..] {
             [DATED, list @ ..] => instep_wire::decode(list).ok(),
             list => decode_undated_index(list, pack.run.time_ms),

@@ -112,14 +112,10 @@ impl Archive {
     }
 
     fn remove_payloads(&mut self, dead: &Dead) -> Result<u64> {
-        let mut payloads = self.files.whole_keys();
-        payloads.retain(|key| dead.has_payload(key));
-        self.files.remove_all(&payloads)?;
-        // A run that was killed may have removed others.
-        self.files.sync_folders();
+        let removed = self.payloads.remove_dead(&dead.spaces(), &|key| dead.has_payload(key))?;
         self.catalog.lacking.retain(|key| !dead.has_payload(key));
         self.catalog.lost_payloads.retain(|key| !dead.has_payload(key));
-        Ok(payloads.len() as u64)
+        Ok(removed)
     }
 
     /// Returns how many changes it has taken out. A pack that cannot be read, or has no room, does not hold up the others.
@@ -146,7 +142,7 @@ impl Archive {
 
     /// Writes a pack again, if it has anything to take out. Damage stays until a full run of its era has replaced it.
     fn rewrite(&mut self, pack: &Pack, dead: &Dead, starts: &Starts) -> Result<Option<Rewritten>> {
-        let reader = match PackReader::open(&*self.disk, pack) {
+        let reader = match PackReader::open(&*self.place, pack) {
             Err(Error::Damaged(_)) => {
                 self.catalog.note_lost_pack(pack.number);
                 return Ok(None);
@@ -164,7 +160,7 @@ impl Archive {
         let mut writer = self.new_pack(pack.run)?;
         let unreplaced = reader.index.iter().filter(|it| !is_replaced(it));
         let copied = self.copy_blocks(pack, &reader, unreplaced, dead, &mut writer)?;
-        let successor = (writer.record_bytes > 0).then(|| writer.finish(&*self.disk)).transpose()?;
+        let successor = (writer.record_bytes > 0).then(|| writer.finish(&*self.place)).transpose()?;
         let changes: u64 = reader.index.iter().map(|it| u64::from(it.changes)).sum();
         let changes_taken_out = changes.saturating_sub(copied.changes);
         Ok(Some(Rewritten { successor, changes_taken_out, damaged: copied.damaged }))

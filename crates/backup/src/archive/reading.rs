@@ -106,8 +106,9 @@ impl Archive {
     ) -> Result<Vec<Flaw>> {
         let mut flaws = Vec::new();
         for pack in packs {
-            let reader = match PackReader::open(&*self.disk, pack) {
+            let reader = match PackReader::open(&*self.place, pack) {
                 Ok(reader) => reader,
+                Err(error @ Error::Bucket(_)) => return Err(error),
                 Err(error) => {
                     flaws.push(Flaw { pack: *pack, space: None, error });
                     continue;
@@ -116,6 +117,7 @@ impl Archive {
             for listed in reader.index.iter().filter(|listed| listed.first_ms <= until_ms && is_wanted(pack, listed)) {
                 match reader.read_until(listed, until_ms) {
                     Ok(block) => take(block)?,
+                    Err(error @ Error::Bucket(_)) => return Err(error),
                     Err(error) => flaws.push(Flaw { pack: *pack, space: Some(listed.space), error }),
                 }
             }

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use instep_disk::Disk;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Archive, catalog::COPIES};
@@ -13,14 +14,13 @@ const STEP_BYTES: u64 = 64 << 10;
 impl Archive {
     /// Holds enough to write the largest pack and the catalog again, if the disk has that much. Nothing depends on it.
     pub(crate) fn keep_reserve(&self) {
-        _ = self.fit_reserve();
+        _ = self.place.disk().map(|disk| self.fit_reserve(disk));
     }
 
-    fn fit_reserve(&self) -> io::Result<()> {
+    fn fit_reserve(&self, disk: &dyn Disk) -> io::Result<()> {
         let largest_pack = self.catalog.packs.iter().map(|pack| pack.index.end()).max().unwrap_or(0);
-        let wanted =
-            (largest_pack + 2 * self.disk.open(COPIES[0])?.len()? + STEP_BYTES / 2).next_multiple_of(STEP_BYTES);
-        let file = self.disk.open_or_create(PATH)?;
+        let wanted = (largest_pack + 2 * disk.open(COPIES[0])?.len()? + STEP_BYTES / 2).next_multiple_of(STEP_BYTES);
+        let file = disk.open_or_create(PATH)?;
         let held = file.len()?;
         if held >= wanted {
             return file.truncate(wanted);
@@ -32,13 +32,13 @@ impl Archive {
             file.write_at(at, &Vec::from_iter(words))?;
         }
         file.sync()?;
-        self.disk.sync_dir("")
+        disk.sync_dir("")
     }
 
     pub(crate) fn release_reserve(&self) -> Result<()> {
-        if self.disk.open(PATH).is_ok() {
-            self.disk.remove(PATH)?;
-            self.disk.sync_dir("")?;
+        if let Some(disk) = self.place.disk().filter(|disk| disk.open(PATH).is_ok()) {
+            disk.remove(PATH)?;
+            disk.sync_dir("")?;
         }
         Ok(())
     }

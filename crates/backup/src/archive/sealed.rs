@@ -1,10 +1,9 @@
 //! Small files that end in a checksum.
 
-use instep_disk::Disk;
 use serde::{Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Error, Result};
+use crate::{Error, Result, Storage};
 
 pub(super) fn seal(value: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::from(instep_wire::encode(value));
@@ -19,8 +18,8 @@ pub(super) fn unseal(bytes: &[u8]) -> Option<&[u8]> {
 }
 
 /// `None` if there is no such file.
-pub(super) fn load<T: DeserializeOwned>(disk: &dyn Disk, path: &str) -> Result<Option<T>> {
-    let Some(bytes) = disk.read(path)? else { return Ok(None) };
+pub(super) fn load<T: DeserializeOwned>(storage: &dyn Storage, path: &str) -> Result<Option<T>> {
+    let Some(bytes) = storage.read(path)? else { return Ok(None) };
     let value = unseal(&bytes).and_then(|body| instep_wire::decode(body).ok());
     value.map(Some).ok_or_else(|| Error::Damaged(path.into()))
 }

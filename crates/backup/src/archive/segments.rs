@@ -5,39 +5,44 @@
 
 use std::ops::Range;
 
-use instep_disk::Disk;
-
 use super::{
     Archive,
     catalog::{Pack, Run},
     pack::{self, PackReader, Tail},
 };
-use crate::{Error, Result, dead::Dead};
+use crate::{Error, Result, dead::Dead, storage::side_by_side};
 
 /// A merged pack ends with the segment that takes it past this size.
 pub(crate) const MERGED_BYTES: u64 = 1 << 30;
 /// Long work stops to merge once so many segments have come. A backup that follows makes them in about four minutes.
 const MANY_SEGMENTS: u64 = 480;
 
-fn last_on(disk: &dyn Disk) -> Result<u64> {
-    let names = disk.list(pack::SEGMENTS_FOLDER)?;
-    Ok(names.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0))
-}
-
 impl Archive {
+    fn last_stored_segment(&self) -> Result<u64> {
+        let names = self.place.list(pack::SEGMENTS_FOLDER)?;
+        let counts = names.iter().filter_map(|name| name.parse().ok());
+        Ok(counts.filter(|count| *count < self.catalog.end_of_numbers()).max().unwrap_or(0))
+    }
+
     /// Adds the segments that the catalog does not know to its copy in memory.
     pub(crate) fn take_in_segments(&mut self) -> Result<()> {
-        let mut lost = Vec::new();
-        for count in self.catalog.last_segment + 1..=last_on(&*self.disk)? {
-            let number = pack::SEGMENTS + count;
-            match Tail::read(&*self.disk, number) {
-                Ok(Tail { pack, run, notes }) => self.take_in(run, Some(pack), notes),
-                Err(Error::Damaged(_)) => lost.push(number),
-                // A reader reports it, and does with the rest.
-                Err(_) if self.lock.is_none() => lost.push(number),
-                Err(error) => return Err(error),
+        let (last, is_reader) = (self.last_stored_segment()?, self.lock.is_none());
+        let (place, mut lost) = (self.place.clone(), Vec::new());
+        let read = |count: &u64| match Tail::read(&*place, pack::SEGMENTS + count) {
+            Err(Error::Damaged(_)) => Ok(None),
+            // A reader reports it, and does with the rest.
+            Err(Error::Unreadable(..)) if is_reader => Ok(None),
+            outcome => outcome.map(Some),
+        };
+        while self.catalog.last_segment < last {
+            let counts = Vec::from_iter((self.catalog.last_segment + 1..=last).take(place.at_once()));
+            for (count, tail) in counts.iter().zip(side_by_side(place.at_once(), &counts, read)?) {
+                match tail {
+                    Some(Tail { pack, run, notes }) => self.take_in(run, Some(pack), notes),
+                    None => lost.push(pack::SEGMENTS + count),
+                }
+                self.catalog.last_segment = *count;
             }
-            self.catalog.last_segment = count;
         }
         // That comes last, since the cuts of later segments rest on what is lost.
         for number in lost {
@@ -47,23 +52,21 @@ impl Archive {
         Ok(())
     }
 
-    /// Copies the segments to the memory of a disk that keeps its writes there, since a merge may remove them at any time.
+    /// A merge may remove them at any time.
     pub(super) fn hold_segments_in_memory(&self) -> Result<()> {
-        let mut held_bytes = 0;
-        for segment in self.catalog.packs.iter().filter(|pack| pack.is_segment()) {
-            let path = pack::path(segment.number);
-            if held_bytes < MERGED_BYTES
-                && let Ok(Some(bytes)) = self.disk.read(&path)
-            {
-                self.disk.create(&path)?.write_at(0, &bytes)?;
-                held_bytes += bytes.len() as u64;
+        let segments = Vec::from_iter(self.catalog.packs.iter().filter(|pack| pack.is_segment()));
+        let (place, mut held_bytes) = (&self.place, 0);
+        for some in segments.chunks(place.at_once()) {
+            if held_bytes < MERGED_BYTES {
+                let lengths = side_by_side(place.at_once(), some, |it| place.hold(&pack::path(it.number)))?;
+                held_bytes += lengths.iter().sum::<u64>();
             }
         }
         Ok(())
     }
 
     pub(super) fn merge_if_many_have_come(&mut self) -> Result<()> {
-        if last_on(&*self.disk)? >= self.catalog.last_segment + MANY_SEGMENTS {
+        if self.last_stored_segment()? >= self.catalog.last_segment + MANY_SEGMENTS {
             self.take_in_segments()?;
             self.merge_segments()?;
         }
@@ -104,7 +107,7 @@ impl Archive {
         let mut writer = self.new_pack(Run { time_ms, ..segments[0].run })?;
         let mut damaged = Vec::new();
         for segment in &segments {
-            let reader = match PackReader::open(&*self.disk, segment) {
+            let reader = match PackReader::open(&*self.place, segment) {
                 Err(Error::Damaged(_)) => {
                     self.catalog.note_lost_pack(segment.number);
                     return Ok(());
@@ -113,7 +116,7 @@ impl Archive {
             };
             damaged.extend(self.copy_blocks(segment, &reader, &reader.index, &Dead::default(), &mut writer)?.damaged);
         }
-        let merged = (writer.record_bytes > 0).then(|| writer.finish(&*self.disk)).transpose()?;
+        let merged = (writer.record_bytes > 0).then(|| writer.finish(&*self.place)).transpose()?;
         self.catalog.packs.splice(places, merged);
         for space in damaged {
             self.catalog.take_again(space, &segments[0]);

@@ -1,7 +1,6 @@
 //! A second copy of each pack's members and purges. Without a space's grants a restore can bring back none of its objects, and
 //! without a purge it brings back what was erased.
 
-use instep_disk::Disk;
 use instep_node::backup_protocol::{Block, Tier};
 
 use super::{
@@ -10,24 +9,26 @@ use super::{
     pack::{DATED, Dated, Listed, PackReader},
     sealed,
 };
-use crate::{Error, Result};
+use crate::{Error, Result, Storage};
 
 pub(super) const FOLDER: &str = "spares";
 
-fn path(number: u64) -> String {
-    format!("{FOLDER}/{number:08}")
+fn name(number: u64) -> String {
+    format!("{number:08}")
 }
 
-pub(super) fn store(disk: &dyn Disk, number: u64, blocks: &[Dated]) -> Result<()> {
+fn path(number: u64) -> String {
+    format!("{FOLDER}/{}", name(number))
+}
+
+pub(super) fn store(storage: &dyn Storage, number: u64, blocks: &[Dated]) -> Result<()> {
     if blocks.is_empty() {
         // A run that was killed may have used the same number.
-        disk.remove(&path(number))?;
-    } else {
-        let file = disk.create(&path(number))?;
-        file.write_at(0, &sealed::seal(&(DATED, blocks)))?;
-        file.sync()?;
+        return Ok(storage.remove_all(FOLDER, &[name(number)])?);
     }
-    Ok(disk.sync_dir(FOLDER)?)
+    let mut file = storage.create(&path(number))?;
+    file.append(&sealed::seal(&(DATED, blocks)))?;
+    Ok(file.finish()?)
 }
 
 impl Archive {
@@ -45,7 +46,7 @@ impl Archive {
     /// A segment has none, and neither has a pack with only objects, or one that 0.9.0 has written.
     pub(super) fn spare_blocks(&self, pack: &Pack) -> Result<Vec<Dated>> {
         let path = path(pack.number);
-        let Some(bytes) = self.disk.read(&path)? else { return Ok(Vec::new()) };
+        let Some(bytes) = self.place.read(&path)? else { return Ok(Vec::new()) };
         let blocks = match sealed::unseal(&bytes) {
             Some([DATED, list @ ..]) => instep_wire::decode(list).ok(),
             Some(undated) => {

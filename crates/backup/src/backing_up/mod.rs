@@ -84,7 +84,7 @@ pub fn back_up(
         archive.commit()?;
     }
     // A file of one that is lacking is either damaged, or from a run that was killed.
-    passes.want_again(archive.catalog.lacking.iter(), &archive.catalog.lost_payloads);
+    passes.want_again(archive.catalog.lacking.iter(), &archive.catalog.lost_payloads)?;
     // The scrub has checked all payloads but those that only a damaged block names.
     passes.payloads.checks_stored = options.is_full && !passes.outcome.damage.is_empty();
     let mut outcome = run(passes, archive, options, watch)?;
@@ -132,7 +132,7 @@ fn begin<'a>(
     let outcome = BackedUp {
         failed: vanished(archive, spaces),
         lost_packs: archive.find_lost_packs()?,
-        damage: if options.is_full { archive.scrub(|_| true)? } else { Vec::new() },
+        damage: if options.is_full { archive.scrub_all()? } else { Vec::new() },
         ..BackedUp::default()
     };
     archive.begin_run(options.time_ms, network.map().era());

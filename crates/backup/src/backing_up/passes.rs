@@ -15,7 +15,13 @@ use instep_node::{
 };
 use instep_wire::{Cut, Now, PayloadKey, Position, ToDevice};
 
-use super::{BackedUp, BackupOptions, deletions_only::DeletionsOnly, payloads::Payloads, rounds::Rounds, tasks::Task};
+use super::{
+    BackedUp, BackupOptions,
+    deletions_only::DeletionsOnly,
+    payloads::{Payloads, Wanted},
+    rounds::Rounds,
+    tasks::Task,
+};
 use crate::{
     Network, Result,
     archive::additions::Additions,
@@ -28,6 +34,8 @@ const PIECES_AHEAD: usize = 4;
 pub(super) const ROUND: Duration = Duration::from_millis(500);
 /// It turns to another owner for what is new if one says nothing for this long. That leaves time to stay within two seconds.
 const PROMPTLY: Duration = Duration::from_millis(600);
+/// How often it looks whether a bucket has taken payloads, which makes room for more.
+const GLANCE: Duration = Duration::from_millis(2);
 /// A longer payload goes in the backlog's lane.
 const PROMPT_PAYLOAD_BYTES: u64 = 16 << 20;
 
@@ -128,12 +136,18 @@ impl<'a> Passes<'a> {
     }
 
     /// Asks for payloads that earlier passes have not got.
-    pub fn want_again<'k>(&mut self, keys: impl Iterator<Item = &'k PayloadKey>, lost: &BTreeSet<PayloadKey>) {
+    pub fn want_again<'k>(
+        &mut self,
+        keys: impl Iterator<Item = &'k PayloadKey>,
+        lost: &BTreeSet<PayloadKey>,
+    ) -> Result<()> {
         let lane = if self.is_following() { Lane::Backlog } else { Lane::Main };
-        for key in keys {
-            let link = Link { node: self.network.map().owners(&key.space)[0], lane };
-            self.payloads.want_again(&mut self.additions, link, key.clone(), lost.contains(key));
-        }
+        let map = self.network.map();
+        let wanted = |key: &PayloadKey| {
+            let link = Link { node: map.owners(&key.space)[0], lane };
+            Wanted::new(link, key.clone(), None, lost.contains(key))
+        };
+        self.payloads.want_again(&mut self.additions, keys.map(wanted).collect())
     }
 
     /// Dates the passes that begin from now on.
@@ -194,7 +208,8 @@ impl<'a> Passes<'a> {
     pub fn step(&mut self) -> Result<()> {
         self.ask_for_more();
         let until_tick = self.last_tick.map_or(TICK, |last| (last + TICK).saturating_sub(self.network.now()));
-        match self.network.receive_on_any(until_tick)? {
+        let patience = if self.payloads.is_sending() { until_tick.min(GLANCE) } else { until_tick };
+        match self.network.receive_on_any(patience)? {
             Some((link, Err(why))) => self.leave(link, &why),
             Some((Link { lane: Lane::Reports, .. }, Ok(_))) | None => {}
             Some((link, Ok(ToDevice::Admin(reply)))) => match AdminReply::read(&reply) {
@@ -438,15 +453,16 @@ impl<'a> Passes<'a> {
         }
         self.additions.add(&parcel, pass.time_ms)?;
         self.outcome.changes += parcel.blocks.iter().map(|block| u64::from(block.changes)).sum::<u64>();
-        for key in parcel.payloads {
+        let wanted = |key: PayloadKey| {
             let lane = match link.lane {
                 Lane::Main if is_following && key.len <= PROMPT_PAYLOAD_BYTES => Lane::Payloads,
                 Lane::Main if is_following => Lane::Backlog,
                 lane => lane,
             };
             let saved_after = pass.spaces.get(&key.space).and_then(|(task, _)| task.complete_to);
-            self.payloads.want(&mut self.additions, Link { lane, ..link }, key, saved_after);
-        }
+            Wanted::new(Link { lane, ..link }, key, saved_after, false)
+        };
+        self.payloads.want(&mut self.additions, parcel.payloads.into_iter().map(wanted).collect())?;
         for (space, (task, range)) in &mut pass.spaces {
             if let Some(read_to) = parcel.read_to.filter(|read_to| read_to.offset > range.start) {
                 let position = Position { offset: read_to.offset.min(range.end), ..read_to };

@@ -2,26 +2,25 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
-    io::{self, ErrorKind, Write},
-    thread,
+    io::{self, ErrorKind},
     time::Duration,
 };
 
 use bytes::Bytes;
-use instep_model::{NodeIndex, Payload, chunk_count};
+use instep_model::{NodeIndex, chunk_count};
 use instep_node::{
     AdminRequest,
     backup_protocol::{BackupRequest, OPEN_CHUNKS},
 };
-use instep_payload::Writer;
 use instep_wire::{Now, PayloadKey};
 
 use super::BackedUp;
 use crate::{
-    Error, Network, Result,
+    Error, Network, PayloadDraft, Result,
     archive::additions::Additions,
     dead::Dead,
     network::{Lane, Link},
+    storage::side_by_side,
 };
 
 /// With so many waiting, no further changes are asked for, but for the latest ones of a backup that follows.
@@ -30,10 +29,12 @@ const MOST_WAITING: usize = 4096;
 const MOST_WAITING_BESIDE_THE_LATEST: usize = 16 * MOST_WAITING;
 /// About the most that a killed run has fetched in vain.
 const UNSYNCED_BYTES: u64 = 64 << 20;
+/// No more are asked for in a lane while so much of it is on its way to a bucket.
+const UNSENT_BYTES: u64 = 64 << 20;
 /// The pause before the owners are asked again for those that are in doubt.
 const REST: Duration = Duration::from_secs(1);
 
-struct Wanted {
+pub(super) struct Wanted {
     key: PayloadKey,
     lane: Lane,
     /// A time at which its change had not been saved.
@@ -43,6 +44,13 @@ struct Wanted {
     tried: Vec<NodeIndex>,
     /// Whether an owner that may have it has given no answer, or could not tell.
     is_in_doubt: bool,
+}
+
+impl Wanted {
+    /// One that is to be asked for on this link first.
+    pub fn new(link: Link, key: PayloadKey, saved_after: Option<Now>, is_lost: bool) -> Self {
+        Self { key, lane: link.lane, saved_after, is_lost, tried: vec![link.node], is_in_doubt: false }
+    }
 }
 
 /// What is asked for on one link, in order.
@@ -56,7 +64,7 @@ struct Line {
     heard: Now,
     /// How many chunks of the first have been answered, and their bytes unless any was missing.
     answered_chunks: u64,
-    draft: Option<Writer>,
+    draft: Option<Box<dyn PayloadDraft>>,
 }
 
 #[derive(Default)]
@@ -66,8 +74,8 @@ pub(super) struct Payloads {
     /// All that are being fetched.
     keys: BTreeSet<PayloadKey>,
     lines: BTreeMap<Link, Line>,
-    /// Those that have come whole, and have yet to be fsynced.
-    arrived: Vec<(Wanted, Writer)>,
+    /// Those that have come whole, and are not yet known to be durable.
+    arrived: Vec<(Wanted, Box<dyn PayloadDraft>)>,
     /// Those that are in doubt after a round of all owners, and when they are next asked for.
     resting: Vec<Wanted>,
     rests_until: Now,
@@ -103,37 +111,59 @@ impl Payloads {
         all.filter(|wanted| !wanted.is_lost).map(|wanted| wanted.saved_after).chain(unasked)
     }
 
-    /// Asks for the payload of a change that has just come.
-    pub fn want(&mut self, additions: &mut Additions, link: Link, key: PayloadKey, saved_after: Option<Now>) {
-        let files = &additions.files;
-        let is_stored = files.has(&key) && (!self.checks_stored || files.inspect(&key).is_ok());
-        if !is_stored {
-            additions.note_lacking(key.clone());
-            self.queue(link, key, saved_after, false);
+    /// Asks for the payloads of changes that have just come.
+    pub fn want(&mut self, additions: &mut Additions, wanted: Vec<Wanted>) -> Result<()> {
+        let stored = are_stored(additions, &wanted, self.checks_stored)?;
+        for (wanted, _) in wanted.into_iter().zip(stored).filter(|(_, is_stored)| !is_stored) {
+            additions.note_lacking(wanted.key.clone());
+            self.queue(wanted);
         }
+        Ok(())
     }
 
-    /// Asks for one that the catalog calls lacking.
-    pub fn want_again(&mut self, additions: &mut Additions, link: Link, key: PayloadKey, is_lost: bool) {
-        if additions.files.has(&key) && additions.files.inspect(&key).is_ok() {
-            additions.note_fetched(key);
-        } else {
-            self.queue(link, key, None, is_lost);
+    /// Asks for those that the catalog calls lacking.
+    pub fn want_again(&mut self, additions: &mut Additions, mut wanted: Vec<Wanted>) -> Result<()> {
+        wanted.retain(|it| !self.keys.contains(&it.key));
+        let stored = are_stored(additions, &wanted, true)?;
+        for (wanted, is_stored) in wanted.into_iter().zip(stored) {
+            if is_stored {
+                additions.note_fetched(wanted.key);
+            } else {
+                self.queue(wanted);
+            }
         }
+        Ok(())
     }
 
-    fn queue(&mut self, link: Link, key: PayloadKey, saved_after: Option<Now>, is_lost: bool) {
+    fn queue(&mut self, wanted: Wanted) {
         if self.no_room.is_some() {
-            self.unasked.insert(key);
-        } else if self.keys.insert(key.clone()) {
-            let wanted =
-                Wanted { key, lane: link.lane, saved_after, is_lost, tried: vec![link.node], is_in_doubt: false };
-            self.lines.entry(link).or_default().queue.push_back(wanted);
+            self.unasked.insert(wanted.key);
+        } else if self.keys.insert(wanted.key.clone()) {
+            self.lines.entry(Link { node: wanted.tried[0], lane: wanted.lane }).or_default().queue.push_back(wanted);
         }
+    }
+
+    /// The lane and the unsent bytes of each that is on its way to a bucket.
+    fn sending(&self) -> impl Iterator<Item = (Lane, u64)> {
+        let unended = self.lines.iter().filter_map(|(link, line)| Some((link.lane, line.draft.as_ref()?)));
+        let drafts = unended.chain(self.arrived.iter().map(|(wanted, draft)| (wanted.lane, draft)));
+        drafts.map(|(lane, draft)| (lane, draft.unsent_bytes())).filter(|(_, bytes)| *bytes > 0)
+    }
+
+    pub fn is_sending(&self) -> bool {
+        self.sending().next().is_some()
     }
 
     pub fn ask_for_more(&mut self, network: &mut dyn Network) {
-        for (link, line) in &mut self.lines {
+        let mut loads = BTreeMap::<Lane, (usize, u64)>::new();
+        for (lane, unsent_bytes) in self.sending() {
+            let (count, bytes) = loads.entry(lane).or_default();
+            *count += 1;
+            *bytes += unsent_bytes;
+        }
+        let has_room =
+            |lane| loads.get(&lane).is_none_or(|(count, bytes)| *count < self.at_once && *bytes < UNSENT_BYTES);
+        for (link, line) in self.lines.iter_mut().filter(|(link, _)| has_room(link.lane)) {
             while line.unanswered < OPEN_CHUNKS
                 && let Some(Wanted { key, .. }) = line.queue.get(line.asked)
             {
@@ -169,17 +199,17 @@ impl Payloads {
         let Some(line) = self.lines.get_mut(&link).filter(|line| line.unanswered > 0) else { return Ok(()) };
         line.heard = network.now();
         line.unanswered -= 1;
-        if line.answered_chunks == 0 && chunk.is_some() {
-            if line.queue.front().is_some_and(|wanted| wanted.key.len > additions.spare_bytes()) {
+        if let Some(Wanted { key, .. }) = line.queue.front().filter(|_| line.answered_chunks == 0 && chunk.is_some()) {
+            if key.len > additions.spare_bytes() {
                 return Err(
                     io::Error::new(ErrorKind::StorageFull, "its disk has no room for more large payloads").into()
                 );
             }
-            line.draft = Some(additions.files.writer()?);
+            line.draft = Some(additions.payloads.begin(key)?);
         }
         line.answered_chunks += 1;
         match (chunk, &mut line.draft) {
-            (Some(bytes), Some(draft)) => draft.write_all(&bytes)?,
+            (Some(bytes), Some(draft)) => draft.append(bytes)?,
             _ => line.draft = None,
         }
         let Some(wanted) = line.queue.pop_front_if(|it| line.answered_chunks >= chunk_count(it.key.len)) else {
@@ -188,7 +218,10 @@ impl Payloads {
         line.asked -= 1;
         line.answered_chunks = 0;
         match line.draft.take() {
-            Some(draft) => self.arrived.push((wanted, draft)),
+            Some(mut draft) => {
+                draft.end();
+                self.arrived.push((wanted, draft));
+            }
             None => self.try_next_owner(network, wanted),
         }
         Ok(())
@@ -200,15 +233,19 @@ impl Payloads {
         self.arrived.len() >= self.at_once || bytes >= UNSYNCED_BYTES || bytes > 0 && !is_more_coming
     }
 
-    /// Makes those that have come durable. Each takes two fsyncs, which a disk can share among threads.
+    /// Makes those that have come durable, side by side. It waits for a disk. Those that a bucket has yet to take stay for the next call.
     pub fn store(&mut self, network: &dyn Network, additions: &mut Additions, outcome: &mut BackedUp) -> Result<()> {
-        let (wanted, drafts): (Vec<_>, Vec<_>) = std::mem::take(&mut self.arrived).into_iter().unzip();
-        let kept = thread::scope(|scope| {
-            let threads =
-                Vec::from_iter(wanted.iter().zip(drafts).map(|(it, draft)| scope.spawn(|| keep(&it.key, draft))));
-            Vec::from_iter(threads.into_iter().map(|thread| thread.join().expect("keeping a payload does not panic")))
-        });
-        for (wanted, is_kept) in wanted.into_iter().zip(kept) {
+        for (_, draft) in &mut self.arrived {
+            draft.begin_syncing();
+        }
+        let mut ended = Vec::new();
+        for (wanted, mut draft) in std::mem::take(&mut self.arrived) {
+            match draft.outcome() {
+                Some(is_kept) => ended.push((wanted, is_kept)),
+                None => self.arrived.push((wanted, draft)),
+            }
+        }
+        for (wanted, is_kept) in ended {
             if is_kept? {
                 self.keys.remove(&wanted.key);
                 self.stuck_since = None;
@@ -304,12 +341,8 @@ impl Payloads {
     }
 }
 
-/// Returns false if the bytes are not that payload's.
-fn keep(key: &PayloadKey, writer: Writer) -> Result<bool> {
-    let draft = writer.finish()?;
-    let is_sound = draft.payload() == Payload::Large { len: key.len, hash: key.hash };
-    if is_sound {
-        draft.keep(key.space, &key.ty, key.tree)?;
-    }
-    Ok(is_sound)
+/// Whether the backup has each of these, and if it `checks` that, with the right bytes.
+fn are_stored(additions: &Additions, wanted: &[Wanted], checks: bool) -> io::Result<Vec<bool>> {
+    let store = &*additions.payloads;
+    side_by_side(store.at_once(), wanted, |Wanted { key, .. }| Ok(store.has(key)? && (!checks || store.is_sound(key)?)))
 }

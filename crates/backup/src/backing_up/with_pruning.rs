@@ -1,25 +1,24 @@
 //! A run and the pruning that follows it, also on a disk that has no room for the run.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
-use instep_disk::Disk;
 use instep_model::SpaceId;
 use instep_wire::Now;
 
 use super::{BackedUp, BackupOptions, back_up, take_deletions};
-use crate::{Archive, Network, Pruned, Result, network::close_all};
+use crate::{Archive, Network, Place, Pruned, Result, network::close_all};
 
-/// Makes a run into the backup on `disk`, and takes out what has been dead or replaced for longer than `undo`.
+/// Makes a run into the backup at `place`, and takes out what has been dead or replaced for longer than `undo`.
 /// A space whose run has failed is not pruned, since the cluster may have lost or undone something there.
 pub fn back_up_and_prune(
     network: &mut dyn Network,
-    disk: Arc<dyn Disk>,
+    place: impl Into<Place>,
     spaces: &[SpaceId],
     options: &BackupOptions,
     undo: Duration,
     watch: &mut dyn FnMut(&BackedUp),
 ) -> Result<(BackedUp, Pruned)> {
-    let mut attempts = Attempts { began: network.now(), network, disk, spaces, options, undo };
+    let mut attempts = Attempts { began: network.now(), network, place: place.into(), spaces, options, undo };
     let no_room = match attempts.back_up_and_prune(watch) {
         Err(error) if error.is_disk_full() => error,
         outcome => return outcome,
@@ -37,17 +36,17 @@ pub fn back_up_and_prune(
 /// Takes out what is due, with the deletions that these `spaces` have saved since the disk became full.
 pub(super) fn make_room(
     network: &mut dyn Network,
-    disk: Arc<dyn Disk>,
+    place: Place,
     spaces: &[SpaceId],
     options: &BackupOptions,
     undo: Duration,
 ) -> Result<Pruned> {
-    Attempts { began: network.now(), network, disk, spaces, options, undo }.make_room()
+    Attempts { began: network.now(), network, place, spaces, options, undo }.make_room()
 }
 
 struct Attempts<'a> {
     network: &'a mut dyn Network,
-    disk: Arc<dyn Disk>,
+    place: Place,
     spaces: &'a [SpaceId],
     options: &'a BackupOptions,
     undo: Duration,
@@ -88,7 +87,7 @@ impl Attempts<'_> {
     /// A failed attempt leaves answers on their way, and a catalog in memory that is not the disk's.
     fn start_afresh(&mut self) -> Result<(Archive, BackupOptions)> {
         close_all(self.network);
-        let archive = Archive::open_or_create(self.disk.clone(), self.network.map().admin)?;
+        let archive = Archive::open_or_create(self.place.clone(), self.network.map().admin)?;
         Ok((archive, BackupOptions { time_ms: self.now_ms(), ..self.options.clone() }))
     }
 

@@ -18,7 +18,7 @@ use super::{
     Restored, Take, send_all,
     upload::{Cause, Left, Manner, Upload},
 };
-use crate::{Error, Network, Result};
+use crate::{Error, Network, PayloadStore, Result};
 
 /// The folder of a stopped device.
 pub struct DeviceSource {
@@ -106,7 +106,7 @@ impl DevicePlan {
     }
 
     fn upload<'a>(&'a self, network: &'a mut dyn Network, manner: Manner, watch: &'a mut dyn FnMut(u64)) -> Upload<'a> {
-        let files = self.sources.iter().map(|source| &source.folder.files).collect();
+        let files = self.sources.iter().map(|source| &source.folder.files as &dyn PayloadStore).collect();
         Upload::new(network, manner, files, self.spaces.iter().copied(), watch)
     }
 

@@ -141,8 +141,8 @@ impl Plan {
                 spaces.entry(block.space).or_default().push(record);
             }
         }
-        let mut unfetched = BTreeSet::from_iter(sources.iter().flat_map(Source::unfetched_payloads));
-        unfetched.retain(|key| sources.iter().all(|source| source.files().lacks(key)));
+        let stores = Vec::from_iter(sources.iter().map(Source::payloads));
+        let unfetched = upload::lacking_in_all(&stores, sources.iter().flat_map(Source::unfetched_payloads))?;
         Ok(Self {
             sources,
             spaces,
@@ -187,7 +187,7 @@ impl Plan {
 
     /// Closes the spaces, and has all their changes saved. `watch` sees how many have been.
     pub fn restore(&self, network: &mut dyn Network, watch: &mut dyn FnMut(u64)) -> Result<Restored> {
-        let files = self.sources.iter().map(Source::files).collect();
+        let files = self.sources.iter().map(Source::payloads).collect();
         let mut upload = Upload::new(network, Manner::Restore, files, self.spaces.keys().copied(), watch);
         let mut restored = Restored { damage: self.damage.clone(), ..Restored::default() };
         restored.incomplete = send_all(&mut upload, |take| {

@@ -11,10 +11,9 @@ use instep_node::{
     NodeFolder,
     backup_protocol::{Block, Tier},
 };
-use instep_payload::Files;
 use instep_wire::{PayloadKey, Position};
 
-use crate::{Archive, Error, Result};
+use crate::{Archive, Error, PayloadStore, Place, Result};
 
 /// A backup, or the folder of a stopped node.
 pub struct Source {
@@ -30,16 +29,26 @@ enum Kind {
 impl Source {
     /// Opens a source of the cluster with this `admin` key. Give it a disk that keeps its writes in memory.
     pub fn open(name: String, disk: Arc<dyn Disk>, admin: DeviceId) -> Result<Self> {
-        let (its_admin, kind) = if Archive::is_in(&*disk)? {
-            let archive = Box::new(Archive::open_to_read(disk)?);
-            (Some(archive.catalog.admin), Kind::Backup { archive, until_ms: u64::MAX })
-        } else if NodeFolder::has_store(&*disk) {
-            let folder = Box::new(NodeFolder::open(disk)?);
-            (folder.place.as_ref().map(|(_, map)| map.admin), Kind::Node(folder))
-        } else {
+        if Archive::is_in(&*disk)? {
+            return Self::open_backup(name, disk.into(), admin);
+        }
+        if !NodeFolder::has_store(&*disk) {
             return Err(Error::NoSource);
-        };
-        if its_admin.is_some_and(|its| its != admin) { Err(Error::OtherCluster) } else { Ok(Self { name, kind }) }
+        }
+        let folder = Box::new(NodeFolder::open(disk)?);
+        if folder.place.as_ref().is_some_and(|(_, map)| map.admin != admin) {
+            return Err(Error::OtherCluster);
+        }
+        Ok(Self { name, kind: Kind::Node(folder) })
+    }
+
+    /// [`Self::open`] for a source that can only be a backup.
+    pub fn open_backup(name: String, place: Place, admin: DeviceId) -> Result<Self> {
+        let archive = Box::new(Archive::open_to_read(place)?);
+        if archive.catalog.admin != admin {
+            return Err(Error::OtherCluster);
+        }
+        Ok(Self { name, kind: Kind::Backup { archive, until_ms: u64::MAX } })
     }
 
     /// Leaves out the runs that began after a time, and says whether all that was live then is still here.
@@ -70,9 +79,9 @@ impl Source {
         matches!(self.kind, Kind::Node(_))
     }
 
-    pub(super) fn files(&self) -> &Files {
+    pub(super) fn payloads(&self) -> &dyn PayloadStore {
         match &self.kind {
-            Kind::Backup { archive, .. } => &archive.files,
+            Kind::Backup { archive, .. } => &*archive.payloads,
             Kind::Node(folder) => &folder.files,
         }
     }

@@ -11,16 +11,16 @@ use bytes::Bytes;
 use instep_disk::is_bad_sector;
 use instep_model::{ChangeId, Members, NodeIndex, OWNERS, SpaceId, TreeId};
 use instep_node::AdminRequest;
-use instep_payload::Files;
 use instep_wire::{
-    Now, PayloadKey, PayloadMessage, PayloadPart, Record, Refusal, SaveProof, Standing, ToDevice, ToNode, Verdict,
-    limits::OFFERED_PAYLOADS,
+    Now, PayloadKey, PayloadMessage, PayloadPart, Record, Refusal, RequestId, SaveProof, Standing, ToDevice, ToNode,
+    Verdict, limits::OFFERED_PAYLOADS,
 };
 
 use super::lane::{Batch, Lane, OFFER_BYTES};
 use crate::{
-    Error, Network, Result,
+    Error, Network, PayloadStore, Result,
     network::{SILENCE, TICK, ask},
+    storage::side_by_side,
 };
 
 /// How much may await its verdicts at one node, and how much is read ahead for all.
@@ -68,10 +68,47 @@ struct Load {
     shown: BTreeSet<[u8; 64]>,
 }
 
+/// A part of a payload that a node has asked for.
+struct Want {
+    node: NodeIndex,
+    request: RequestId,
+    key: PayloadKey,
+    part: PayloadPart,
+}
+
+/// Those payloads that are in none of the `stores`.
+pub(super) fn lacking_in_all(
+    stores: &[&dyn PayloadStore],
+    keys: impl Iterator<Item = PayloadKey>,
+) -> Result<BTreeSet<PayloadKey>> {
+    let mut lacking = BTreeSet::new();
+    for key in keys {
+        if stores.iter().map(|store| store.lacks(&key)).find(|lacks| !matches!(lacks, Ok(true))).transpose()?.is_none()
+        {
+            lacking.insert(key);
+        }
+    }
+    Ok(lacking)
+}
+
+/// `None` if the payload is absent or damaged in every source. Its change is then saved without it, so any other failure stops the restore.
+fn read_part(stores: &[&dyn PayloadStore], Want { key, part, .. }: &Want) -> Result<Option<Bytes>> {
+    let mut outcome = Ok(None);
+    for store in stores {
+        match store.read(key, *part) {
+            Ok(bytes) => return Ok(Some(bytes)),
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {}
+            failed if is_bad_sector(&failed) => {}
+            Err(error) => outcome = Err(error.into()),
+        }
+    }
+    outcome
+}
+
 pub(super) struct Upload<'a> {
     network: &'a mut dyn Network,
     manner: Manner,
-    files: Vec<&'a Files>,
+    files: Vec<&'a dyn PayloadStore>,
     watch: &'a mut dyn FnMut(u64),
     lanes: BTreeMap<SpaceId, Lane>,
     /// The spaces that have batches to offer.
@@ -79,6 +116,8 @@ pub(super) struct Upload<'a> {
     loads: BTreeMap<NodeIndex, Load>,
     /// The spaces that each node has to be told to close, before the next offer to it.
     unannounced: BTreeMap<NodeIndex, Vec<SpaceId>>,
+    /// Those that have come in this step. A bucket is asked for them side by side.
+    wants: Vec<Want>,
     batches: u64,
     held_bytes: usize,
     left: Left,
@@ -96,7 +135,7 @@ impl<'a> Upload<'a> {
     pub fn new(
         network: &'a mut dyn Network,
         manner: Manner,
-        files: Vec<&'a Files>,
+        files: Vec<&'a dyn PayloadStore>,
         spaces: impl Iterator<Item = SpaceId>,
         watch: &'a mut dyn FnMut(u64),
     ) -> Self {
@@ -121,6 +160,7 @@ impl<'a> Upload<'a> {
             backlog: BTreeSet::new(),
             loads: BTreeMap::new(),
             unannounced,
+            wants: Vec::new(),
             batches: 0,
             held_bytes: 0,
             left: Left::new(),
@@ -136,8 +176,7 @@ impl<'a> Upload<'a> {
     pub fn push(&mut self, space: SpaceId, records: &[Record]) -> Result<()> {
         self.batches += 1;
         let batch = Batch::new(self.batches, space, records);
-        let is_lacking = |key: &&PayloadKey| self.files.iter().all(|files| files.lacks(key));
-        self.lacking.extend(batch.payloads.iter().filter(is_lacking).cloned());
+        self.lacking.extend(lacking_in_all(&self.files, batch.payloads.iter().cloned())?);
         let fills_an_offer = self.held_bytes % OFFER_BYTES + batch.bytes >= OFFER_BYTES;
         self.held_bytes += batch.bytes;
         self.lanes.get_mut(&space).expect("only the plan's spaces are restored").queue.push_back(batch);
@@ -180,6 +219,7 @@ impl<'a> Upload<'a> {
                 }
             }
         }
+        self.answer_wants()?;
         (self.watch)(self.saved_changes);
         Ok(())
     }
@@ -231,32 +271,34 @@ impl<'a> Upload<'a> {
                 self.begin_again_if_due(space)?;
             }
             ToDevice::Payload(PayloadMessage::Want { request, key, part }) => {
-                let answer = match self.read_part(&key, part)? {
-                    Some(bytes) => PayloadMessage::Part { request, bytes },
-                    None => {
-                        self.lacking.insert(key);
-                        PayloadMessage::Missing { request }
-                    }
-                };
-                self.network.send(node, ToNode::Payload(answer));
+                self.wants.push(Want { node, request, key, part });
+                if self.wants.len() >= self.reads_at_once() {
+                    self.answer_wants()?;
+                }
             }
             _ => {}
         }
         Ok(())
     }
 
-    /// `None` if the payload is absent or damaged in every source. Its change is then saved without it, so any other failure stops the restore.
-    fn read_part(&self, key: &PayloadKey, part: PayloadPart) -> Result<Option<Bytes>> {
-        let mut outcome = Ok(None);
-        for files in &self.files {
-            match files.read(key, part) {
-                Ok(bytes) => return Ok(Some(bytes)),
-                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {}
-                failed if is_bad_sector(&failed) => {}
-                Err(error) => outcome = Err(error.into()),
-            }
+    fn reads_at_once(&self) -> usize {
+        self.files.iter().map(|store| store.at_once()).max().unwrap_or(1)
+    }
+
+    fn answer_wants(&mut self) -> Result<()> {
+        let (wants, stores) = (std::mem::take(&mut self.wants), &self.files);
+        let parts = side_by_side(self.reads_at_once(), &wants, |want| read_part(stores, want))?;
+        for (Want { node, request, key, .. }, bytes) in wants.into_iter().zip(parts) {
+            let answer = match bytes {
+                Some(bytes) => PayloadMessage::Part { request, bytes },
+                None => {
+                    self.lacking.insert(key);
+                    PayloadMessage::Missing { request }
+                }
+            };
+            self.network.send(node, ToNode::Payload(answer));
         }
-        outcome
+        Ok(())
     }
 
     fn take_verdicts(&mut self, node: NodeIndex, space: SpaceId, verdicts: Vec<(ChangeId, Verdict)>) {
@@ -333,6 +375,7 @@ impl<'a> Upload<'a> {
     fn leave(&mut self, node: NodeIndex, why: &str) -> Result<()> {
         self.network.close(node);
         self.loads.remove(&node);
+        self.wants.retain(|want| want.node != node);
         let mut spaces = Vec::new();
         for (space, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.node == node) {
             lane.recall();

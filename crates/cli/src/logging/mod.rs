@@ -42,7 +42,8 @@ impl Options {
     pub fn install(&self, default_level: &str) -> io::Result<()> {
         let queue =
             Queue::start(stderr(), |lines| tracing::warn!(lines, "log lines were dropped, since nobody read them"))?;
-        let filter = EnvFilter::new(self.log.as_deref().unwrap_or(default_level));
+        // That crate logs each repeated request to a bucket. A failure that lasts is reported anyway.
+        let filter = EnvFilter::new(self.log.clone().unwrap_or(format!("{default_level},object_store=error")));
         let logger =
             tracing_subscriber::fmt().with_env_filter(filter).with_writer(queue.clone()).log_internal_errors(false);
         match self.log_format {

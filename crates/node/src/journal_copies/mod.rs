@@ -8,7 +8,7 @@ use bytes::Bytes;
 use instep_disk::{Disk, Job, Ticket};
 use instep_model::ClusterMap;
 use instep_wire::ConnId;
-pub use shelf::{Kept, Shelf};
+pub use shelf::{Kept, OnDisk, Shelf, WholeFiles};
 
 use crate::{
     journal_protocol::{Issuer, JournalReply, JournalRequest, take_message},

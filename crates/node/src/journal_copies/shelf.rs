@@ -15,9 +15,45 @@ use crate::journal_protocol::{FolderId, Issuer, Label, Piece};
 
 const DIR: &str = "journal-copies";
 
+/// All that a shelf needs of a [`Disk`], and that a bucket can do too. Each call is as that of a disk.
+pub trait WholeFiles: Send + Sync {
+    /// The sorted names of the files and folders directly in a folder.
+    fn list(&self, folder: &str) -> io::Result<Vec<String>>;
+
+    /// `None` if the file is missing.
+    fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>>;
+
+    /// Replaces a file, atomically and durably.
+    fn replace(&self, path: &str, bytes: &[u8]) -> io::Result<()>;
+
+    /// Removing a missing file succeeds.
+    fn remove(&self, path: &str) -> io::Result<()>;
+}
+
+/// The files of a disk.
+pub struct OnDisk(pub Arc<dyn Disk>);
+
+impl WholeFiles for OnDisk {
+    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
+        self.0.list(folder)
+    }
+
+    fn read(&self, path: &str) -> io::Result<Option<Vec<u8>>> {
+        self.0.read(path)
+    }
+
+    fn replace(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+        self.0.replace(path, bytes)
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        self.0.remove(path)
+    }
+}
+
 /// Pieces on a disk. It keeps nothing in memory, and trusts no file that the admin key has not signed.
 pub struct Shelf {
-    disk: Arc<dyn Disk>,
+    files: Arc<dyn WholeFiles>,
     issuer: Issuer,
 }
 
@@ -55,12 +91,17 @@ impl Shelf {
 
     /// The shelf on a disk, which may have other files.
     pub fn new(disk: Arc<dyn Disk>, issuer: Issuer) -> Self {
-        Self { disk, issuer }
+        Self::among(Arc::new(OnDisk(disk)), issuer)
+    }
+
+    /// The same among any files.
+    pub fn among(files: Arc<dyn WholeFiles>, issuer: Issuer) -> Self {
+        Self { files, issuer }
     }
 
     fn numbers(&self) -> io::Result<BTreeMap<FolderId, BTreeSet<u64>>> {
         let mut all = BTreeMap::<_, BTreeSet<_>>::new();
-        for (folder, number) in self.disk.list(DIR)?.iter().filter_map(|name| parse_name(name)) {
+        for (folder, number) in self.files.list(DIR)?.iter().filter_map(|name| parse_name(name)) {
             all.entry(folder).or_default().insert(number);
         }
         Ok(all)
@@ -79,7 +120,7 @@ impl Shelf {
     }
 
     fn read(&self, folder: FolderId, number: u64) -> io::Result<Found> {
-        let bytes = match self.disk.read(&path(folder, number)) {
+        let bytes = match self.files.read(&path(folder, number)) {
             failed if is_bad_sector(&failed) => return Ok(Found::Damaged),
             bytes => bytes?,
         };
@@ -168,7 +209,7 @@ impl Shelf {
                     _ => return Ok(Kept::Diverged),
                 }
             }
-            self.disk.replace(&path(folder, terms.number), &instep_wire::encode(piece))?;
+            self.files.replace(&path(folder, terms.number), &instep_wire::encode(piece))?;
             if terms.is_last {
                 self.remove_replaced(folder, had)?;
             }
@@ -204,6 +245,6 @@ impl Shelf {
     }
 
     fn remove(&self, folder: FolderId, mut numbers: impl Iterator<Item = u64>) -> io::Result<()> {
-        numbers.try_for_each(|number| self.disk.remove(&path(folder, number)))
+        numbers.try_for_each(|number| self.files.remove(&path(folder, number)))
     }
 }

@@ -7,11 +7,10 @@ mod upkeep;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
-use instep_disk::{Disk, Job, Ticket};
+use instep_disk::{Job, Ticket};
 use instep_model::SpaceId;
 use instep_node::backup_protocol::Progress;
 use instep_wire::Now;
@@ -24,7 +23,7 @@ use super::{
     with_pruning::make_room,
 };
 use crate::{
-    Archive, Error, Network, Pruned, Result,
+    Archive, Error, Network, Place, Pruned, Result,
     archive::{additions::Target, segments::MERGED_BYTES},
     network::{TICK, close_all},
 };
@@ -35,6 +34,8 @@ const SEGMENT_BYTES: u64 = 16 << 20;
 const TROUBLE: Duration = Duration::from_secs(5);
 /// The pause before a full disk is tried again.
 const FULL_DISK_PAUSE: Duration = Duration::from_secs(5);
+/// The same for a bucket that does not answer.
+const OUTAGE_PAUSE: Duration = ROUND;
 
 /// How to follow.
 #[derive(Debug, Clone)]
@@ -78,6 +79,8 @@ pub struct Clock {
 pub enum News<'a> {
     /// How far it has got, once a round. All that this claims is durable.
     Progress(&'a Progress),
+    /// It has added what one round has brought, so the place is this cluster's backup, and takes writes.
+    RoundEnded,
     /// It has found this damage in its files, and takes those parts again.
     Damage(&'a str),
     /// It has taken this out.
@@ -96,18 +99,20 @@ pub trait Surroundings {
     fn hear(&mut self, news: News<'_>);
 }
 
-/// Keeps the backup on `disk` up to date. It returns only if it is interrupted, or for an error that would not pass by itself.
+/// Keeps the backup at `place` up to date. It returns only if it is interrupted, or for an error that would not pass by itself.
 pub fn follow(
     network: &mut dyn Network,
-    disk: Arc<dyn Disk>,
+    place: impl Into<Place>,
     options: &FollowOptions,
     surroundings: &mut dyn Surroundings,
 ) -> Error {
-    let mut follower = Follower { disk, options, surroundings, reports: Reports::default(), made_room_at: None };
+    let mut follower =
+        Follower { place: place.into(), options, surroundings, reports: Reports::default(), made_room_at: None };
     loop {
         close_all(network);
         let outcome = match follower.follow_in_this_era(network) {
             Err(error) if error.is_disk_full() => follower.wait_for_room(network, &error),
+            Err(error) if error.may_pass() => follower.pause(network, &error, OUTAGE_PAUSE),
             outcome => outcome,
         };
         if let Err(error) = outcome {
@@ -116,13 +121,17 @@ pub fn follow(
     }
 }
 
-/// What outlasts a full disk and a new restore epoch.
+/// What outlasts a full disk, an outage and a new restore epoch.
 struct Follower<'a> {
-    disk: Arc<dyn Disk>,
+    place: Place,
     options: &'a FollowOptions,
     surroundings: &'a mut dyn Surroundings,
     reports: Reports,
     made_room_at: Option<Now>,
+}
+
+fn failing(cause: &Error) -> Progress {
+    Progress { failure: Some(cause.to_string()), ..Progress::default() }
 }
 
 /// Who has the catalog.
@@ -150,7 +159,7 @@ impl Follower<'_> {
         let outcome = self.go_on(&mut session);
         // The job holds the folder's lock.
         while let Some(Keeper::Working { ticket, .. }) = &session.keeper
-            && outcome.as_ref().err().is_none_or(Error::is_disk_full)
+            && outcome.as_ref().err().is_none_or(Error::may_pass)
             && ticket.take().is_none()
         {
             session.passes.network.receive_on_any(TICK)?;
@@ -160,7 +169,7 @@ impl Follower<'_> {
 
     fn open<'a>(&mut self, network: &'a mut dyn Network) -> Result<Session<'a>> {
         let (now, time_ms) = (network.now(), self.surroundings.clock().time_ms);
-        let mut archive = Archive::open_or_create(self.disk.clone(), network.map().admin)?;
+        let mut archive = Archive::open_or_create(self.place.clone(), network.map().admin)?;
         archive.require_fork_of(network.map())?;
         let checked_ms = archive.catalog.run.time_ms;
         archive.begin_run(time_ms, network.map().era());
@@ -173,7 +182,7 @@ impl Follower<'_> {
         for space in catalog.spaces.keys().filter(|space| !catalog.deleted.contains(space)) {
             passes.add_space(*space, None);
         }
-        passes.want_again(archive.lacking_payloads(), &catalog.lost_payloads);
+        passes.want_again(archive.lacking_payloads(), &catalog.lost_payloads)?;
         // By then it is known which spaces are in trouble.
         let due = now + self.options.upkeep_every.min(2 * TROUBLE);
         let keeper = Some(Keeper::Resting { upkeep: Box::new(Upkeep::new(archive, checked_ms)), due });
@@ -196,6 +205,7 @@ impl Follower<'_> {
             session.passes.step()?;
             if session.is_segment_due() {
                 session.seal()?;
+                self.surroundings.hear(News::RoundEnded);
                 self.report(session);
             }
         }
@@ -239,7 +249,7 @@ impl Follower<'_> {
             }
             Keeper::Working { ticket, began } => match ticket.take() {
                 Some((upkeep, findings)) => {
-                    self.take_findings(session, findings);
+                    self.take_findings(session, findings)?;
                     Keeper::Resting { upkeep, due: began + self.options.upkeep_every }
                 }
                 None => Keeper::Working { ticket, began },
@@ -249,7 +259,7 @@ impl Follower<'_> {
         Ok(())
     }
 
-    fn take_findings(&mut self, session: &mut Session<'_>, findings: Findings) {
+    fn take_findings(&mut self, session: &mut Session<'_>, findings: Findings) -> Result<()> {
         for damage in &findings.damage {
             self.surroundings.hear(News::Damage(damage));
         }
@@ -260,15 +270,15 @@ impl Follower<'_> {
         // The findings know nothing of the segments that have come since the job last looked.
         let mut lacking = session.passes.payloads.resume();
         lacking.extend(findings.lacking_payloads);
-        session.passes.want_again(lacking.iter(), &findings.lost_payloads);
+        session.passes.want_again(lacking.iter(), &findings.lost_payloads)?;
         session.shortfalls = findings.shortfalls;
         session.upkeep_failure = findings.failure.map(|error| error.to_string());
+        Ok(())
     }
 
     /// Taking the deletions has the nodes read all that the backup lacks, so that is not done at each try.
     fn wait_for_room(&mut self, network: &mut dyn Network, cause: &Error) -> Result<()> {
-        let progress = Progress { failure: Some(cause.to_string()), ..Progress::default() };
-        self.surroundings.hear(News::Progress(&progress));
+        self.surroundings.hear(News::Progress(&failing(cause)));
         if self.made_room_at.is_none_or(|last| network.now() >= last + self.options.upkeep_every) {
             self.made_room_at = Some(network.now());
             match self.make_room(network) {
@@ -280,8 +290,16 @@ impl Follower<'_> {
                 _ => {}
             }
         }
+        self.pause(network, cause, FULL_DISK_PAUSE)
+    }
+
+    /// Lets some time pass, and meanwhile says what is wrong.
+    fn pause(&mut self, network: &mut dyn Network, cause: &Error, pause: Duration) -> Result<()> {
+        let progress = failing(cause);
+        self.surroundings.hear(News::Progress(&progress));
         close_all(network);
-        let until = network.now() + FULL_DISK_PAUSE;
+        self.reports.tell_next_progress_at_once();
+        let until = network.now() + pause;
         while network.now() < until {
             self.reports.tell_progress(network, progress.clone());
             if let Some((link, Err(_))) = network.receive_on_any(TICK)? {
@@ -293,11 +311,11 @@ impl Follower<'_> {
 
     fn make_room(&mut self, network: &mut dyn Network) -> Result<Pruned> {
         let clock = self.surroundings.clock();
-        if !clock.is_agreed || !Archive::is_in(&*self.disk)? {
+        if !clock.is_agreed || !Archive::is_at(&self.place)? {
             return Ok(Pruned::default());
         }
-        let spaces = Vec::from_iter(Archive::open(self.disk.clone())?.catalog.spaces.into_keys());
-        make_room(network, self.disk.clone(), &spaces, &BackupOptions::at(clock.time_ms), self.options.undo)
+        let spaces = Vec::from_iter(Archive::open(self.place.clone())?.catalog.spaces.into_keys());
+        make_room(network, self.place.clone(), &spaces, &BackupOptions::at(clock.time_ms), self.options.undo)
     }
 }
 

@@ -38,6 +38,10 @@ impl Reports {
         }
     }
 
+    pub fn tell_next_progress_at_once(&mut self) {
+        self.progress_told_at = None;
+    }
+
     /// To the nodes and their devices, following is a run after each `pause`.
     pub fn tell_of_runs(&mut self, network: &mut dyn Network, complete_to: Option<Now>, time_ms: u64, pause: Duration) {
         let now = network.now();

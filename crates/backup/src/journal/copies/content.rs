@@ -4,10 +4,8 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     path::Path,
-    sync::Arc,
 };
 
-use instep_disk::Disk;
 use instep_model::ClusterMap;
 use instep_node::{
     Shelf,
@@ -16,9 +14,12 @@ use instep_node::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::journal::{
-    Entry, Intent, Journal,
-    files::{numbers, parse, read_text},
+use crate::{
+    Place,
+    journal::{
+        Entry, Intent, Journal,
+        files::{numbers, parse, read_text},
+    },
 };
 
 #[derive(Serialize, Deserialize)]
@@ -132,9 +133,9 @@ pub struct JournalCopy {
 
 impl JournalCopy {
     /// The copies in a backup or a node's folder that count for the cluster with this `map`, and the paths of the damaged ones.
-    /// Give it a disk that keeps its writes in memory.
-    pub fn all_on(disk: Arc<dyn Disk>, map: &ClusterMap) -> io::Result<(Vec<Self>, BTreeSet<String>)> {
-        let shelf = Shelf::new(disk, Issuer::of(map));
+    /// A disk has to be one that keeps its writes in memory.
+    pub fn all_on(place: impl Into<Place>, map: &ClusterMap) -> io::Result<(Vec<Self>, BTreeSet<String>)> {
+        let shelf = Shelf::among(place.into().0, Issuer::of(map));
         let (mut copies, mut damaged) = (Vec::new(), shelf.lost_pieces()?);
         for label in shelf.newest()? {
             match Content::load(&shelf, label.terms.folder)? {

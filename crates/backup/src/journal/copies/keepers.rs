@@ -1,8 +1,7 @@
 //! Handing a folder's journal to the nodes that keep copies, and fetching those copies into a backup.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
-use instep_disk::Disk;
 use instep_model::NodeIndex;
 use instep_node::{
     AdminReply, AdminRequest, Kept, Shelf,
@@ -12,7 +11,7 @@ use instep_wire::{ToDevice, ToNode};
 
 use super::signing::{OwnCopy, Signer};
 use crate::{
-    Network, Result,
+    Network, Place, Result,
     journal::files::FOLDER,
     network::{TICK, ask},
 };
@@ -193,20 +192,20 @@ pub fn hand_over(network: &mut dyn Network, signer: Signer<'_>) -> Result<Handed
 
 /// Keeps the copies of the journal in a backup as new as those on the nodes.
 pub struct JournalFetcher {
-    disk: Arc<dyn Disk>,
+    place: Place,
     /// Whether the backup's copies have been read through once.
     is_checked: bool,
 }
 
 impl JournalFetcher {
-    /// For the backup on this disk, which must be that of the same cluster.
-    pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, is_checked: false }
+    /// For the backup at this place, which must be that of the same cluster.
+    pub fn new(place: impl Into<Place>) -> Self {
+        Self { place: place.into(), is_checked: false }
     }
 
     /// Fetches what is new, durably. Returns why not, if no keeper has answered.
     pub fn fetch(&mut self, network: &mut dyn Network) -> Result<Option<String>> {
-        let shelf = Shelf::new(self.disk.clone(), Issuer::of(network.map()));
+        let shelf = Shelf::among(self.place.0.clone(), Issuer::of(network.map()));
         if !self.is_checked {
             // That removes what is damaged, so it is fetched again.
             for folder in shelf.folders()? {

@@ -1,14 +1,11 @@
-//! `instep cluster backup`: adds what a running cluster has saved to a backup's folder.
+//! `instep cluster backup`: adds what a running cluster has saved to a backup.
 
-use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::HumanBytes;
 use instep_backup::{BackedUp, BackupOptions, back_up_and_prune};
-use instep_disk::RealDisk;
 use instep_net::Client;
 use instep_node::AdminRequest;
 use instep_survey::ClusterClock;
@@ -16,6 +13,7 @@ use serde_json::json;
 
 use super::following::{self, Reading, note_pruned};
 use super::{Folder, admin_client};
+use crate::location::Location;
 use crate::operate::connections::with_connections;
 use crate::operate::journal::handing::back_up_journal;
 use crate::operate::survey::{Depth, Survey, ask_each};
@@ -27,9 +25,9 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 pub struct Backup {
     #[command(flatten)]
     folder: Folder,
-    /// The backup's folder: empty at first, and the same for each later run
-    #[arg(value_parser = crate::local_folder::parser())]
-    dest: PathBuf,
+    /// The backup's folder, or s3://BUCKET/PREFIX: empty at first, and the same for each later run
+    #[arg(value_parser = Location::parser())]
+    dest: Location,
     /// For how long the backup keeps what has been deleted, or replaced by a full run
     #[arg(long, value_name = "DAYS", default_value_t = 7)]
     undo_days: u16,
@@ -53,25 +51,26 @@ pub async fn run(Backup { folder, dest, undo_days, full, follow, format }: Backu
     if let Some(dispute) = dispute {
         note(format_args!("warning: this run takes nothing out, since {dispute}"));
     }
+    let cannot_back_up = || format!("cannot back up to {dest}");
+    let place = dest.open_to_write().with_context(cannot_back_up)?;
     if follow {
         let reading = Reading { clock, is_agreed: dispute.is_none() };
-        let following = following::run(&client, dest.clone(), DAY * undo_days.into(), reading);
-        return following.await.with_context(|| format!("cannot back up to {}", dest.display()));
+        let following = following::run(&client, place, DAY * undo_days.into(), reading);
+        return following.await.with_context(cannot_back_up);
     }
     let undo_days = if dispute.is_some() { u16::MAX } else { undo_days };
     let run_ms = clock.now_ms();
     tell_of_run(&client, &survey, run_ms, false).await;
     let spaces = survey.spaces();
-    let (ids, path) = (Vec::from_iter(spaces.iter().map(|space| space.id)), dest.clone());
+    let (ids, its_place) = (Vec::from_iter(spaces.iter().map(|space| space.id)), place.clone());
     let working = with_connections(&client, move |network| {
-        let disk = Arc::new(RealDisk::open(path)?.for_its_owner());
         let options = BackupOptions { is_full: full, ..BackupOptions::at(clock.now_ms()) };
         let bar = spinner("backing up");
         let mut watch = |so_far: &BackedUp| bar.set_message(totals(so_far));
-        Ok(back_up_and_prune(network, disk, &ids, &options, DAY * undo_days.into(), &mut watch)?)
+        Ok(back_up_and_prune(network, its_place, &ids, &options, DAY * undo_days.into(), &mut watch)?)
     });
-    let (done, pruned) = working.await.with_context(|| format!("cannot back up to {}", dest.display()))?;
-    back_up_journal(&folder.files(), &client, &dest).await;
+    let (done, pruned) = working.await.with_context(cannot_back_up)?;
+    back_up_journal(&folder.files(), &client, place).await;
 
     if !done.lost_packs.is_empty() {
         note(format_args!("warning: the backup had lost {}, so this run was a full one", done.lost_packs.join(", ")));

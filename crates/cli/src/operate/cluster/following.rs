@@ -1,14 +1,12 @@
 //! `instep cluster backup --follow`: the threads, the clock and the messages of a backup that follows the cluster.
 
-use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Result;
-use instep_backup::{Archive, Clock, FollowOptions, JournalFetcher, Network, News, Pruned, Surroundings, follow};
-use instep_disk::{Disk, Job, RealDisk};
+use instep_backup::{Clock, FollowOptions, JournalFetcher, Network, News, Place, Pruned, Surroundings, follow};
+use instep_disk::Job;
 use instep_model::SpaceId;
 use instep_net::Client;
 use instep_node::backup_protocol::Progress;
@@ -31,28 +29,27 @@ pub struct Reading {
 }
 
 /// Returns only with an error.
-pub async fn run(client: &Client, dest: PathBuf, undo: Duration, first: Reading) -> Result<()> {
+pub async fn run(client: &Client, place: Place, undo: Duration, first: Reading) -> Result<()> {
     let (readings, reading) = watch::channel(first);
     tokio::spawn(read_clocks(client.clone(), readings));
-    let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(dest)?.for_its_owner());
     let (round_ended, rounds) = sync_channel(1);
-    let journals_disk = disk.clone();
+    let journals_place = place.clone();
     let journals = with_connections(client, move |network| {
-        fetch_journals(network, journals_disk, rounds);
+        fetch_journals(network, journals_place, rounds);
         Ok(())
     });
     let changes = with_connections(client, move |network| {
         let mut terminal = Terminal { reading, round_ended, job: None, state: None };
-        Err(follow(network, disk, &FollowOptions::keeping(undo), &mut terminal).into())
+        Err(follow(network, place, &FollowOptions::keeping(undo), &mut terminal).into())
     });
     tokio::try_join!(changes, journals).map(|((), ())| ())
 }
 
-/// Fetches the nodes' copies of the journal after each round, so only once the folder is known to be this cluster's backup.
-fn fetch_journals(network: &mut dyn Network, disk: Arc<dyn Disk>, rounds: Receiver<()>) {
-    let mut fetcher = JournalFetcher::new(disk.clone());
+/// Fetches the nodes' copies of the journal after each round, so only once the place is known to be this cluster's backup.
+fn fetch_journals(network: &mut dyn Network, place: Place, rounds: Receiver<()>) {
+    let mut fetcher = JournalFetcher::new(place);
     let mut was_failing = false;
-    for () in rounds.iter().filter(|()| Archive::is_in(&*disk).unwrap_or(false)) {
+    for () in rounds {
         let failure = fetcher.fetch(network).unwrap_or_else(|error| Some(error.to_string()));
         if let Some(why) = failure.as_ref().filter(|_| !was_failing) {
             note(format_args!("warning: the backup's copy of the journal may be out of date: {why}"));
@@ -145,10 +142,10 @@ impl Surroundings for Terminal {
         }
         match news {
             News::Progress(progress) => {
-                // One that is still waiting stands for this too.
-                _ = self.round_ended.try_send(());
                 self.show(progress);
             }
+            // One that is still waiting stands for this too.
+            News::RoundEnded => _ = self.round_ended.try_send(()),
             News::Damage(damage) => note(format_args!("warning: {damage}; that is taken again")),
             News::Pruned(pruned) => note_pruned(pruned),
         }

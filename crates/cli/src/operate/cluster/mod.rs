@@ -85,7 +85,9 @@ pub enum Command {
     #[command(after_help = "Example:\n  instep cluster reinstate prod \"$FOUND_TABLET\"")]
     Reinstate(revoke::Everywhere),
     /// Add what the running cluster has saved since the last run to a backup; safe to interrupt and repeat
-    #[command(after_help = "Example:\n  instep cluster backup prod /mnt/backup/prod")]
+    #[command(
+        after_help = "Example:\n  instep cluster backup prod /mnt/backup/prod\n  instep cluster backup prod s3://backups/prod --follow"
+    )]
     Backup(backup::Backup),
     /// Add the changes of backups, or of stopped nodes' and devices' folders, to the running cluster; safe to interrupt and repeat
     #[command(after_help = "Example:\n  instep cluster restore prod /mnt/backup/prod\n  instep cluster open prod")]

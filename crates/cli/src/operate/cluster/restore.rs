@@ -1,11 +1,10 @@
 //! `instep cluster restore`: adds the changes of backups, and of stopped nodes' and devices' folders, to a running cluster.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_backup::{DevicePlan, DeviceSource, Intent, Journal, Plan, Reach, Restored, Source};
@@ -20,6 +19,7 @@ use super::undoing::{self, Erasure, Undoing};
 use super::unfinished::Undertaking;
 use super::{Folder, admin_client, timelines, unfinished};
 use crate::exit::bad_input;
+use crate::location::Location;
 use crate::operate::connections::with_connections;
 use crate::operate::journal::{self, Comparison, Membership, SPACES_AT_ONCE, memberships};
 use crate::operate::retain::span;
@@ -33,9 +33,9 @@ const OBJECTS_NAMED: usize = 20;
 pub struct Restore {
     #[command(flatten)]
     folder: Folder,
-    /// Backups, and the folders of stopped nodes and devices. They are only read
-    #[arg(value_name = "SOURCE", required = true, value_parser = crate::local_folder::parser())]
-    sources: Vec<PathBuf>,
+    /// Backups, which may be at s3://BUCKET/PREFIX, and the folders of stopped nodes and devices. They are only read
+    #[arg(value_name = "SOURCE", required = true, value_parser = Location::parser())]
+    sources: Vec<Location>,
     /// Restore only this space, given by its name or id; repeatable
     #[arg(long = "space", value_name = "SPACE")]
     spaces: Vec<String>,
@@ -190,13 +190,25 @@ async fn restore_from_devices(client: &Client, plan: DevicePlan, mut restored: R
     restoring.await.context("the restore has stopped, and can be run again")
 }
 
-fn open_sources(paths: &[PathBuf], admin: DeviceId, until_ms: Option<u64>) -> Result<(Vec<Source>, Vec<DeviceSource>)> {
+fn open_sources(
+    locations: &[Location],
+    admin: DeviceId,
+    until_ms: Option<u64>,
+) -> Result<(Vec<Source>, Vec<DeviceSource>)> {
     let (mut sources, mut devices) = (Vec::new(), Vec::new());
-    for path in paths {
-        let name = path.display().to_string();
+    for location in locations {
+        let name = location.to_string();
+        let unusable = |error| match error {
+            instep_backup::Error::Bucket(_) => anyhow!("cannot restore from {name}: {error}"),
+            _ => bad_input(format!("cannot restore from {name}: {error}")),
+        };
+        let Location::Folder(path) = location else {
+            let place = location.open_to_read().with_context(|| format!("cannot restore from {name}"))?;
+            sources.push(as_of(Source::open_backup(name.clone(), place, admin).map_err(unusable)?, &name, until_ms)?);
+            continue;
+        };
         ensure!(path.is_dir(), bad_input(format!("{name} is not a folder")));
         let disk = Arc::new(ShadowDisk::over(path)?);
-        let unusable = |error| bad_input(format!("cannot restore from {name}: {error}"));
         if DeviceSource::is_in(&*disk) {
             ensure!(
                 until_ms.is_none(),

@@ -3,11 +3,10 @@
 //! Whatever writes the journal says so here, and it is handed over once, when the command ends. So no command can forget it.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Mutex, PoisonError};
 
 use anyhow::Result;
-use instep_backup::{Handed, JournalFetcher, Scope, Signer};
-use instep_disk::RealDisk;
+use instep_backup::{Handed, JournalFetcher, Place, Scope, Signer};
 use instep_net::{Client, ClusterFolder, clock_ms, fresh_random, read_key};
 
 use crate::operate::cluster::admin_client;
@@ -37,14 +36,11 @@ pub async fn hand_over_if_due() {
     ));
 }
 
-/// Fetches the nodes' copies into the backup at `dest`. The cluster's folder has the journal too, so a failure is only a warning.
-pub async fn back_up_journal(folder: &ClusterFolder, client: &Client, dest: &Path) {
+/// Fetches the nodes' copies into the backup at `place`. The cluster's folder has the journal too, so a failure is only a warning.
+pub async fn back_up_journal(folder: &ClusterFolder, client: &Client, place: Place) {
     // The nodes may be new. On a backup's machine the folder is often read-only, and others hand the journal over.
     _ = hand_over(folder, Scope::NewFiles).await;
-    let path = dest.to_owned();
-    let fetching = with_connections(client, move |network| {
-        Ok(JournalFetcher::new(Arc::new(RealDisk::open(path)?.for_its_owner())).fetch(network)?)
-    });
+    let fetching = with_connections(client, move |network| Ok(JournalFetcher::new(place).fetch(network)?));
     if let Some(why) = fetching.await.unwrap_or_else(|error| Some(format!("{error:#}"))) {
         note(format_args!("warning: the backup's copy of the journal may be out of date: {why}"));
     }

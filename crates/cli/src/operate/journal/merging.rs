@@ -1,25 +1,21 @@
 //! Taking the copies of the journal in a restore's sources into the cluster's folder.
 
-use std::path::PathBuf;
-use std::sync::Arc;
-
 use anyhow::{Context, Result};
 use instep_backup::{Journal, JournalCopy, Scope, Signer};
-use instep_disk::ShadowDisk;
 use instep_model::ClusterMap;
 use instep_net::{ClusterFolder, clock_ms, fresh_random, read_key};
 
 use super::{handing, read};
+use crate::location::Location;
 use crate::operate::retain::date;
 use crate::output::{count, note};
 
 /// Returns the damage to the copies, in words.
-pub fn merge_copies(folder: &ClusterFolder, map: &ClusterMap, sources: &[PathBuf]) -> Result<Vec<String>> {
+pub fn merge_copies(folder: &ClusterFolder, map: &ClusterMap, sources: &[Location]) -> Result<Vec<String>> {
     let is_missing = Journal::is_missing(&folder.0, &read(folder)?)? || Journal::is_from_copies(&folder.0)?;
     let (mut copies, mut damage) = (Vec::new(), Vec::new());
-    for path in sources {
-        let name = path.display();
-        let found = JournalCopy::all_on(Arc::new(ShadowDisk::over(path)?), map);
+    for name in sources {
+        let found = JournalCopy::all_on(name.open_to_read()?, map);
         let (sound, damaged) = found.with_context(|| format!("cannot read the copies of the journal in {name}"))?;
         for file in damaged {
             damage.push(format!(

@@ -87,7 +87,7 @@ fn a_photo_that_has_come_since_the_last_segment_is_not_called_absent() {
         write(world, writer, tenth);
         let archive = Archive::open(dest.snapshot().shared());
         if let Ok(archive) = archive {
-            unnoted += archive.lacking_payloads().count() as u64 - archive.absent_payload_count();
+            unnoted += archive.lacking_payloads().count() as u64 - archive.absent_payload_count().unwrap();
         }
     });
     assert!(unnoted > 0);
