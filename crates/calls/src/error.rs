@@ -154,9 +154,11 @@ impl From<instep_replica::Error> for Error {
         match error {
             Cause::NotJoined(space) => Self::NotJoined(space),
             Cause::TypeNotSelected(ty) => Self::TypeNotSelected(ty),
-            Cause::NotPermitted | Cause::TypeNotPermitted(_) | Cause::CreateOnly(_) | Cause::SpaceDeleted => {
-                Self::NotPermitted(text)
-            }
+            Cause::NotPermitted
+            | Cause::TypeNotPermitted(_)
+            | Cause::TypeNotReadable(_)
+            | Cause::CreateOnly(_)
+            | Cause::SpaceDeleted => Self::NotPermitted(text),
             Cause::NotHeld(_) | Cause::Damaged => Self::NotHeld(text),
             Cause::NotFound(_) => Self::NotFound(text),
             Cause::Deleted(_) => Self::Deleted(text),

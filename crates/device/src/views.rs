@@ -61,6 +61,8 @@ pub struct Status {
     pub pending: u64,
     /// Objects of which only the heads are kept.
     pub skipped: u64,
+    /// The private types that this device may not read, of those that are selected or have objects. It keeps their stubs.
+    pub forbidden: Vec<TypeName>,
     /// The three counts for each type, in order of name.
     pub by_type: Vec<(TypeName, Counts)>,
     /// Local changes not yet saved.
@@ -119,6 +121,7 @@ impl Status {
             present: status.counts.present,
             pending: status.counts.pending,
             skipped: status.counts.skipped,
+            forbidden: status.forbidden.into_iter().collect(),
             by_type: status.by_type,
             unsaved: status.unsaved,
             unsaved_bytes: status.unsaved_bytes,

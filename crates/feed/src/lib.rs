@@ -17,6 +17,7 @@ mod feed;
 mod history;
 mod jobs;
 mod origin;
+mod permit;
 mod port;
 mod relay;
 mod requests;

@@ -9,7 +9,9 @@ use std::{
 use bytes::Bytes;
 use instep_disk::SimDisk;
 use instep_feed::{Config, Feed, Notice, Port, Recorder, Source, Standing};
-use instep_model::{ClusterMap, DeviceId, NodeIndex, NodeInfo, Role, SecretKey, Selection, SpaceId, TypeName};
+use instep_model::{
+    ClusterMap, DeviceId, Members, NodeIndex, NodeInfo, Permit, SecretKey, Selection, SpaceId, TypeName,
+};
 use instep_store::{Offset, Store};
 use instep_wire::{
     Channel, ConnId, Cut, End, Fragments, Opening, PayloadKey, PayloadMessage, PayloadPart, ToDevice, ToNode,
@@ -61,8 +63,8 @@ impl Source for Node {
         if space.0[0].is_multiple_of(2) { Standing::Waiting } else { self.standing.clone() }
     }
 
-    fn role(&mut self, _: SpaceId, device: &DeviceId) -> Result<Option<Role>, End> {
-        Ok((*device == MEMBER).then_some(Role::Reader))
+    fn permit(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Permit>, End> {
+        Ok(Members::new(space, MEMBER).permit(device))
     }
 
     fn frontier(&self, _: SpaceId) -> Offset {

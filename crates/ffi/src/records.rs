@@ -574,6 +574,9 @@ pub struct Status {
     /// The size of the unsaved changes, with their large payloads.
     #[uniffi(default = 0)]
     pub unsaved_bytes: u64,
+    /// The private types that this device may not read, of those that are selected or have objects. It keeps their stubs.
+    #[uniffi(default = [])]
+    pub forbidden: Vec<String>,
 }
 
 impl From<device::Status> for Status {
@@ -593,6 +596,7 @@ impl From<device::Status> for Status {
             skipped: status.skipped,
             unsaved: status.unsaved,
             unsaved_bytes: status.unsaved_bytes,
+            forbidden: status.forbidden.iter().map(ToString::to_string).collect(),
             refused: status.refused,
             refused_after_restore: status.refused_after_restore,
             lost_objects: status.lost_objects,

@@ -35,13 +35,13 @@ pub use cluster::{
 pub use deletion::Deletion;
 pub use digest::{DigestSum, SetHash, space_digest};
 pub use extension::{Extension, UnknownExtension};
-pub use grant::{Grant, NeededRights, Right, Role, TypeRights};
+pub use grant::{Grant, InvalidGrant, NeededRights, Right, Role, TypeRights};
 pub use heads::{Guess, Heads, Since};
 pub use ids::{ChangeId, DeviceId, Digest, ParseIdError, PayloadHash, Prefix, SpaceId, TreeId};
 pub use json::{Json, Number};
 pub use keys::{SECRET_MARK, SecretKey, Signature, journal_hash, verify_changes};
 pub use mark::{Mark, Operation, OperationId, Operations};
-pub use members::{Ban, MemberEdit, Members, Site};
+pub use members::{Ban, MemberEdit, Members, Permit, Site};
 pub use name::{InvalidName, Name};
 pub use order::{Replayable, parents_first, replay_order};
 pub use origin::Origin;

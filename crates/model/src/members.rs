@@ -5,6 +5,7 @@
 
 mod bans;
 mod copies;
+mod permit;
 mod repeats;
 mod sites;
 
@@ -15,6 +16,7 @@ use std::{
 };
 
 pub use bans::Ban;
+pub use permit::Permit;
 use serde::{Deserialize, Serialize};
 pub use sites::Site;
 
@@ -143,8 +145,12 @@ impl Member {
         if self.is_banned() {
             return None;
         }
-        let set = (rank(&self.set) > rank(&self.replaced_set)).then_some(self.set.1);
-        self.standing.iter().map(|(_, role)| *role).chain(set).min().flatten()
+        self.standing.iter().map(|(_, role)| *role).chain(self.standing_set()).min().flatten()
+    }
+
+    /// What its highest [`MemberEdit::Set`] gives, unless that is replaced.
+    fn standing_set(&self) -> Option<Option<Role>> {
+        (rank(&self.set) > rank(&self.replaced_set)).then_some(self.set.1)
     }
 
     fn assign(&mut self, tag: EditTag, role: Option<Role>, (replaces, set): &Seen) {
@@ -300,13 +306,14 @@ impl Members {
     }
 
     fn grant_types(&mut self, tag: EditTag, rights: TypeRights, groups: Vec<(Seen, Vec<DeviceId>)>) {
+        let role = rights.role();
         self.type_rights.insert(tag, rights);
         for (seen, devices) in groups {
             for device in devices {
                 self.note_copy(device, tag, &seen);
                 let member = self.name_member(device, Some(Role::Reader));
                 member.by_type.insert(tag);
-                member.assign(tag, Some(Role::Writer), &seen);
+                member.assign(tag, Some(role), &seen);
             }
         }
     }
@@ -322,7 +329,7 @@ impl Members {
         self.groups(devices, GROUPS_BYTES).into_iter().map(|groups| MemberEdit::Replace { role, groups }).collect()
     }
 
-    /// [`Members::edits`] for writers with these `rights`, which must [fit](TypeRights::fits).
+    /// [`Members::edits`] for members with these `rights`, which must [fit](TypeRights::fits).
     pub fn edits_by_type(&self, devices: &[DeviceId], rights: &TypeRights) -> Vec<Extension> {
         let edits = self.groups(devices, GROUPS_BYTES - TypeRights::BYTES).into_iter();
         edits.map(|groups| Extension::Grant { rights: rights.clone(), groups }).collect()
@@ -454,8 +461,15 @@ impl Members {
 
     /// The role that `device` has now, with its limits.
     pub fn grant(&self, device: &DeviceId) -> Option<Grant> {
-        let unlimited = Grant::Role(self.role(device)?);
-        Some(self.limits_of(device).fold(unlimited, |grant, rights| grant.within(&Grant::Types(rights.clone()))))
+        let role = self.role(device)?;
+        let Some(member) = self.members.get(device).filter(|_| *device != self.admin) else {
+            return Some(Grant::Role(role));
+        };
+        let given = |(tag, role): &(EditTag, Option<Role>)| {
+            self.type_rights.get(tag).cloned().map(Grant::Types).or(role.map(Grant::Role))
+        };
+        let set = member.standing_set().flatten().map(Grant::Role);
+        member.standing.iter().filter_map(given).chain(set).reduce(|grant, other| grant.within(&other))
     }
 
     /// The grants that one `edit` makes, whatever others do.

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::limits::TYPE_NAME_BYTES;
 
 const MEMBERS: &str = "$members";
+/// How the name of a private type starts.
+const PRIVATE: &str = "private/";
 /// In the name of a period it follows the type's plain name. It sorts before all that a plain name can have there.
 const PERIOD_MARK: char = '\x1f';
 /// The period's end follows, in so many lowercase hex digits. So a type's periods sort by time, just after it.
@@ -57,6 +59,12 @@ impl TypeName {
     /// Whether this is the reserved type, which every device selects and no count includes.
     pub fn is_members(&self) -> bool {
         &*self.0 == MEMBERS
+    }
+
+    /// Whether its content takes a [permit](crate::Permit) that covers it. The name alone decides, so no restore can undo that.
+    #[inline]
+    pub fn is_private(&self) -> bool {
+        self.0.starts_with(PRIVATE)
     }
 
     /// Whether users may write this name: it is neither the reserved one nor a period's.
@@ -171,6 +179,12 @@ impl Selection {
             Self::All => true,
             Self::Only(types) => ty.is_members() || types.contains(ty.plain_str()),
         }
+    }
+
+    /// The types that it lists, which are none if it has all.
+    pub fn named(&self) -> impl Iterator<Item = &TypeName> {
+        let types = if let Self::Only(types) = self { Some(types) } else { None };
+        types.into_iter().flatten()
     }
 
     /// Whether it has every type of `other`.

@@ -91,7 +91,7 @@ fn a_grant_by_0_7_0_still_undoes_a_revocation_by_0_6_0() {
 
 fn rights(types: &[&str], create_only: &[&str]) -> TypeRights {
     let [types, create_only] = [types, create_only].map(|names| names.iter().map(|it| it.parse().unwrap()).collect());
-    TypeRights { types, create_only }
+    TypeRights { types, create_only, read: [].into() }
 }
 
 fn grant_types(seen: &[Change], devices: &[DeviceId], rights: &TypeRights) -> Vec<Change> {
@@ -120,6 +120,34 @@ fn grants_by_type_that_have_not_seen_each_other_leave_what_both_allow_and_all_st
     assert!(!revoked.ever_allowed(&TABLET, &TypeName::members()));
     assign(&mut history, 3, &[TABLET], Some(Role::Writer));
     assert!(after(&history).may_write(&TABLET, &types[3]));
+}
+
+fn reading(types: &[&str], read: &[&str]) -> TypeRights {
+    TypeRights { read: rights(read, &[]).types, ..rights(types, &[]) }
+}
+
+#[test]
+fn a_member_reads_the_private_types_that_all_its_standing_grants_allow() {
+    let types = ["order", "private/pay", "private/notes"].map(|name| TypeName::new(name).unwrap().in_period(1000));
+    let reads = |history: &[Change]| types.each_ref().map(|ty| after(history).permit(&TABLET).unwrap().reads(ty));
+    let mut history = grant_types(&[], &[TABLET], &reading(&["private/notes"], &["private/pay"]));
+    assert_eq!(reads(&history), [true; 3]);
+    assert_eq!(after(&history).right(&TABLET, &types[1]), Right::None);
+    history.extend(grant_types(&[], &[TABLET], &reading(&[], &["private/notes"])));
+    assert_eq!((reads(&history), after(&history).role(&TABLET)), ([true, false, true], Some(Role::Reader)));
+    assign(&mut history, 0, &[TABLET], Some(Role::Reader));
+    assert_eq!(reads(&history), [true, false, false]);
+    assign(&mut history, 3, &[TABLET], Some(Role::Writer));
+    assert_eq!(reads(&history), [true; 3]);
+}
+
+#[test]
+fn a_right_to_read_is_stored_as_0_10_0_stores_rights_and_allows_it_no_write() {
+    let rights = reading(&["order"], &["private/pay"]);
+    let stored = postcard::to_stdvec(&rights).unwrap();
+    let (types, create_only): (Vec<TypeName>, Vec<TypeName>) = postcard::from_bytes(&stored).unwrap();
+    assert!(types.len() == 2 && !types[1].is_plain() && create_only.is_empty());
+    assert_eq!(postcard::from_bytes::<TypeRights>(&stored).unwrap(), rights);
 }
 
 #[test]

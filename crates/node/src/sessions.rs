@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_feed::{Recorder, Source, Standing};
-use instep_model::{DeviceId, Members, Role, SpaceId, TypeName};
+use instep_model::{DeviceId, Members, Permit, SpaceId, TypeName};
 use instep_store::{Offset, Store};
 use instep_wire::{BootId, ConnId, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart};
 
@@ -220,11 +220,11 @@ impl Source for Served<'_> {
         Some(self.replication.round_start(self.barriers.spaces.get(&space).map_or(0, |barrier| barrier.passed)))
     }
 
-    fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End> {
+    fn permit(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Permit>, End> {
         let Membership { saved, deletion, .. } = self.membership(space)?;
-        match (saved.role(device), deletion) {
+        match (saved.permit(device), deletion) {
             (Some(_), Some(deletion)) => Err(End::deleted_by(deletion)),
-            (role, _) => Ok(role),
+            (permit, _) => Ok(permit),
         }
     }
 

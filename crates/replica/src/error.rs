@@ -23,6 +23,9 @@ pub enum Error {
     /// Its grant is for other types.
     #[error("this device is not permitted to write objects of the type {0:?}")]
     TypeNotPermitted(TypeName),
+    /// The type is private, and its grant does not cover it.
+    #[error("the type {0:?} is private, and this device is not permitted to read it")]
+    TypeNotReadable(TypeName),
     /// Its grant lets it only create objects of the type, and this one exists.
     #[error("this device may only create objects of the type {0:?}, and not change, replace or delete one that exists")]
     CreateOnly(TypeName),
@@ -83,9 +86,11 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::TypeNotSelected(_) => "type_not_selected",
-            Self::NotPermitted | Self::TypeNotPermitted(_) | Self::CreateOnly(_) | Self::SpaceDeleted => {
-                "not_permitted"
-            }
+            Self::NotPermitted
+            | Self::TypeNotPermitted(_)
+            | Self::TypeNotReadable(_)
+            | Self::CreateOnly(_)
+            | Self::SpaceDeleted => "not_permitted",
             Self::NotHeld(_) | Self::Damaged => "not_held",
             Self::NotJoined(_) | Self::NotFound(_) => "not_found",
             Self::Deleted(_) => "deleted",

@@ -290,6 +290,8 @@ pub struct Status {
     pub selection: Selection,
     /// The types that are selected object by object.
     pub on_demand: BTreeSet<TypeName>,
+    /// The private types that this device may not read, of those that are selected or have objects. It keeps their stubs.
+    pub forbidden: BTreeSet<TypeName>,
     /// Objects by state.
     pub counts: Counts,
     /// The same for each type that has objects, in order of name.

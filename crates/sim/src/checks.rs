@@ -284,7 +284,12 @@ impl World {
                 (true, false) => State::Pending,
                 (true, true) => State::Present,
             };
-        assert!(entry.state == state && !entry.heads.is_empty(), "{name} should have {entry:?} as {state}");
+        // At rest, `check_keeps_what_it_may_read` leaves no such doubt.
+        let is_forbidden = entry.state == State::Skipped && self.record.may_have_lacked(tablet, &entry.ty, 0);
+        assert!(
+            (entry.state == state || is_forbidden) && !entry.heads.is_empty(),
+            "{name} should have {entry:?} as {state}"
+        );
 
         let known = self.record.history(entry.id, &entry.heads);
         self.check_heads_are_concurrent(tablet, entry);
@@ -398,7 +403,8 @@ impl World {
             if is_sound && !content {
                 self.check_has_expired(tablet, *id, count);
             }
-            if !content || selection.is_some_and(|types| types.contains(&tree.ty)) {
+            let is_readable = || !self.record.may_have_lacked(tablet, &tree.ty, count);
+            if !content || selection.is_some_and(|types| types.contains(&tree.ty)) && is_readable() {
                 self.check_object_has_saved(tablet, *id, count, content, why);
             }
         }

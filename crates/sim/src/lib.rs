@@ -33,6 +33,7 @@ mod overlaps;
 mod paces;
 mod packs;
 mod payloads;
+mod privacy;
 mod process;
 mod progress;
 mod random;
@@ -63,7 +64,9 @@ pub use library::{Call, Library};
 pub use logs::{Holes, run_log_seed};
 pub use machine::{Host, ServingCost};
 pub use network::{Carried, Link, Radio, SharedLink, Site, Uplink};
-pub use random::{Outcome, run_crowd_seed, run_map_seed, run_mixed_seed, run_seed, run_site_seed, run_zone_seed};
+pub use random::{
+    Outcome, run_crowd_seed, run_map_seed, run_mixed_seed, run_private_seed, run_seed, run_site_seed, run_zone_seed,
+};
 pub use slow_disks::DiskSpeed;
 pub use wiretap::Traffic;
 pub use world::{Options, World, ms, secs};

@@ -128,7 +128,8 @@ impl World {
     fn is_operator_revoking(&self) -> bool {
         let Some(Process::Operator(operator)) = &self.machines[OPERATOR.0].process else { return false };
         let steps = self.record.roles.values().flat_map(|roles| roles.windows(2));
-        let mut revocations = steps.filter(|step| step[1].1 < step[0].1).map(|step| step[1].0);
+        let mut revocations =
+            steps.filter(|step| step[1].1 < step[0].1).map(|step| step[1].0).chain(self.record.narrowings());
         revocations.any(|revocation| operator.unsaved.iter().any(|(_, record)| record.change.id() == revocation))
     }
 
@@ -274,19 +275,33 @@ impl World {
         let change = changes.reduce(|_, later| later).expect("an edit");
         for tablet in tablets {
             self.record.roles.entry(*tablet).or_default().push((change, role));
+            let readable = (role < Some(Role::Writer)).then(Default::default);
+            self.record.readable.entry(*tablet).or_default().push((change, readable));
         }
         change
     }
 
     /// Starts to make a tablet a writer of some `types`, and of others that it may `create_only`. Returns the membership change.
     pub fn grant_types(&mut self, tablet: Tablet, types: &[&str], create_only: &[&str]) -> ChangeId {
-        let [types, create_only] =
-            [types, create_only].map(|names| names.iter().map(|it| crate::app::type_name(it)).collect());
-        let (device, rights) = (self.machines[tablet.host.0].key.id(), instep_model::TypeRights { types, create_only });
+        self.grant_rights(tablet, [types, create_only, &[]])
+    }
+
+    /// [`World::grant_types`], with the private types that it may only read in third place.
+    pub fn grant_rights(&mut self, tablet: Tablet, names: [&[&str]; 3]) -> ChangeId {
+        let [types, create_only, read] = names.map(|names| names.iter().map(|it| crate::app::type_name(it)).collect());
+        let (device, rights) =
+            (self.machines[tablet.host.0].key.id(), instep_model::TypeRights { types, create_only, read });
+        let writes = names[2].is_empty() || names[..2].iter().any(|names| !names.is_empty());
         let edits = self.edited_members(tablet.space).edits_by_type(&[device], &rights);
         let change = self.change_members(OPERATOR, tablet.space, Kind::Extension, edits[0].payload());
         self.trace(OPERATOR, format_args!("GRANT {change:?} to {tablet:?}: {rights:?}"));
-        self.record.roles.entry(tablet).or_default().push((change, Some(Role::Writer)));
+        self.record
+            .roles
+            .entry(tablet)
+            .or_default()
+            .push((change, Some(if writes { Role::Writer } else { Role::Reader })));
+        let readable = names.iter().flat_map(|names| names.iter().map(|it| crate::app::type_name(it))).collect();
+        self.record.readable.entry(tablet).or_default().push((change, Some(readable)));
         let always = self.record.limited.entry(tablet).or_insert_with(|| rights.types.iter().cloned().collect());
         always.retain(|ty| rights.types.contains(ty));
         change

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use instep_model::{ChangeId, Role};
 use instep_replica::Pace;
 
-use crate::{Host, Tablet, Traffic, World, app::type_name, random::TYPES, secs};
+use crate::{Host, Tablet, Traffic, World, app::type_name, secs};
 
 /// Covers a hung node's falling silent, the time-outs of a link and the longest pause between retries.
 const PROGRESS: Duration = secs(45);
@@ -99,7 +99,7 @@ impl World {
     fn write_any(&mut self, tablet: Tablet, bytes: Option<usize>) {
         let selection = self.apps[&tablet].selection().cloned();
         let is_selected = |ty: &&str| selection.as_ref().is_some_and(|types| types.contains(&type_name(ty)));
-        if let Some(ty) = TYPES.into_iter().find(is_selected).filter(|_| self.is_up(tablet)) {
+        if let Some(ty) = self.options.types.into_iter().find(is_selected).filter(|_| self.is_up(tablet)) {
             drop(self.try_create(tablet, ty, bytes));
         }
     }

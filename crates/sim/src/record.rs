@@ -66,6 +66,10 @@ pub(crate) struct Record {
     pub(crate) saved_at: Vec<Now>,
     /// Each tablet's roles, oldest first, with the membership changes that gave them.
     pub(crate) roles: BTreeMap<Tablet, Vec<(ChangeId, Option<Role>)>>,
+    /// For each of those changes, the only private types that it lets the tablet read.
+    pub(crate) readable: BTreeMap<Tablet, Vec<crate::privacy::Reading>>,
+    /// The changes to objects of private types.
+    pub(crate) private_changes: Vec<ChangeId>,
     /// The tablets that have had a grant by type, with the types that all such grants have let them write.
     pub(crate) limited: BTreeMap<Tablet, BTreeSet<TypeName>>,
     /// The named objects that have been put.
@@ -111,6 +115,7 @@ impl Record {
             let new_tree = || Tree { space: author.space, ty: ty.clone(), changes: Vec::new() };
             self.trees.entry(tree).or_insert_with(new_tree).changes.push(id);
             self.authored.entry(author).or_default().push(id);
+            self.private_changes.extend(ty.is_private().then_some(id));
             let saved_before = self.saved.len();
             let (required, signature, forbidden_at, saved, has_verdict, batch) = Default::default();
             Written {

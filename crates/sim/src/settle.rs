@@ -320,6 +320,7 @@ impl World {
         for tablet in self.readers(space) {
             self.check_device(tablet);
             self.check_reported_losses(tablet);
+            self.check_keeps_what_it_may_read(tablet);
             let entries = self.list(tablet).expect("all damage is mended by now");
             let index = entries.into_iter().map(|entry| (entry.id, (entry.period, entry.heads))).collect();
             self.check_index(tablet.host, &index, &expected);

@@ -39,7 +39,7 @@ pub(crate) struct Wiretap {
     /// What has been sent of the records that go in pieces, by their batches and their places there. A batch that
     /// loses a dead change can keep its last one, and has other records in those places.
     pieces: BTreeMap<(BatchName, u32), Vec<u8>>,
-    /// Every change that has been offered since there is a box.
+    /// Every change that has been offered since there is a box, and every private one.
     pub(crate) offered: BTreeMap<ChangeId, Record>,
     /// The objects that each device has asked an owner for.
     pub(crate) looked_up: BTreeSet<(Host, TreeId)>,
@@ -76,6 +76,9 @@ impl World {
         self.check_not_paused(from);
         if frame.is_empty() {
             return frame;
+        }
+        if !self.nodes.contains(&to) && (self.nodes.contains(&from) || self.is_box(from)) {
+            self.check_keeps_secrets(from, to, &frame);
         }
         match (self.nodes.contains(&from), self.nodes.contains(&to)) {
             (true, true) => {
@@ -187,7 +190,7 @@ impl World {
     fn overhear_offer(&mut self, device: Host, node: Host, space: SpaceId, records: &Bytes) {
         for record in Offered::decode(records, space, limits::OFFER_CHANGES).expect("an offer holds records").records {
             self.record.roots.extend(record.root(space).map(|root| (record.change.tree(), root)));
-            if !self.boxes().is_empty() {
+            if !self.boxes().is_empty() || record.ty.is_private() {
                 self.wiretap.offered.insert(record.change.id(), record.clone());
             }
             let Record { ty, change, .. } = record;

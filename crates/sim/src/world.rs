@@ -20,6 +20,7 @@ use crate::{
     logs::Tally,
     machine::{Kind, Machine},
     network::{Network, Packet, PipeId, Step},
+    privacy::Snoop,
     record::Record,
     wiretap::Wiretap,
 };
@@ -71,6 +72,8 @@ pub struct Options {
     pub feed: instep_node::FeedConfig,
     /// The boxes' sizes and budgets.
     pub site: instep_site::Config,
+    /// The types that random runs write.
+    pub types: [&'static str; 3],
     /// Whether to check each change and object as it moves, at a cost that grows with the square of the data.
     /// The checks of [`World::settle`] are always made.
     pub check_each_step: bool,
@@ -99,6 +102,7 @@ impl Options {
             segment_bytes: None,
             feed: Default::default(),
             site: Default::default(),
+            types: crate::random::TYPES,
             check_each_step: true,
             trace: false,
         }
@@ -142,6 +146,7 @@ pub struct World {
     pub(crate) network: Network,
     pub(crate) record: Record,
     pub(crate) wiretap: Wiretap,
+    pub(crate) snoops: Vec<Snoop>,
     /// Only where logs are damaged on purpose.
     pub(crate) tally: Option<Tally>,
     /// How many jobs that pack a log have changed its files.
@@ -177,6 +182,7 @@ impl World {
             network: Network::default(),
             record: Record::default(),
             wiretap: Wiretap::default(),
+            snoops: Vec::new(),
             tally: None,
             packs: 0,
             syncing_jobs: BTreeSet::new(),

@@ -3,7 +3,7 @@
 //! A type that devices come to want is *filled* first: its histories are attached to its trees beside the cuts, while its heads
 //! go on moving as before. So the devices that skip it are sent nothing again, and nobody waits for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use instep_model::{Selection, SpaceId, TypeName};
 use instep_store::{Offset, Store};
@@ -22,6 +22,8 @@ pub(crate) struct Carriage {
     pub carried: Selection,
     /// Those, and the ones that are being filled.
     pub kept: Selection,
+    /// The private types that the box may not read. They have only heads, whatever is selected.
+    pub forbidden: BTreeSet<TypeName>,
     /// Where the attached histories end, of the types that have any. They follow every earlier cursor.
     pub filled_at: BTreeMap<TypeName, Offset>,
 }
@@ -29,11 +31,12 @@ pub(crate) struct Carriage {
 impl Carriage {
     /// For a store that has no trees yet.
     pub fn new(carried: Selection) -> Self {
-        Self { kept: carried.clone(), carried, filled_at: BTreeMap::new() }
+        Self { kept: carried.clone(), carried, forbidden: BTreeSet::new(), filled_at: BTreeMap::new() }
     }
 
     pub fn mode(&self, ty: &TypeName) -> Mode {
         match () {
+            () if self.forbidden.contains(ty.plain_str()) => Mode::Heads,
             () if self.carried.contains(ty) => Mode::Carried,
             () if self.kept.contains(ty) => Mode::Filling,
             () => Mode::Heads,

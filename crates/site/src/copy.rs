@@ -15,7 +15,7 @@ use instep_store::{Error, Listed, Result};
 use instep_wire::{Now, SignedCut};
 
 use crate::{
-    carriage::Carriage,
+    carriage::{Carriage, Mode},
     config::Config,
     copying::{Copying, Slice, Task},
     lacking,
@@ -106,7 +106,7 @@ impl Copy {
     }
 
     /// Sets out for the replica's cut, if it is at one and has its content.
-    fn begin(&mut self, relayed: &mut Relayed<'_>, means: &Means) -> Result<()> {
+    fn begin(&mut self, relayed: &mut Relayed<'_>, means: &mut Means) -> Result<()> {
         let Some(cut) = relayed.hold_cut() else { return Ok(()) };
         if self.served.last_cut().is_some_and(|last| last.seal().word.era != cut.seal().word.era) {
             return Err(Error::Invalid("the cluster has been restored"));
@@ -115,7 +115,7 @@ impl Copy {
             return Err(Error::Invalid("fewer types are kept than before"));
         }
         let differing = BTreeSet::from_iter(self.served.differing(&cut).cloned());
-        if !self.choose_carriage(relayed, &cut, &differing)? {
+        if !self.choose_carriage(relayed, &cut, &differing, means)? {
             relayed.release_cut();
             relayed.hold_cut();
             return Ok(());
@@ -146,11 +146,24 @@ impl Copy {
         relayed: &Relayed<'_>,
         cut: &SignedCut,
         differing: &BTreeSet<TypeName>,
+        means: &mut Means,
     ) -> Result<bool> {
-        let lacking = Vec::from_iter(cut.types().keys().filter(|ty| !relayed.has_all_changes(ty)));
+        let (forbidden, readable): (Vec<_>, Vec<_>) = cut.types().keys().partition(|ty| relayed.forbids(ty));
+        let lacking = Vec::from_iter(readable.into_iter().filter(|ty| !relayed.has_all_changes(ty)));
         let is_new = self.served.store.log_end() == 0;
         let mut carriage =
             if is_new { Carriage::new(relayed.selection().clone()) } else { self.served.carriage().clone() };
+        carriage.forbidden = forbidden.into_iter().map(TypeName::plain).collect();
+        let (Served { store, id, .. }, before) = (&self.served, self.served.carriage());
+        let is_in_use = |ty: &&TypeName| cut.types().contains_key(*ty) && store.summary(*id, ty).trees > 0;
+        let has_moved = |ty: &TypeName| (carriage.mode(ty) == Mode::Heads) != (before.mode(ty) == Mode::Heads);
+        if store.types(*id).map(|(ty, _)| ty).filter(is_in_use).any(has_moved) {
+            return Err(Error::Invalid("the box may read other private types than before"));
+        }
+        // A session that may read a new one must not be sent only its heads.
+        if !carriage.forbidden.is_subset(&before.forbidden) {
+            self.close(means);
+        }
         if lacking.iter().any(|ty| carriage.kept.contains(ty) && differing.contains(*ty)) {
             return Ok(false);
         }

@@ -134,6 +134,13 @@ impl Space {
         self.open_store().is_some_and(|served| served.carried().covers(selection))
     }
 
+    /// Whether a `device` selects a private type that it may read, and the box may not.
+    pub fn withholds(&self, device: &DeviceId, selection: &Selection) -> bool {
+        let mut forbidden = self.served().into_iter().flat_map(|served| &served.carriage().forbidden);
+        let may_read = |ty| self.members().and_then(|members| members.permit(device)).is_some_and(|it| it.reads(ty));
+        forbidden.any(|ty| selection.contains(ty) && may_read(ty))
+    }
+
     /// Whether it is served, with all that devices have asked for.
     pub fn is_filled(&self) -> bool {
         self.wishes.is_empty() && self.carries(&self.wanted)

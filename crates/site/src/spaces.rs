@@ -7,12 +7,12 @@ use std::{
 
 use bytes::Bytes;
 use instep_feed::{Cuts, Recorder, Source, Standing};
-use instep_model::{DeviceId, Members, NodeIndex, Role, Selection, SpaceId, TypeName};
+use instep_model::{DeviceId, Members, NodeIndex, Permit, Selection, SpaceId, TypeName};
 use instep_payload::Files;
 use instep_store::{Offset, Store};
 use instep_wire::{Challenge, Channel, ConnId, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId};
 
-use crate::{copy::Means, served::Served, space::Space};
+use crate::{carriage::Mode, copy::Means, served::Served, space::Space};
 
 /// A barrier waits this long for an owner, and not at all while the box is behind. The device then gets what the
 /// box has. Only an owner's answer tells it that this is fresh.
@@ -96,7 +96,9 @@ impl Source for Spaces {
     }
 
     fn carry(&mut self, id: SpaceId, device: DeviceId, selection: &Selection) -> Option<u64> {
-        if self.all.get(&id).is_some_and(|space| space.carries(selection)) {
+        if self.all.get(&id).is_some_and(|space| space.withholds(&device, selection)) {
+            return Some(self.barrier(id));
+        } else if self.all.get(&id).is_some_and(|space| space.carries(selection)) {
             return None;
         }
         let may_try = self.all.values().filter(|space| space.members().is_none()).count() < MOST_UNTRIED;
@@ -112,7 +114,7 @@ impl Source for Spaces {
     }
 
     fn has_content(&self, space: SpaceId, ty: &TypeName) -> bool {
-        self.served(space).is_some_and(|served| served.carried().contains(ty))
+        self.served(space).is_some_and(|served| served.carriage().mode(ty) == Mode::Carried)
     }
 
     fn cuts(&self, space: SpaceId) -> Cuts<'_> {
@@ -125,8 +127,8 @@ impl Source for Spaces {
         }
     }
 
-    fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End> {
-        Ok(self.all.get(&space).and_then(Space::members).ok_or(End::Unavailable)?.role(device))
+    fn permit(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Permit>, End> {
+        Ok(self.all.get(&space).and_then(Space::members).ok_or(End::Unavailable)?.permit(device))
     }
 
     fn members(&mut self, space: SpaceId, devices: Option<&[DeviceId]>) -> Option<Members> {

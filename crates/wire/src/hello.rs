@@ -26,7 +26,7 @@ impl Protocol {
     /// What this release can do in it. Add each new constant of [`Capabilities`] here.
     pub const fn capabilities(self) -> Capabilities {
         match self {
-            Self::Device => Capabilities::SINCE_0_10.and(Capabilities::SIGNED_CUTS),
+            Self::Device => Capabilities::SINCE_0_10.and(Capabilities::SIGNED_CUTS).and(Capabilities::PRIVATE_TYPES),
             Self::Node => Capabilities::NONE,
         }
     }
@@ -48,6 +48,9 @@ impl Capabilities {
 
     /// It signs cuts for subscriptions that ask, and takes `Challenge` and `Attend`.
     pub const SIGNED_CUTS: Self = Self::bit(10);
+
+    /// It sends the content of a private type only to those who may read it.
+    pub const PRIVATE_TYPES: Self = Self::bit(13);
 
     /// The capability with this number, which is below 64.
     pub const fn bit(number: u32) -> Self {

@@ -12,6 +12,7 @@ from load.drills import (
     map_storm,
     old_disks,
     outages,
+    privacy,
     refills,
     relays,
     reshaping,
@@ -110,7 +111,7 @@ def any_drill(stage: Stage) -> None:
 
 
 SUITES: dict[str, list[Drill]] = {"opening": OPENING, "gentle": GENTLE, "disks": DISKS, "harsh": HARSH, "slow": SLOW}
-SUITES |= {"relays": RELAYS, "reshaping": list(reshaping.DRILLS), "sites": list(sites.DRILLS)}
+SUITES |= {"relays": RELAYS, "reshaping": list(reshaping.DRILLS), "sites": [*sites.DRILLS, privacy.change_readers]}
 SINGLES: list[Drill] = [any_gentle, any_drill, map_storm.map_storm, refills.scar_before_upgrade]
 SINGLES += [upgrades.upgrade_at_once, upgrades.upgrade_in_turn]
 BY_NAME = SUITES | {drill.__name__: [drill] for drills in (SINGLES, *SUITES.values()) for drill in drills}

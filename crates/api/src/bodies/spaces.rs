@@ -132,6 +132,10 @@ pub struct Status {
     pub pending: u64,
     /// Objects of which only the heads are kept.
     pub skipped: u64,
+    /// The private types that this device may not read, of those that are selected or have objects. It keeps their stubs.
+    #[serde(default)]
+    #[schema(required)]
+    pub forbidden: Vec<String>,
     /// The three counts for each type.
     pub by_type: BTreeMap<String, Counts>,
     /// Local changes not yet saved.
@@ -215,6 +219,7 @@ impl Status {
             present: status.present,
             pending: status.pending,
             skipped: status.skipped,
+            forbidden: status.forbidden.iter().map(TypeName::to_string).collect(),
             by_type: by_type.collect(),
             unsaved: status.unsaved,
             unsaved_bytes: status.unsaved_bytes,

@@ -59,10 +59,18 @@ impl<'h, H: Host> Space<'h, H> {
     /// Keeps one object of a skipped type. If the device does not know it, it first asks a node.
     pub async fn pin(self, object: TreeId) -> Result<()> {
         let pin = || self.host.set(Some(self.id), move |replica, now| replica.pin(self.id, object, true, now));
-        match pin().await {
-            Err(Error::NotFound(_) | Error::NotHeld(_)) => {
-                Inquiry::begin(self, object, PIN_PATIENCE)?.find(self.host, Duration::MAX).await?;
-                pin().await
+        let mut outcome = pin().await;
+        if matches!(outcome, Err(Error::NotFound(_) | Error::NotHeld(_))) {
+            Inquiry::begin(self, object, PIN_PATIENCE)?.find(self.host, Duration::MAX).await?;
+            outcome = pin().await;
+        }
+        match outcome {
+            // A grant to read its type may be on its way.
+            Err(Error::NotPermitted(_)) => {
+                match Inquiry::begin(self, Inquiry::EVERY_OBJECT, PIN_PATIENCE)?.check(self.host, Duration::MAX).await {
+                    Ok(_) | Err(Error::TimedOut) => pin().await,
+                    Err(error) => Err(error),
+                }
             }
             outcome => outcome,
         }

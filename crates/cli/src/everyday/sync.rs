@@ -147,6 +147,9 @@ fn describe(status: &Status) -> String {
         format!("writes    {unsaved} unsaved, {refused} refused"),
         format!("traffic   {} received, {} sent", HumanBytes(status.bytes_received), HumanBytes(status.bytes_sent)),
     ];
+    if !status.forbidden.is_empty() {
+        lines.push(format!("private   this device may not read {}", plain(&status.forbidden.join(", "))));
+    }
     lines.extend(status.site.as_ref().map(|site| format!("site      {}", describe_site(site, status.in_step))));
     if status.digest_mismatches > 0 {
         lines.push(format!(

@@ -169,20 +169,20 @@ fn shown_grant(entry: &str) -> Option<Grant> {
     let (id, rest) = entry.split_once(is_padding)?;
     let shown = rest.trim_start_matches(is_padding);
     let names = |list: &str| list.split(',').filter_map(|name| name.parse().ok()).collect();
-    let by_type =
-        |types, create_only| Grant::Types(TypeRights { types: names(types), create_only: names(create_only) });
-    let grant = match shown {
+    let mut role = shown;
+    let [read, create_only, types] = [" --read ", " --create-only ", " --types "].map(|option| {
+        let list;
+        (role, list) = role.split_once(option).unwrap_or((role, ""));
+        names(list)
+    });
+    let rights = TypeRights { types, create_only, read };
+    let grant = match role {
+        "reader" | "writer" if role != shown => Grant::Types(rights),
         "reader" => Grant::Role(Role::Reader),
         "writer" => Grant::Role(Role::Writer),
         "admin" => Grant::Role(Role::Admin),
         "writer of no type" => Grant::Types(TypeRights::default()),
-        _ => match shown.strip_prefix("writer --types ") {
-            Some(lists) => match lists.split_once(" --create-only ") {
-                Some((types, create_only)) => by_type(types, create_only),
-                None => by_type(lists, ""),
-            },
-            None => by_type("", shown.strip_prefix("writer --create-only ")?),
-        },
+        _ => return None,
     };
     // In a table, a role alone may well be a label. Limits are none, however a spreadsheet or an editor has set them off.
     let is_as_printed = entry == format!("{id} {shown}");

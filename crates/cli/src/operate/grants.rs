@@ -24,12 +24,15 @@ pub struct Granting {
     /// What they may do; it replaces any role that they had
     #[arg(long)]
     role: RoleName,
-    /// Let a writer write only these types, and those of --create-only. It still receives all
+    /// Let a writer write only these types, and those of --create-only. It still receives all that are not private
     #[arg(long, value_name = "TYPE,...", value_delimiter = ',')]
     types: Vec<TypeName>,
     /// Let a writer create objects of these types, but not change or delete any, not even its own
     #[arg(long, value_name = "TYPE,...", value_delimiter = ',')]
     create_only: Vec<TypeName>,
+    /// Let a reader, or a writer that is limited to some types, read these private types too
+    #[arg(long, value_name = "private/TYPE,...", value_delimiter = ',')]
+    read: Vec<TypeName>,
     /// Also let in those that have been revoked in this space. Without it, a grant that names one changes nothing
     #[arg(long)]
     reinstate: bool,
@@ -61,9 +64,9 @@ pub struct Whom {
 
 #[derive(Clone, Copy, ValueEnum)]
 pub enum RoleName {
-    /// Receives the space
+    /// Receives the space, but no type whose name starts with private/
     Reader,
-    /// Also writes objects
+    /// Also reads those, and writes objects
     Writer,
     /// Also grants and revokes
     Admin,
@@ -71,9 +74,9 @@ pub enum RoleName {
 
 impl Granting {
     pub async fn run(self) -> Result<()> {
-        let Self { whom, role, types, create_only, reinstate, widen, access } = self;
-        let rights = TypeRights { types: types.into_iter().collect(), create_only: create_only.into_iter().collect() };
-        let grant = grant_of(role, rights)?;
+        let Self { whom, role, types, create_only, read, reinstate, widen, access } = self;
+        let [types, create_only, read] = [types, create_only, read].map(BTreeSet::from_iter);
+        let grant = grant_of(role, TypeRights { types, create_only, read })?;
         let client = &access.client()?;
         let list = whom.devices.read(&client.map())?;
         let before = give(&access, client, &whom.space, &list, &grant, Consent { reinstate, widen }).await?;
@@ -101,6 +104,12 @@ pub async fn give(
     let request = Request { client, space, members: &members, list, grant, consent };
     request.check(&journal).await.map_err(in_space(given))?;
 
+    if let Some(old) = client.guard_private_types(space, grant).await.map_err(in_space(given))? {
+        note(format_args!(
+            "node {} runs 0.10.0, so every member can read private types until all nodes are upgraded",
+            old.index
+        ));
+    }
     let may_demote = grant.role() != Role::Admin;
     if may_demote {
         prepare_to_resign(client, &folder, space, &members, devices).await;
@@ -250,28 +259,17 @@ impl Labelling {
     }
 }
 
-fn grant_of(role: RoleName, rights: TypeRights) -> Result<Grant> {
+pub(super) fn grant_of(role: RoleName, rights: TypeRights) -> Result<Grant> {
     let role = match role {
         RoleName::Reader => Role::Reader,
         RoleName::Writer => Role::Writer,
         RoleName::Admin => Role::Admin,
     };
-    if rights == TypeRights::default() {
-        return Ok(Grant::Role(role));
-    }
-    ensure!(role == Role::Writer, bad_input("--types and --create-only go with --role writer"));
-    ensure!(
-        rights.types.union(&rights.create_only).all(|ty| ty.as_str() != "all"),
-        bad_input("`all` does not stand for every type: to grant every type, leave out --types and --create-only")
-    );
-    if let Some(ty) = rights.types.intersection(&rights.create_only).next() {
-        return Err(bad_input(format!("the type {ty:?} is in both --types and --create-only")));
-    }
-    for ty in rights.types.union(&rights.create_only).filter(|ty| ty.as_str().trim() != ty.as_str()) {
+    let named = rights.types.iter().chain(&rights.create_only).chain(&rights.read);
+    for ty in named.filter(|ty| ty.as_str().trim() != ty.as_str()) {
         note(format_args!("warning: the spaces in {ty:?} are taken as part of the type's name"));
     }
-    ensure!(rights.fits(), bad_input(format!("the names of a grant's types may take {} bytes", TypeRights::BYTES)));
-    Ok(Grant::Types(rights))
+    Grant::new(role, rights).map_err(|error| bad_input(error.to_string()))
 }
 
 fn those(devices: &[DeviceId], is_one: impl Fn(&DeviceId) -> bool) -> Vec<DeviceId> {

@@ -133,13 +133,14 @@ impl Admit {
             device_list::ensure_fit_label(&name)?;
             list.labels = vec![(site.device, name.trim().into())];
         }
+        let mut readings = Vec::new();
         for space in &spaces {
-            ensure_only_reads(client, space, site.device).await?;
+            readings.push(grant_to_read(client, space, site.device).await?);
         }
-        for space in &spaces {
+        for (space, grant) in spaces.iter().zip(&readings) {
             let consent = Consent { reinstate, widen: false };
             let admitted = async {
-                grants::give(&access, client, space, &list, &Grant::Role(Role::Reader), consent).await?;
+                grants::give(&access, client, space, &list, grant, consent).await?;
                 mark(client, space, &site).await
             };
             let earlier = if *space == spaces[0] { "" } else { ", but is in the spaces named before it" };
@@ -150,8 +151,8 @@ impl Admit {
     }
 }
 
-/// The id of a tablet, given by mistake, must not cost that its right to write.
-async fn ensure_only_reads(client: &Client, space: &str, device: DeviceId) -> Result<()> {
+/// A box keeps the private types that it may read. The id of a tablet, given by mistake, must not cost that its right to write.
+async fn grant_to_read(client: &Client, space: &str, device: DeviceId) -> Result<Grant> {
     let members = client.members_among(space_id(client, space), &[device]).await.map_err(in_space(space))?;
     ensure!(
         members.role(&device) <= Some(Role::Reader),
@@ -159,7 +160,7 @@ async fn ensure_only_reads(client: &Client, space: &str, device: DeviceId) -> Re
             "nothing was changed: that device can write in {space:?}, and a box only reads; `instep site init` makes a box's key"
         ))
     );
-    Ok(())
+    Ok(members.grant(&device).unwrap_or(Grant::Role(Role::Reader)))
 }
 
 async fn mark(client: &Client, space: &str, site: &Site) -> Result<()> {

@@ -289,6 +289,9 @@ async fn list_members(client: &Client, space: &str, format: Format) -> Result<()
                 member["types"] = json!(rights.types);
                 member["create_only"] = json!(rights.create_only);
             }
+            if let Some(rights) = grant.types().filter(|rights| !rights.read.is_empty()) {
+                member["read"] = json!(rights.read);
+            }
             if let Some((_, label)) = members.label(&device) {
                 member["label"] = json!(label);
             }

@@ -9,6 +9,7 @@ mod http;
 mod meanwhile;
 mod mistakes;
 mod names;
+mod private_types;
 mod puts;
 mod resuming;
 mod round_trips;

@@ -1,13 +1,14 @@
 //! Which of a connection's sessions or requests has the next frame.
 
 use instep_model::SpaceId;
-use instep_wire::{Channel, End, Fetch, Frame, Now, PayloadMessage, ToDevice};
+use instep_wire::{Channel, End, Fetch, Frame, Now, ToDevice};
 
 use super::{scheduler::Class, state::Connection};
 use crate::{
     config::Config,
     failure::{Failure, Stop},
     origin::{Origin, Reader, Visit},
+    permit::{Guarded, refusal},
     port::THIN_FRAME_BYTES,
     relay::Forwarded,
     requests::{Asker, Desk, Rank, Read, Request, Subject, Want, soon},
@@ -112,7 +113,7 @@ impl Connection {
                 if let Some(proof) = session.and_then(Following::take_proof) {
                     self.port.push_made(channel, Frame::of(&proof), false);
                 }
-                let frame = message.map(|message| Frame::of(&self.first_piece(means.desk, channel, message)));
+                let frame = message.map(|message| Frame::of(&message));
                 let bytes = frame.as_ref().map_or(0, Frame::len) as isize;
                 self.round_lead = match step {
                     Step::Selected => self.round_lead,
@@ -123,17 +124,6 @@ impl Connection {
             }
             Err(failure) => Err((channel, failure)),
         }
-    }
-
-    /// Cuts a part of a payload to the size of a frame, and leaves the rest first in line.
-    fn first_piece(&mut self, desk: &mut Desk, channel: Channel, message: ToDevice) -> ToDevice {
-        let ToDevice::Payload(PayloadMessage::Part { request: id, mut bytes }) = message else { return message };
-        let piece = PayloadMessage::next_of(id, &mut bytes, self.gauge.frame_bytes);
-        if !bytes.is_empty() {
-            let rest = ToDevice::Payload(PayloadMessage::Part { request: id, bytes });
-            self.add_first(desk, Request::new(channel, id, Want::Answered(Box::new(rest))));
-        }
-        ToDevice::Payload(piece)
     }
 
     fn next_session(&self, is_due: impl Fn(&Following) -> bool) -> Option<Channel> {
@@ -194,17 +184,31 @@ impl Connection {
         {
             return Ok(self.take_request(desk, at).map(|request| soon(request.id)));
         }
-        if self.requests[at].is_page() {
-            return Ok(self.answer_page(at, turn.space, turn.runs, desk, settings.page_bytes, now));
+        let (permit, request) = (session.permit().clone(), &self.requests[at]);
+        let id = request.id;
+        let answer = match &request.want {
+            // Its answer would not pass, so none is made.
+            _ if request.content_type().is_some_and(|ty| !permit.reads(ty)) => {
+                return Ok(self.take_request(desk, at).map(|request| refusal(id, request.is_payload())));
+            }
+            Want::Fetch(_, Fetch::Page { .. }) => {
+                self.answer_page(at, turn.space, turn.runs, desk, settings.page_bytes, now)
+            }
+            Want::Answered(_) => match self.take_request(desk, at) {
+                Some(Request { want: Want::Answered(answer), .. }) => Some(answer),
+                _ => None,
+            },
+            Want::Fetch(..) | Want::Payload(..) => {
+                let mut origin = visit.origin(space)?;
+                let request = self.take_request(desk, at).ok_or(End::Unavailable)?;
+                self.ask_origin(&mut *origin, space, request, desk, settings)
+            }
+        };
+        let Some(mut answer) = answer else { return Ok(None) };
+        if let Some(rest) = answer.split_off_rest(self.gauge.frame_bytes) {
+            self.add_first(desk, Request::new(channel, id, Want::Answered(rest)));
         }
-        if let Want::Answered(answer) = &self.requests[at].want {
-            let answer = (**answer).clone();
-            self.take_request(desk, at);
-            return Ok(Some(answer));
-        }
-        let mut origin = visit.origin(space)?;
-        let request = self.take_request(desk, at).ok_or(End::Unavailable)?;
-        Ok(self.ask_origin(&mut *origin, space, request, desk, settings))
+        Ok(Some(answer.open(&permit)))
     }
 
     /// Passes on a pull or a request for a payload, and gives the answer if there is one at once.
@@ -215,15 +219,15 @@ impl Connection {
         asked: Request,
         desk: &mut Desk,
         config: &Config,
-    ) -> Option<ToDevice> {
-        let (channel, request) = (asked.channel, asked.id);
-        let forwarded = Forwarded { conn: self.id, channel, request, is_payload: asked.is_payload() };
+    ) -> Option<Guarded> {
+        let (channel, request, ty) = (asked.channel, asked.id, asked.content_type().cloned());
+        let forwarded = Forwarded { conn: self.id, channel, request, ty, is_payload: asked.is_payload() };
         match asked.want {
             Want::Payload(key, part) => {
                 if origin.has_lost(&key) {
                     self.push(&ToDevice::PayloadLost { channel, tree: key.tree });
                 }
-                origin.payload_part(forwarded, key, part).map(ToDevice::Payload)
+                origin.payload_part(forwarded, key, part)
             }
             Want::Fetch(ty, Fetch::Pull { trees, urgent }) => {
                 let max_bytes = config.page_bytes.min(ANSWER_FRAMES * self.gauge.frame_bytes);
@@ -232,7 +236,7 @@ impl Connection {
                 match origin.read(forwarded, read) {
                     Reader::Job(read) => self.begin_read(desk, read),
                     Reader::Owner => {}
-                    Reader::Nobody => return Some(soon(request)),
+                    Reader::Nobody => return Some(Guarded::new(space, None, soon(request))),
                 }
                 None
             }

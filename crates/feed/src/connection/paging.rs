@@ -5,6 +5,7 @@ use instep_wire::{Channel, Fetch, Now, RequestId, ToDevice};
 
 use super::state::Connection;
 use crate::{
+    permit::Guarded,
     requests::{Desk, Request, Want, soon},
     runs::{Form, Key, Runs},
     space::Space,
@@ -27,7 +28,7 @@ impl Connection {
         desk: &mut Desk,
         page_bytes: usize,
         now: Now,
-    ) -> Option<ToDevice> {
+    ) -> Option<Guarded> {
         self.widened_at = Some(now);
         let request = &mut self.requests[at];
         let (id, &Want::Fetch(ref ty, Fetch::Page { first, last })) = (request.id, &request.want) else {
@@ -63,8 +64,8 @@ impl Connection {
                 }
             },
         };
-        self.take_request(desk, at);
-        Some(answer)
+        let request = self.take_request(desk, at)?;
+        Some(Guarded::new(space.id, request.content_type().cloned(), answer))
     }
 
     /// Takes in that a request need not wait for its page any longer.

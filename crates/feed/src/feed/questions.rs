@@ -9,6 +9,7 @@ use super::{state::Feed, waiting::Waiter};
 use crate::{
     connection::{Connection, Question, Topic},
     origin::{Reader, origin_of},
+    permit::Guarded,
     relay::Forwarded,
     requests::{Asker, Read, Subject},
     seam::{Cuts, Source, Standing},
@@ -109,7 +110,7 @@ impl Feed {
                 }
                 Topic::LookUp { channel, request, what } => {
                     let max_bytes = self.config.page_bytes.min(connection.gauge.frame_bytes);
-                    let forwarded = Forwarded { conn, channel, request, is_payload: false };
+                    let forwarded = Forwarded { conn, channel, request, ty: None, is_payload: false };
                     let (asker, subject) = (Asker::Device(conn, channel), Subject::LookUp(what));
                     let read = Read { asker, request, space, subject, max_bytes };
                     if let Reader::Job(read) = origin_of(space, source, &mut self.relays).read(forwarded, read) {
@@ -126,10 +127,10 @@ impl Feed {
     }
 
     /// On a relay, passes on the owner's answer to a look-up. Any revocation before it has come ahead of it.
-    pub(super) fn pass_on_finding(&mut self, space: SpaceId, conn: ConnId, answer: &ToDevice) {
+    pub(super) fn pass_on_finding(&mut self, space: SpaceId, conn: ConnId, answer: Guarded) {
         let asker = self.relays.get(space).zip(self.connections.get(&conn));
-        if asker.is_some_and(|(mirror, connection)| mirror.copy.members.role(&connection.device).is_some()) {
-            self.send(conn, answer);
+        if let Some(permit) = asker.and_then(|(mirror, connection)| mirror.copy.members.permit(&connection.device)) {
+            self.send(conn, &answer.open(&permit));
         }
     }
 }

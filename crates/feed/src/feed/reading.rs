@@ -1,11 +1,12 @@
 //! Passing on the answers to pulls and look-ups that jobs have read.
 //!
-//! One may have changes from after a revocation that was saved while it was in line. So the asker's role is checked afterwards.
+//! One may have changes from after a revocation that was saved while it was in line. So the asker's permit is checked afterwards.
 
-use instep_wire::{Channel, ConnId, End, ToDevice};
+use instep_wire::{Channel, ConnId, End};
 
 use super::state::Feed;
 use crate::{
+    permit::Guarded,
     requests::{Asker, Read, Request, Subject, Want},
     seam::Source,
 };
@@ -25,9 +26,7 @@ impl Feed {
         let ended = desk.reads.tend(source, is_waiting, self.now).into_iter();
         for (is_awaited, read, answer) in Vec::from_iter(ended.map(|(read, answer)| (is_waiting(&read), read, answer)))
         {
-            if let Some(ToDevice::Pulled { answered, .. }) = answer {
-                self.desk.totals.trees_served += u64::from(answered);
-            }
+            self.desk.totals.trees_served += u64::from(answer.as_ref().map_or(0, Guarded::pulled_trees));
             match read.asker {
                 Asker::Device(conn, channel) => {
                     self.connections.entry(conn).and_modify(|connection| connection.end_read(&read));
@@ -48,7 +47,7 @@ impl Feed {
         conn: ConnId,
         channel: Channel,
         read: &Read,
-        answer: Option<ToDevice>,
+        answer: Option<Guarded>,
     ) {
         let Some(connection) = self.connections.get_mut(&conn).filter(|it| it.sessions.contains_key(&channel)) else {
             return;
@@ -56,14 +55,13 @@ impl Feed {
         match (&read.subject, answer) {
             // Its turn begins with that check.
             (Subject::Pull { .. }, Some(answer)) => {
-                let request = Request::new(channel, read.request, Want::Answered(answer.into()));
+                let request = Request::new(channel, read.request, Want::Answered(answer));
                 connection.add_first(&mut self.desk, Request { rank: read.rank(), ..request });
             }
             (Subject::Pull { .. }, None) => self.end_session(conn, channel, End::Unavailable),
             (Subject::LookUp(_), answer) => {
-                let is_still_member = source.role(read.space, &connection.device).is_ok_and(|role| role.is_some());
-                if let Some(answer) = answer.filter(|_| is_still_member) {
-                    connection.push(&answer);
+                if let (Some(answer), Ok(Some(permit))) = (answer, source.permit(read.space, &connection.device)) {
+                    connection.push(&answer.open(&permit));
                 }
             }
         }

@@ -59,13 +59,16 @@ impl Feed {
             let now = self.now;
             let space = spaces.get(id.space).expect("a space's rings go before it does");
             if ring.has_new_members(space) {
-                let mut is_member =
-                    |device: &_| origin_of(id.space, source, &mut self.relays).is_member(device) == Ok(true);
-                let revoked = Vec::from_iter(ring.riders().filter(|(.., device)| !is_member(device)));
-                if !revoked.is_empty() {
-                    // Their sessions say why. The ring goes on once they are off.
+                let mut origin = origin_of(id.space, source, &mut self.relays);
+                let outdated = Vec::from_iter(ring.riders().filter(|(conn, channel, device)| {
+                    let session = self.connections.get(conn).and_then(|it| it.sessions.following(*channel));
+                    !matches!((origin.permit(device), session), (Ok(Some(permit)), Some(it)) if *it.permit() == permit)
+                }));
+                drop(origin);
+                if !outdated.is_empty() {
+                    // Their sessions end, or take their new permits. The ring goes on once they are off.
                     rings.note(id, Advance::HasMore);
-                    for (conn, channel, _) in revoked {
+                    for (conn, channel, _) in outdated {
                         self.alight(conn, channel, now);
                     }
                     continue;

@@ -9,13 +9,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use instep_compare::{Question, Snapshot};
-use instep_model::{ChangeId, DeviceId, Selection, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, DeviceId, Permit, Selection, SpaceId, TreeId, TypeName};
 use instep_store::{Offset, StoredChange};
-use instep_wire::{Cursor, Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart, Signer, ToDevice};
+use instep_wire::{Cursor, Cut, End, Now, PayloadKey, PayloadPart, Signer, ToDevice};
 
 use self::{owned::Owned, relayed::Relayed};
 use crate::{
     failure::{Failure, Stop},
+    permit::Guarded,
     relay::{Forwarded, Relays},
     requests::Read,
     seam::{Source, Standing},
@@ -33,7 +34,8 @@ pub(crate) trait Origin {
     /// As of when it is known to have all that was saved. `None` if it never lacks anything.
     fn current_at(&self) -> Option<Now>;
 
-    fn is_member(&mut self, device: &DeviceId) -> Result<bool, End>;
+    /// That of a member.
+    fn permit(&mut self, device: &DeviceId) -> Result<Option<Permit>, End>;
 
     /// Whether any grant has ever named the `device`, as far as can be told now.
     fn has_granted(&mut self, device: &DeviceId) -> bool;
@@ -99,7 +101,7 @@ pub(crate) trait Origin {
     fn has_lost(&self, key: &PayloadKey) -> bool;
 
     /// The answer to a `request` for a part of a large payload, unless that comes later.
-    fn payload_part(&mut self, request: Forwarded, key: PayloadKey, part: PayloadPart) -> Option<PayloadMessage>;
+    fn payload_part(&mut self, request: Forwarded, key: PayloadKey, part: PayloadPart) -> Option<Guarded>;
 }
 
 /// Who answers a pull or a look-up.
@@ -115,9 +117,13 @@ pub(crate) enum Reader {
 
 /// What is the same for every origin.
 impl dyn Origin + '_ {
+    pub fn is_member(&mut self, device: &DeviceId) -> Result<bool, End> {
+        Ok(self.permit(device)?.is_some())
+    }
+
     /// Checks that a device is a member.
-    pub fn admit(&mut self, device: &DeviceId) -> Result<(), End> {
-        if self.is_member(device)? { Ok(()) } else { Err(End::NotAMember) }
+    pub fn admit(&mut self, device: &DeviceId) -> Result<Permit, End> {
+        self.permit(device)?.ok_or(End::NotAMember)
     }
 
     /// Notes as of when the origin is known to have all that was saved in `space`.

@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use instep_compare::{Question, Snapshot, StoredType};
-use instep_model::{ChangeId, DeviceId, Selection, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, DeviceId, Permit, Selection, SpaceId, TreeId, TypeName};
 use instep_store::{Offset, StoredChange};
 use instep_wire::{Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart, Signer, ToDevice};
 
 use super::{Origin, Reader};
 use crate::{
     failure::Failure,
+    permit::Guarded,
     relay::Forwarded,
     requests::Read,
     seam::{Cuts, Source, Standing},
@@ -39,8 +40,8 @@ impl Origin for Owned<'_> {
         self.node.current_at(self.space)
     }
 
-    fn is_member(&mut self, device: &DeviceId) -> Result<bool, End> {
-        Ok(self.node.role(self.space, device)?.is_some())
+    fn permit(&mut self, device: &DeviceId) -> Result<Option<Permit>, End> {
+        self.node.permit(self.space, device)
     }
 
     fn has_granted(&mut self, device: &DeviceId) -> bool {
@@ -103,7 +104,7 @@ impl Origin for Owned<'_> {
 
     fn members(&mut self, asker: DeviceId, devices: &[DeviceId]) -> Result<ToDevice, End> {
         let members = Box::new(self.node.members(self.space, Some(devices)).ok_or(End::Unavailable)?);
-        if !self.is_member(&asker)? {
+        if self.permit(&asker)?.is_none() {
             return Err(End::NotAMember);
         }
         let store = self.node.store(self.space)?;
@@ -118,7 +119,7 @@ impl Origin for Owned<'_> {
         trees: &[(TreeId, Vec<ChangeId>)],
     ) -> Result<Vec<Option<Offset>>, End> {
         self.refer_to_owner(asker)?;
-        if !self.is_member(&asker)? {
+        if self.permit(&asker)?.is_none() {
             // The stream says so, after its barrier.
             return Err(End::Unavailable);
         }
@@ -150,10 +151,11 @@ impl Origin for Owned<'_> {
         self.node.has_lost(key)
     }
 
-    fn payload_part(&mut self, asked: Forwarded, key: PayloadKey, part: PayloadPart) -> Option<PayloadMessage> {
-        Some(match self.node.payload_part(&key, part) {
+    fn payload_part(&mut self, asked: Forwarded, key: PayloadKey, part: PayloadPart) -> Option<Guarded> {
+        let answer = match self.node.payload_part(&key, part) {
             Some(bytes) => PayloadMessage::Part { request: asked.request, bytes },
             None => PayloadMessage::Missing { request: asked.request },
-        })
+        };
+        Some(Guarded::new(key.space, Some(key.ty), ToDevice::Payload(answer)))
     }
 }

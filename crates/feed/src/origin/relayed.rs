@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use instep_compare::{Question, Snapshot};
-use instep_model::{ChangeId, DeviceId, Selection, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, DeviceId, Permit, Selection, SpaceId, TreeId, TypeName};
 use instep_store::{Offset, StoredChange};
 use instep_wire::{Cut, End, Now, PayloadKey, PayloadMessage, PayloadPart, ToDevice};
 
 use super::{Origin, Reader};
 use crate::{
     failure::Failure,
+    permit::Guarded,
     relay::{Asked, Forwarded, Mirror, Note, Outbox},
     requests::{Read, Subject},
     seam::Standing,
@@ -42,8 +43,8 @@ impl Origin for Relayed<'_> {
         Some(self.mirror.current_at())
     }
 
-    fn is_member(&mut self, device: &DeviceId) -> Result<bool, End> {
-        Ok(self.mirror.copy.members.role(device).is_some())
+    fn permit(&mut self, device: &DeviceId) -> Result<Option<Permit>, End> {
+        Ok(self.mirror.copy.members.permit(device))
     }
 
     fn has_granted(&mut self, device: &DeviceId) -> bool {
@@ -123,9 +124,9 @@ impl Origin for Relayed<'_> {
         false
     }
 
-    fn payload_part(&mut self, asked: Forwarded, key: PayloadKey, part: PayloadPart) -> Option<PayloadMessage> {
+    fn payload_part(&mut self, asked: Forwarded, key: PayloadKey, part: PayloadPart) -> Option<Guarded> {
         let request = asked.request;
         let is_passed_on = self.mirror.forward(asked, Asked::Payload(key, part), self.outbox);
-        (!is_passed_on).then_some(PayloadMessage::Missing { request })
+        (!is_passed_on).then(|| Guarded::new(self.space, None, ToDevice::Payload(PayloadMessage::Missing { request })))
     }
 }

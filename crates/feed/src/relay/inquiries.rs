@@ -4,9 +4,10 @@
 
 use std::collections::VecDeque;
 
-use instep_wire::{RequestId, ToDevice};
+use instep_wire::RequestId;
 
 use super::note::Asked;
+use crate::permit::Guarded;
 
 /// The most of one kind that wait, and the most that have been begun and not sent.
 const MOST_ASKED: usize = 1 << 13;
@@ -15,7 +16,7 @@ const MOST_BEGUN: usize = 8;
 #[derive(Debug, Default)]
 struct Lane {
     asked: VecDeque<(RequestId, Asked)>,
-    begun: VecDeque<(RequestId, Option<ToDevice>)>,
+    begun: VecDeque<(RequestId, Option<Guarded>)>,
 }
 
 impl Lane {
@@ -32,7 +33,7 @@ impl Lane {
 pub(crate) enum Inquiry {
     /// Its answer goes to [`Inquiries::answer`], now or later.
     Begin(RequestId, Asked),
-    Send(ToDevice),
+    Send(Guarded),
 }
 
 #[derive(Debug, Default)]
@@ -76,7 +77,7 @@ impl Inquiries {
         None
     }
 
-    pub fn answer(&mut self, request: RequestId, answer: ToDevice) {
+    pub fn answer(&mut self, request: RequestId, answer: Guarded) {
         let mut begun = self.lanes.iter_mut().flat_map(|lane| &mut lane.begun);
         if let Some((_, place)) = begun.find(|(begun, place)| *begun == request && place.is_none()) {
             *place = Some(answer);

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use instep_model::{Members, NodeIndex, Selection, SpaceId};
+use instep_model::{Members, NodeIndex, Selection, SpaceId, TypeName};
 use instep_wire::{
     Channel, ConnId, End, Malformed, Now, PayloadKey, PayloadMessage, PayloadPart, Positions, RequestId, ToDevice,
 };
@@ -19,7 +19,7 @@ use super::{
     load::Duty,
     note::{Asked, Count, Down, Note, Outbox, StreamId, Up, widen},
 };
-use crate::{seam::Standing, space::Space};
+use crate::{permit::Guarded, seam::Standing, space::Space};
 
 /// An owner that makes no progress for this long, beyond twice what its barriers take, is raced by the next.
 const QUIET: Duration = Duration::from_millis(500);
@@ -48,6 +48,8 @@ pub(crate) struct Forwarded {
     pub conn: ConnId,
     pub channel: Channel,
     pub request: RequestId,
+    /// The type that it names, unless it is a look-up.
+    pub ty: Option<TypeName>,
     /// A request for a payload outlives its session, and so must be answered even if that has ended.
     pub is_payload: bool,
 }
@@ -59,7 +61,7 @@ pub(crate) enum Event {
     Advanced,
     /// The copy has gone on from a new stream.
     Spliced,
-    Answered(Forwarded, Box<ToDevice>),
+    Answered(Forwarded, Guarded),
     /// No answer will come.
     Lost(Forwarded),
     /// The session was reading a long history by its places in the last owner's order, and cannot go on.
@@ -206,7 +208,7 @@ impl Mirror {
     }
 
     fn ask_rival(&self, space: &Space, outbox: &mut Outbox) {
-        let follow = || Up::Follow(space.cuts.newest().map(|last| last.cut.clone()), self.content.clone());
+        let follow = || Up::Follow(space.cuts.newest().map(|last| last.cut.clone()), self.content.clone(), true);
         outbox.extend(self.rival.as_ref().map(|(rival, _)| (rival.owner, self.space, Note::Up(rival.id, follow()))));
     }
 
@@ -476,6 +478,7 @@ impl Mirror {
         let Some((forwarded, _)) = self.forwarded.remove(request) else { return };
         *request = forwarded.request;
         self.long_readers.extend(is_long.then_some((forwarded.conn, forwarded.channel)));
+        let answer = Guarded::new(self.space, forwarded.ty.clone(), answer);
         self.events.push(Event::Answered(forwarded, answer));
     }
 }

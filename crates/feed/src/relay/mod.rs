@@ -23,7 +23,7 @@ pub(crate) use inquiries::Inquiry;
 pub(crate) use line::Waiter;
 pub(crate) use load::{Duty, Load, Meter, nodes_needed};
 pub(crate) use mirror::{Event, Forwarded, Mirror};
-pub(crate) use note::{Asked, Down, Note, Outbox, RunKind, RunName, StreamId, Up, answer_bytes, widen};
+pub(crate) use note::{Asked, Down, Note, Outbox, RunKind, RunName, StreamId, Up, widen};
 pub(crate) use pool::{Guest, Pool, has_time};
 pub(crate) use relays::Relays;
 pub(crate) use supply::Supply;

@@ -5,12 +5,11 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use instep_model::{DeviceId, NodeIndex, Prefix, Selection, Since, SpaceId, TreeId, TypeName};
 use instep_store::Offset;
-use instep_wire::{
-    BootId, Cut, Finding, LookUp, PayloadKey, PayloadMessage, PayloadPart, RequestId, ToDevice, TypeState,
-};
+use instep_wire::{BootId, Cut, LookUp, PayloadKey, PayloadPart, RequestId, ToDevice, TypeState};
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
+use crate::permit::answer_bytes;
 
 /// Notes name at most so many types. Devices choose those names, before their roles are checked.
 const MOST_NAMED_TYPES: usize = 256;
@@ -76,8 +75,9 @@ pub(crate) enum RunKind {
 /// From a relay to the owner that it follows.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Up {
-    /// Asks for the changes after a cut, or without one for a new copy. Only the selected types come with content.
-    Follow(Option<Cut>, Selection),
+    /// Asks for the changes after a cut, or without one for a new copy. Only the selected types come with content. Last
+    /// comes whether the relay checks permits.
+    Follow(Option<Cut>, Selection, #[serde(with = "instep_wire::added")] bool),
     /// Widens that selection.
     Carry(Selection),
     /// Asks for a read barrier, and then for a cut with this token.
@@ -159,16 +159,6 @@ pub(crate) fn widen(carried: &mut Selection, more: &Selection) -> bool {
         *carried = Selection::All;
     }
     is_wider
-}
-
-/// The size of the content in an answer.
-pub(crate) fn answer_bytes(answer: &ToDevice) -> usize {
-    match answer {
-        ToDevice::Pulled { batch, .. } => batch.len(),
-        ToDevice::Payload(PayloadMessage::Part { bytes, .. }) => bytes.len(),
-        ToDevice::LookedUp { finding: Finding::Tree { records, .. }, .. } => records.len(),
-        _ => 0,
-    }
 }
 
 #[cfg(test)]

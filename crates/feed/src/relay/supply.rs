@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{
     history::{Detail, History, SPARE_ENTRIES, copy_out},
+    permit::RelayPermit,
     seam::{Source, Standing},
     space::{Layout, MEMBERS, Mark, Space},
 };
@@ -40,6 +41,7 @@ pub(crate) struct Supply {
     opening: Option<Option<Cut>>,
     /// The types that go with their content.
     pub content: Selection,
+    checks_permits: bool,
     /// The barrier that has not passed yet, with its token, and the token of the last that has.
     barrier: Option<(u64, u64)>,
     token: u64,
@@ -69,7 +71,7 @@ impl Supply {
     /// `sibling` is any other stream of the same space.
     pub fn new(
         stream: StreamId,
-        (after, content): (Option<Cut>, Selection),
+        (after, content, checks_permits): (Option<Cut>, Selection, bool),
         barrier: u64,
         sibling: Option<&Self>,
         now: Now,
@@ -80,6 +82,7 @@ impl Supply {
             stream,
             opening,
             content,
+            checks_permits,
             barrier,
             token,
             made,
@@ -102,6 +105,10 @@ impl Supply {
     /// Forgets the changes that the space's streams have read.
     pub fn drop_content(&self) {
         *self.read_cache.lock().unwrap_or_else(PoisonError::into_inner) = ReadCache::default();
+    }
+
+    pub fn permit(&self, space: &Space) -> Option<RelayPermit> {
+        RelayPermit::of(self.checks_permits, space.types.iter().map(|history| &history.ty))
     }
 
     pub fn is_started(&self) -> bool {
@@ -198,7 +205,13 @@ impl Supply {
     }
 
     /// The next note that is no answer, if one is due.
-    pub fn next_entries(&mut self, source: &dyn Source, space: &mut Space, now: Now) -> Result<Option<Down>, End> {
+    pub fn next_entries(
+        &mut self,
+        source: &dyn Source,
+        space: &mut Space,
+        _: RelayPermit,
+        now: Now,
+    ) -> Result<Option<Down>, End> {
         if !self.has_entries_due() || !self.has_room(2) {
             return Ok(None);
         }

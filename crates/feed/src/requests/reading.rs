@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     jobs::{Ended, Jobs, Work},
+    permit::Guarded,
     relay::StreamId,
     seam::Source,
 };
@@ -68,6 +69,11 @@ impl Read {
             (_, Asker::Relay(..)) => 1,
             (_, Asker::Device(..)) => DEVICE_PULLS,
         }
+    }
+
+    fn guard(&self, answer: ToDevice) -> Guarded {
+        let ty = if let Subject::Pull { ty, .. } = &self.subject { Some(ty.clone()) } else { None };
+        Guarded::new(self.space, ty, answer)
     }
 
     fn memory_bytes(&self) -> usize {
@@ -172,13 +178,13 @@ impl Reads {
         source: &dyn Source,
         is_waiting: impl Fn(&Read) -> bool,
         now: Now,
-    ) -> Vec<(Read, Option<ToDevice>)> {
+    ) -> Vec<(Read, Option<Guarded>)> {
         let mut ended = Vec::new();
         for queue in 0..self.queues.len() {
             while let Some(Ended { key, outcome, .. }) = self.queues[queue].take_ended(now) {
                 let Some(read) = self.take(key) else { continue };
                 let in_store = || read.answer_beside_damage(source.store(read.space).ok()?);
-                let answer = outcome.and_then(|answer| answer.or_else(in_store));
+                let answer = outcome.and_then(|answer| answer.or_else(in_store)).map(|answer| read.guard(answer));
                 ended.push((read, answer));
             }
             while let Some((number, waiters)) = self.queues[queue].next_in_line() {

@@ -4,7 +4,7 @@ use instep_model::{Since, TreeId, TypeName};
 use instep_store::Offset;
 use instep_wire::{Channel, Fetch, PayloadKey, PayloadPart, RequestId, ToDevice};
 
-use crate::{relay::answer_bytes, space::LogId};
+use crate::{permit::Guarded, space::LogId};
 
 /// A request that waits for its turn.
 #[derive(Debug)]
@@ -23,7 +23,7 @@ pub(crate) enum Want {
     Fetch(TypeName, Fetch),
     Payload(PayloadKey, PayloadPart),
     /// One that a job has answered, or on a relay the owner.
-    Answered(Box<ToDevice>),
+    Answered(Guarded),
 }
 
 /// The order in which a connection's requests are answered.
@@ -50,14 +50,23 @@ impl Request {
         256 + match &self.want {
             Want::Fetch(_, Fetch::Compare(ask)) => ask.len(),
             Want::Fetch(_, Fetch::Pull { trees, .. }) => pull_bytes(trees),
-            Want::Answered(answer) => answer_bytes(answer),
+            Want::Answered(answer) => answer.bytes(),
             _ => 0,
+        }
+    }
+
+    /// The type whose content it asks for.
+    pub fn content_type(&self) -> Option<&TypeName> {
+        match &self.want {
+            Want::Fetch(ty, Fetch::Page { .. } | Fetch::Pull { .. }) => Some(ty),
+            Want::Payload(key, _) => Some(&key.ty),
+            Want::Fetch(_, Fetch::Compare(_)) | Want::Answered(_) => None,
         }
     }
 
     pub fn is_payload(&self) -> bool {
         match &self.want {
-            Want::Answered(answer) => matches!(**answer, ToDevice::Payload(_)),
+            Want::Answered(answer) => answer.is_payload(),
             want => matches!(want, Want::Payload(..)),
         }
     }
@@ -67,7 +76,7 @@ impl Request {
         let Want::Payload(key, _) = &self.want else { return false };
         match &other.want {
             Want::Payload(other, part) => key.overtakes(part.bytes(other)),
-            Want::Answered(answer) => other.is_payload() && key.overtakes(answer_bytes(answer) as u64),
+            Want::Answered(answer) => other.is_payload() && key.overtakes(answer.bytes() as u64),
             Want::Fetch(..) => false,
         }
     }

@@ -100,7 +100,7 @@ impl Ring {
         if self.is_closed || self.members.0 != space.types[MEMBERS].changed || self.layout != space.layout() {
             return None;
         }
-        let selected: Vec<_> = rider.tracks.iter().map(|track| track.selected).collect();
+        let selected: Vec<_> = rider.tracks.iter().map(|track| track.is_selected()).collect();
         let earliest = self.streams.earliest(&selected).unwrap_or(self.trail.end()).max(self.members.1);
         let is_level = |stop: &Stop| {
             let mut tracks = rider.tracks.iter().zip(&space.types).skip(MEMBERS + 1);
@@ -109,7 +109,7 @@ impl Ring {
         };
         let mut stops = self.trail.stops().take_while(|(slot, _)| slot.end() >= earliest);
         let (last, stop) = stops.find(|(_, stop)| is_level(stop))?;
-        self.streams.join(&selected, (&stop.content, &stop.heads), space, last.end());
+        self.streams.join(rider.tracks, (&stop.content, &stop.heads), space, last.end());
         self.riders.insert((conn, rider.channel), device);
         self.conns = None;
         let Rider { channel, token, .. } = *rider;
@@ -174,7 +174,7 @@ impl Ring {
         }
     }
 
-    /// Whether its riders' roles have to be checked before it publishes anything.
+    /// Whether its riders' permits have to be checked before it publishes anything.
     pub fn has_new_members(&self, space: &Space) -> bool {
         self.members.0 != space.types[MEMBERS].changed
     }

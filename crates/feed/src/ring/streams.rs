@@ -47,12 +47,13 @@ impl Streams {
     }
 
     /// Counts a seat in. The streams that it is the first to want begin at `stop`, which is before the piece `since`.
-    pub fn join(&mut self, selected: &[bool], (content, heads): (&Mark, &Mark), space: &Space, since: u64) {
-        for (place, (both, &is_selected)) in self.0.iter_mut().zip(selected).enumerate() {
+    pub fn join(&mut self, tracks: &[Track], (content, heads): (&Mark, &Mark), space: &Space, since: u64) {
+        for (place, (both, own)) in self.0.iter_mut().zip(tracks).enumerate() {
+            let (flow, is_selected) = (own.flow(), own.is_selected());
             let track = || match (place, is_selected) {
-                (MEMBERS, _) => Track::at(content.offset.max(space.types[MEMBERS].changed), &content.cut, true),
-                (_, true) => Track::at(content.offset, &content.cut, true),
-                (_, false) => Track::at(heads.offset, &heads.cut, false),
+                (MEMBERS, _) => Track::at(content.offset.max(space.types[MEMBERS].changed), &content.cut, flow),
+                (_, true) => Track::at(content.offset, &content.cut, flow),
+                (_, false) => Track::at(heads.offset, &heads.cut, flow),
             };
             both[usize::from(is_selected)].get_or_insert_with(|| Stream { track: track(), seats: 0, since }).seats += 1;
         }
@@ -78,9 +79,9 @@ impl Streams {
 ///
 /// Content has to follow exactly. Heads may be sent again, as long as none is older than what the device has.
 pub(super) fn can_follow(track: &Track, history: &History, (content, heads): (Offset, Offset)) -> bool {
-    let from = if track.selected { content } else { heads };
+    let from = if track.is_selected() { content } else { heads };
     track.is_at_rest()
         && !history.has_changed(track.heads, from)
         && !history.has_changed(content, track.heads)
-        && (track.selected || history.reaches(heads, Detail::Heads))
+        && (track.is_selected() || history.reaches(heads, Detail::Heads))
 }

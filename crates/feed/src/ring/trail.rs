@@ -41,7 +41,7 @@ pub(crate) enum Effect {
 impl Effect {
     /// Of the effects with one key, only the last matters.
     fn key(&self) -> Option<(usize, bool)> {
-        if let Self::Track(place, track) = self { Some((*place, track.selected)) } else { None }
+        if let Self::Track(place, track) = self { Some((*place, track.is_selected())) } else { None }
     }
 }
 

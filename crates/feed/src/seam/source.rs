@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use instep_model::{DeviceId, Members, NodeIndex, Role, Selection, SpaceId, TypeName};
+use instep_model::{DeviceId, Members, NodeIndex, Permit, Selection, SpaceId, TypeName};
 use instep_store::{Offset, Store};
 use instep_wire::{
     BootId, Challenge, Channel, ConnId, Cut, End, Now, PayloadKey, PayloadPart, RequestId, SignedCut, Signer,
@@ -93,8 +93,8 @@ pub trait Source {
         false
     }
 
-    /// A device's role, by the visible changes, if the node may answer in `space`.
-    fn role(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Role>, End>;
+    /// A member's permit, by the visible changes, if the node may answer in `space`.
+    fn permit(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Permit>, End>;
 
     /// Says whether the device at `conn` has been refused as no member, with no space that serves it there since.
     fn set_stranger(&mut self, _conn: ConnId, _is_stranger: bool) {}

@@ -2,7 +2,7 @@
 
 use std::{sync::Weak, time::Duration};
 
-use instep_model::{DeviceId, Selection, SpaceId, TypeName};
+use instep_model::{DeviceId, Permit, Selection, SpaceId, TypeName};
 use instep_store::Offset;
 use instep_wire::{
     Channel, ConnId, End, Now,
@@ -12,12 +12,14 @@ use instep_wire::{
 use super::{comparing::Compared, passage::Passage, pausing::Pause, signing::Signing, state::Subscription};
 use crate::{
     config::Config,
+    failure::Failure,
     history::History,
     origin::Origin,
+    permit::Flow,
     ring::RingId,
     runs::{Key, Run},
     space::{Layout, MEMBERS, Space, Spaces},
-    stream::{Aim, Round, Track, Walk},
+    stream::{Aim, Round, Track, Turn, Walk},
 };
 
 /// After a round that a `sync` waited for, a save on the same connection within this time gets a round at once. The
@@ -71,7 +73,8 @@ pub(crate) struct Following {
     pub(super) foreseen_types: usize,
     /// Since when the selected content has failed to reach a round's goal.
     pub(super) content_owed_since: Option<Now>,
-    /// The membership's `changed` when the device's role was last checked.
+    /// What the device may read, and the membership's `changed` when that was last checked.
+    permit: Permit,
     pub(super) admitted_at: Offset,
     /// The selected types on their way to a cut, outside a round; and the last cut that they set out for.
     pub(super) flushing: Option<Walk>,
@@ -105,7 +108,7 @@ pub(crate) struct Following {
 
 impl Following {
     /// One that has no tracks yet.
-    pub(super) fn new(subscription: &Subscription, config: &Config) -> Self {
+    pub(super) fn new(subscription: &Subscription, permit: Permit, config: &Config) -> Self {
         let signing = subscription.opening.signing.as_ref().map(|_| Signing::new(subscription.beat));
         // A stream in lockstep gets its rounds as the space changes. Its beat is for the time in which nothing does.
         let is_in_lockstep = signing.as_ref().is_some_and(|signing| signing.is_in_lockstep);
@@ -129,6 +132,7 @@ impl Following {
             layout: Layout::default(),
             foreseen_types: 0,
             content_owed_since: None,
+            permit,
             admitted_at: Offset::MAX,
             flushing: None,
             flushed: 0,
@@ -153,6 +157,30 @@ impl Following {
     /// Whether it is not waiting for a job.
     pub fn is_flowing(&self) -> bool {
         self.waiting.is_none()
+    }
+
+    pub fn permit(&self) -> &Permit {
+        &self.permit
+    }
+
+    /// Looks the device's permit up again if the members have changed. Each type then flows as that allows.
+    pub(super) fn renew_permit(&mut self, turn: &mut Turn<'_, '_>) -> Result<(), Failure> {
+        let changed = turn.space.types[MEMBERS].changed;
+        if self.admitted_at == changed {
+            return Ok(());
+        }
+        let mut origin = turn.visit.origin(self.space)?;
+        let permit = origin.admit(&self.device)?;
+        if permit != self.permit {
+            // A box may lack what the device can now read.
+            if origin.carry(self.device, &self.selection).is_some() {
+                return Err(End::Unavailable.into());
+            }
+            self.permit = permit;
+            self.select(Some(turn.space), self.selection.clone());
+        }
+        self.admitted_at = changed;
+        Ok(())
     }
 
     /// Whether the device has lost its role since that was last checked.
@@ -209,7 +237,7 @@ impl Following {
     pub(super) fn select(&mut self, space: Option<&mut Space>, selection: Selection) {
         assert!(self.ring.is_none(), "a seat is for one selection");
         for (track, history) in self.tracks.iter_mut().zip(space.iter().flat_map(|space| &space.types)) {
-            track.select(selection.contains(&history.ty));
+            track.select(Flow::of(&history.ty, &selection, &self.permit));
         }
         self.selection = selection;
     }
@@ -229,8 +257,8 @@ impl Following {
             let history = &space.types[place];
             self.compared.take_if(|compared| compared.place == place);
             self.tracks[place] = match space.is_vacant(place) {
-                true => Track::at(0, &Default::default(), false),
-                false => Track::new(cursor(history), self.selection.contains(&history.ty)),
+                true => Track::at(0, &Default::default(), Flow::HEADS),
+                false => Track::new(cursor(history), Flow::of(&history.ty, &self.selection, &self.permit)),
             };
         }
     }

@@ -36,13 +36,9 @@ impl Following {
     pub fn members_frame(&mut self, turn: &mut Turn<'_, '_>) -> Framed {
         assert!(self.ring.is_none(), "a session on a ring makes no frames");
         self.add_tracks(turn.space, |_| 0);
+        self.renew_permit(turn)?;
         let history = &turn.space.types[MEMBERS];
-        let changed = history.changed;
-        if self.admitted_at != changed {
-            turn.visit.origin(self.space)?.admit(&self.device)?;
-            self.admitted_at = changed;
-        }
-        if self.is_attending() || !self.tracks[MEMBERS].has_news(history, changed, Aim::Content) {
+        if self.is_attending() || !self.tracks[MEMBERS].has_news(history, history.changed, Aim::Content) {
             return Ok(None);
         }
         let goal = turn.take_cut()?;
@@ -69,7 +65,7 @@ impl Following {
     fn find_news(&self, space: &Space, walk: &mut Walk) -> bool {
         let has_news = |place: &usize| {
             let track = &self.tracks[*place];
-            (track.selected || walk.aim == Aim::Heads)
+            (track.is_selected() || walk.aim == Aim::Heads)
                 && walk.passing.as_ref().is_none_or(|places| places.binary_search(place).is_ok())
                 && track.has_news(&space.types[*place], walk.goal.offset, walk.aim)
         };
@@ -289,7 +285,7 @@ impl Following {
         let goal = earlier.as_ref().unwrap_or(goal);
         let proof = self.proof_for(turn, self.tracks[place].next_cut(goal))?;
         let track = &mut self.tracks[place];
-        let aim = if proof.is_some() && track.selected { Aim::Content } else { aim };
+        let aim = if proof.is_some() && track.is_selected() { Aim::Content } else { aim };
         if place != MEMBERS {
             self.furthest = self.furthest.max(goal.offset);
         }

@@ -7,6 +7,7 @@ use instep_wire::{Differing, Groups};
 
 use crate::{
     history::History,
+    permit::Flow,
     space::{MEMBERS, Mark, Space},
     stream::Track,
 };
@@ -35,7 +36,7 @@ impl Agreed {
     }
 
     /// Where a type goes on, if it is one of these.
-    pub fn track(&self, history: &History, is_selected: bool) -> Option<Track> {
-        self.has(&history.ty).then(|| Track::at(history.changed.min(self.at.offset), &self.at.cut, is_selected))
+    pub fn track(&self, history: &History, flow: Flow) -> Option<Track> {
+        self.has(&history.ty).then(|| Track::at(history.changed.min(self.at.offset), &self.at.cut, flow))
     }
 }

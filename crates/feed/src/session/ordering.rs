@@ -36,7 +36,7 @@ impl Following {
     pub fn has_sent_first_type(&self, space: &Space) -> bool {
         let (Some(round), Selection::Only(_)) = (&self.round, &self.selection) else { return true };
         self.tracks.iter().zip(&space.types).all(|(track, history)| {
-            !track.selected
+            !track.is_selected()
                 || self.selection.rank(&history.ty) > 0
                 || !track.has_news(history, round.walk.goal.offset, Aim::Content)
         })
@@ -87,7 +87,9 @@ impl Following {
     /// The first skipped type of which the device has yet to get every tree.
     fn unlisted(&self, space: &Space, goal: &Mark) -> Option<usize> {
         let mut types = self.tracks.iter().zip(&space.types);
-        types.position(|(track, history)| !track.selected && track.heads == 0 && history.has_changed(0, goal.offset))
+        types.position(|(track, history)| {
+            !track.is_selected() && track.heads == 0 && history.has_changed(0, goal.offset)
+        })
     }
 
     /// That frame.

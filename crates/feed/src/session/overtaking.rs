@@ -31,7 +31,7 @@ impl Following {
         let may_overtake = |place: &usize| {
             let (track, history) = (&self.tracks[*place], &turn.space.types[*place]);
             let has_news = |goal| track.has_news(history, goal, Aim::Content);
-            track.selected && !has_news(round.walk.goal.offset) && has_news(newest.offset)
+            track.is_selected() && !has_news(round.walk.goal.offset) && has_news(newest.offset)
         };
         let next = round.overtaking.place;
         let Some(place) = (next..self.tracks.len()).chain(0..next).find(may_overtake) else { return Ok(None) };
@@ -56,7 +56,7 @@ impl Following {
 
     /// How many changes the selected types lack, up to `goal`.
     fn owed_changes(&self, space: &Space, goal: instep_store::Offset) -> u64 {
-        let selected = self.tracks.iter().zip(&space.types).filter(|(track, _)| track.selected);
+        let selected = self.tracks.iter().zip(&space.types).filter(|(track, _)| track.is_selected());
         selected.map(|(track, history)| history.estimate(track.trailing.unwrap_or(track.heads), goal)).sum()
     }
 }

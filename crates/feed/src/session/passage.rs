@@ -111,7 +111,7 @@ impl Following {
         self.tracks.iter().zip(&space.types).all(|(track, history)| {
             let (from, to) = (track.trailing.unwrap_or(track.heads), history.changed);
             let mut bytes = history.estimate(from, to).saturating_mul(STUB_BYTES);
-            if track.selected && (1..=room_bytes).contains(&bytes) {
+            if track.is_selected() && (1..=room_bytes).contains(&bytes) {
                 bytes += history.excerpt(from, to).iter().map(|entry| entry.content_bytes() as u64).sum::<u64>();
             }
             room_bytes.checked_sub(bytes).map(|left| room_bytes = left).is_some()

@@ -12,7 +12,7 @@ use crate::{
     config::Config,
     history::{Detail, Entry},
     space::{Mark, Space},
-    stream::{Aim, Track, Walk},
+    stream::{Aim, Walk},
 };
 
 /// A device that has paused its stream hears this often how much it is missing.
@@ -79,7 +79,7 @@ impl Following {
     fn may_pass(&self, space: &Space, place: usize, goal: &Mark) -> bool {
         let (track, history) = (&self.tracks[place], &space.types[place]);
         let bytes = || history.excerpt(track.heads, goal.offset).iter().map(Entry::content_bytes).sum::<usize>();
-        track.selected
+        track.is_selected()
             && self.signing.is_none()
             && (track.is_at_rest() || !track.shared)
             && track.heads >= history.only_light_from
@@ -92,7 +92,8 @@ impl Following {
     fn count_withheld(&self, space: &Space, passing: &[usize], goal: &Mark) -> Option<Withheld> {
         let mut withheld = Withheld { bulk_types: Some(Vec::new()), ..Withheld::default() };
         for place in (0..self.tracks.len()).filter(|place| passing.binary_search(place).is_err()) {
-            let (&Track { heads, selected: is_selected, .. }, history) = (&self.tracks[place], &space.types[place]);
+            let (track, history) = (&self.tracks[place], &space.types[place]);
+            let (heads, is_selected) = (track.heads, track.is_selected());
             let changes = history.count(heads, goal.offset);
             withheld.changes += changes;
             withheld.has_skipped |= changes > 0 && !is_selected;

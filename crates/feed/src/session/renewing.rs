@@ -16,7 +16,7 @@ impl Following {
         let goal = round.walk.goal.offset;
         let types = || self.tracks.iter().zip(&space.types);
         let needs_own_scan = |(track, history): (&Track, &History)| {
-            (!track.selected || round.walk.aim == Aim::Heads)
+            (!track.is_selected() || round.walk.aim == Aim::Heads)
                 && track.heads < goal
                 && !history.reaches(goal, Detail::Heads)
         };

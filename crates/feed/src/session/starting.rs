@@ -1,6 +1,6 @@
 //! A session's start: finding the device's cursors, and the cut for its first round.
 
-use instep_model::TypeName;
+use instep_model::{Permit, TypeName};
 use instep_wire::{Cursor, Cut, End, Goal, Now, Sample, ToDevice};
 
 use super::{
@@ -15,6 +15,7 @@ use crate::{
     config::Config,
     history::{Detail, History},
     origin::Origin,
+    permit::Flow,
     space::{MEMBERS, Mark, Space, Spaces},
     stream::{Round, Track},
 };
@@ -122,11 +123,11 @@ impl Starting {
     }
 
     /// Checks that the device is a member. If a revoked one `has_report`, that still counts: it is where refused writes mostly are.
-    pub(super) fn admit(&mut self, origin: &mut dyn Origin, has_report: bool) -> Result<(), End> {
+    pub(super) fn admit(&mut self, origin: &mut dyn Origin, has_report: bool) -> Result<Permit, End> {
         let device = &self.subscription.device;
         let outcome = origin.admit(device);
         match outcome {
-            Ok(()) => self.admission = Admission::Member,
+            Ok(_) => self.admission = Admission::Member,
             Err(End::NotAMember) if has_report && origin.has_granted(device) => self.admission = Admission::Revoked,
             Err(_) => {}
         }
@@ -136,6 +137,7 @@ impl Starting {
     pub(super) fn start(
         &mut self,
         origin: &mut dyn Origin,
+        permit: Permit,
         spaces: &mut Spaces,
         config: &Config,
         now: Now,
@@ -146,7 +148,7 @@ impl Starting {
         }
         let space = spaces.follow(|_| origin.last_changes(), self.subscription.space, now);
         if !self.subscription.has_stream {
-            let mut attending = Box::new(Following::new(&self.subscription, config));
+            let mut attending = Box::new(Following::new(&self.subscription, permit, config));
             attending.passage = Passage::Attending;
             return Ok(Start::Begins(attending, vec![ToDevice::Attending { channel }]));
         }
@@ -162,7 +164,7 @@ impl Starting {
                 return Ok(Start::Asks(Box::new(ToDevice::WantCursors { channel, groups })));
             }
         }
-        let unplaced = self.unplaced_types(origin, space);
+        let unplaced = self.unplaced_types(origin, &permit, space);
         if !unplaced.is_empty() {
             origin.refer_to_owner(self.subscription.device)?;
         }
@@ -174,7 +176,7 @@ impl Starting {
             return Ok(Start::Asks(Box::new(ToDevice::WantSamples { channel, types })));
         }
         let newest = origin.take_cut(space, now)?;
-        let mut following = Box::new(Following::new(&self.subscription, config));
+        let mut following = Box::new(Following::new(&self.subscription, permit, config));
         following.pause = self.pause.take();
         self.place_tracks(&mut following, origin, space, &newest);
         if let Some(site) = self.subscription.opening.site.filter(|site| origin.is_site(site)) {
@@ -191,7 +193,7 @@ impl Starting {
     }
 
     /// The types whose cursors are of no use here.
-    fn unplaced_types(&self, origin: &dyn Origin, space: &Space) -> Vec<&TypeName> {
+    fn unplaced_types(&self, origin: &dyn Origin, permit: &Permit, space: &Space) -> Vec<&TypeName> {
         let mut unplaced = Vec::new();
         for (ty, cursor) in &self.subscription.cursors {
             let Some(history) = space.place(ty).map(|place| &space.types[place]) else { continue };
@@ -201,7 +203,7 @@ impl Starting {
                     && !history.reaches(offset, Detail::Heads)
                     && space.log.place_of_reader(offset, &cursor.heads).is_none()
             };
-            if origin.locate_oldest(cursor, self.subscription.selection.contains(ty)).is_none()
+            if origin.locate_oldest(cursor, Flow::of(ty, &self.subscription.selection, permit).has_content()).is_none()
                 || origin.locate(&cursor.heads).is_some_and(is_out_of_reach)
             {
                 unplaced.push(ty);
@@ -233,7 +235,7 @@ impl Starting {
             tracks[place].resume(cursor, |cut| Some(origin.locate(cut)?.min(end)));
         }
         for (track, history) in tracks.iter_mut().zip(&space.types) {
-            if let Some(agreed) = self.agreed.as_ref().and_then(|agreed| agreed.track(history, track.selected)) {
+            if let Some(agreed) = self.agreed.as_ref().and_then(|agreed| agreed.track(history, track.flow())) {
                 *track = agreed;
             }
         }

@@ -229,8 +229,8 @@ impl Session {
             }
             match &mut self.phase {
                 Phase::Starting(starting) => {
-                    starting.admit(origin, self.report.is_some())?;
-                    match starting.start(origin, spaces, config, now)? {
+                    let permit = starting.admit(origin, self.report.is_some())?;
+                    match starting.start(origin, permit, spaces, config, now)? {
                         Start::Asks(question) => return Ok(vec![*question]),
                         Start::Begins(mut following, first_messages) => {
                             following.note_barrier(token, now);

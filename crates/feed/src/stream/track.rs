@@ -11,6 +11,7 @@ use super::{heads::Span, turn::Turn};
 use crate::{
     failure::Failure,
     history::{Detail, Entry, History},
+    permit::Flow,
     runs::{Key, Piece, Run},
     space::Mark,
 };
@@ -78,7 +79,7 @@ pub(crate) struct Track {
     pub(super) partial: Option<(Prefix, Offset)>,
     pub trailing: Option<Offset>,
     pub cursor: Cursor,
-    pub selected: bool,
+    flow: Flow,
     /// Whether the device has been told the type's state at `heads`.
     pub(super) stated: bool,
     /// Whether the device holds the cursor: it brought it, or has been sent a frame.
@@ -93,13 +94,22 @@ pub(crate) struct Track {
 }
 
 impl Track {
-    pub fn new(heads: Offset, selected: bool) -> Self {
-        Self { heads, selected, ..Self::default() }
+    pub fn new(heads: Offset, flow: Flow) -> Self {
+        Self { heads, flow, ..Self::default() }
     }
 
     /// One that has reached a cut.
-    pub fn at(heads: Offset, cut: &Cut, selected: bool) -> Self {
-        Self { cursor: cut.clone().into(), stated: true, shared: true, ..Self::new(heads, selected) }
+    pub fn at(heads: Offset, cut: &Cut, flow: Flow) -> Self {
+        Self { cursor: cut.clone().into(), stated: true, shared: true, ..Self::new(heads, flow) }
+    }
+
+    pub fn flow(&self) -> Flow {
+        self.flow
+    }
+
+    /// Whether its reader selects the type, and may read it.
+    pub fn is_selected(&self) -> bool {
+        self.flow.has_content()
     }
 
     /// Whether its heads and its content have reached a cut.
@@ -112,7 +122,7 @@ impl Track {
         let locate = |cut: &Cut| if cut.0.is_empty() { Some(0) } else { locate(cut) };
         let Some(heads) = locate(&cursor.heads).filter(|_| cursor != Cursor::default()) else { return };
         self.partial = cursor.partial.as_ref().and_then(|(prefix, cut)| Some((*prefix, locate(cut)?.max(heads))));
-        self.trailing = cursor.content.as_ref().and_then(locate).filter(|_| self.selected).map(|at| at.min(heads));
+        self.trailing = cursor.content.as_ref().and_then(locate).filter(|_| self.is_selected()).map(|at| at.min(heads));
         cursor.partial.take_if(|_| self.partial.is_none());
         cursor.content.take_if(|_| self.trailing.is_none());
         self.heads = heads;
@@ -120,9 +130,9 @@ impl Track {
         self.shared = true;
     }
 
-    pub fn select(&mut self, selected: bool) {
-        self.selected = selected;
-        if !selected {
+    pub fn select(&mut self, flow: Flow) {
+        self.flow = flow;
+        if !flow.has_content() {
             // The device fetches nothing while it expects more content, so a frame has to say that none follows.
             self.stated &= self.trailing.is_none();
             self.trailing = None;
@@ -137,7 +147,7 @@ impl Track {
 
     /// Whether it needs more than the history has.
     pub fn is_before(&self, history: &History) -> bool {
-        let detail = if self.selected { Detail::Content } else { Detail::Heads };
+        let detail = if self.is_selected() { Detail::Content } else { Detail::Heads };
         !history.reaches(self.trailing.unwrap_or(self.heads), detail)
     }
 
@@ -159,7 +169,7 @@ impl Track {
     ) -> Result<Fed, Halt> {
         let history = &turn.space.types[place];
         let is_content = match self.trailing {
-            _ if !self.selected || self.span.is_some() || self.partial.is_some() => false,
+            _ if !self.is_selected() || self.span.is_some() || self.partial.is_some() => false,
             // A device takes content that trails only within heads whose digest it has checked.
             Some(_) => self.stated && aim == Aim::Content,
             None if aim == Aim::Heads && !is_little(history, (self.heads, goal.offset), piece_bytes) => {
@@ -193,7 +203,7 @@ impl Track {
     pub fn foresee(&self, turn: &mut Turn<'_, '_>, (place, goal): (usize, &Mark), piece_bytes: usize) {
         let key = if !self.is_before(&turn.space.types[place]) {
             None
-        } else if self.selected {
+        } else if self.is_selected() {
             self.stored_key(turn, (place, goal), piece_bytes).map(|rest| Key { to: Offset::MAX, ..rest })
         } else {
             self.merged_key(turn, (place, goal), piece_bytes)

@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use instep_feed::{Recorder, Source, Standing};
-use instep_model::{Body, Change, DeviceId, Heads, Kind, Payload, Role, Root, Signature, SpaceId, TreeId, TypeName};
+use instep_model::{
+    Body, Change, DeviceId, Heads, Kind, Members, Payload, Permit, Root, Signature, SpaceId, TreeId, TypeName,
+};
 use instep_store::{Offset, Store, Tip};
 use instep_wire::{BootId, Cut, End, PayloadKey, PayloadPart, Position};
 
@@ -65,8 +67,8 @@ impl Source for Node {
         Standing::Ready
     }
 
-    fn role(&mut self, _: SpaceId, _: &DeviceId) -> Result<Option<Role>, End> {
-        Ok(Some(Role::Reader))
+    fn permit(&mut self, space: SpaceId, device: &DeviceId) -> Result<Option<Permit>, End> {
+        Ok(Members::new(space, *device).permit(device))
     }
 
     fn frontier(&self, _: SpaceId) -> Offset {

@@ -5,6 +5,7 @@ mod grants;
 mod members;
 mod offer;
 mod owners;
+mod private;
 mod retention;
 mod session;
 
@@ -70,6 +71,11 @@ pub enum ClientError {
     /// A grant would widen the rights of these devices, so it has changed nothing.
     #[error("{} of the devices have limits, which only a grant that may widen them lifts", .0.len())]
     Limited(Vec<DeviceId>),
+    /// A grant names a private type that this owner would send to every member, so it has changed nothing.
+    #[error(
+        "nothing was changed: node {0} runs 0.10.0, which lets every member read private types; upgrade all nodes first"
+    )]
+    OldOwner(NodeIndex),
     /// A deletion covers this change.
     #[error("a deletion covers the change {0}")]
     Gone(ChangeId),

@@ -1,6 +1,6 @@
 //! Asking devices for the payloads that no node has. The hash in the change makes it safe to take one from anybody.
 //!
-//! Each connected member is told of each lost payload, a page at a time, and says which it has. Then it is left in peace
+//! Each connected member is told of each lost payload that it may read, a page at a time, and says which it has. Then it is left in peace
 //! until it connects anew or there is more to tell. A device's "no" decides nothing.
 //!
 //! Most devices of a hot space are connected to relays alone. Those are told to connect here until they have had the list.
@@ -93,17 +93,15 @@ impl Appeals {
         for (&(space, conn), appeal) in due.into_iter().take(PAGES) {
             appeal.at = now;
             let Some(cleared) = Clearance::of(replication, ledger, space) else { continue };
-            let role = |id| cleared.members(log).ok()?.saved.role(id);
-            if devices.get(&conn).and_then(role).is_none() {
-                continue;
-            }
+            let permit = |id| cleared.members(log).ok()?.saved.permit(id);
+            let Some(permit) = devices.get(&conn).and_then(permit) else { continue };
             if appeal.next.is_none() {
                 appeal.losses = Some(lacks.losses);
             }
             let starts = Vec::from_iter(lacks.with(space, Finding::Lost, appeal.next.unwrap_or(0)).take(PAGE));
             appeal.next = starts.get(PAGE - 1).map(|last| last + 1);
             let page = starts.into_iter().filter_map(|start| Some((start, payload_at(log, ledger, start).ok()??)));
-            let (asked, keys): (Vec<_>, Vec<_>) = page.unzip();
+            let (asked, keys): (Vec<_>, Vec<_>) = page.filter(|(_, key)| permit.reads(&key.ty)).unzip();
             let ends = appeal.losses.filter(|_| appeal.next.is_none()).map(|losses| list_name(ledger, losses));
             replies.seek_payloads(cleared, conn, keys, ends);
             appeal.asked = Some(asked);

@@ -14,7 +14,7 @@ fn with_permits() -> (Cluster, SpaceId, Record) {
     let mut cluster = Cluster::new(3);
     let space = cluster.create_space("depot");
     let promotion = cluster.client.set_role(space, &key(9), Some(Role::Admin));
-    let rights = TypeRights { types: [].into(), create_only: ["permit".parse().unwrap()].into() };
+    let rights = TypeRights { create_only: ["permit".parse().unwrap()].into(), ..TypeRights::default() };
     let grant = edit_after(&promotion, &Members::new(space, admin().id()).edits_by_type(&[key(8).id()], &rights)[0]);
     cluster.save(0, space, &[promotion, grant.clone()]);
     (cluster, space, grant)

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use instep_model::{ChangeId, Members, Prefix, Selection, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, Members, Prefix, SpaceId, TreeId, TypeName};
 use instep_store::{Damage, Stub};
 use instep_wire::{OwnChange, PayloadKey, Record};
 
@@ -16,7 +16,7 @@ use crate::{
     Commit, Error, Event, Result,
     core::Core,
     meta::Joined,
-    trees::{Downloads, Gain, Log, Move, Trees, Unpinned},
+    trees::{Choice, Downloads, Gain, Log, Move, Trees, Unpinned},
 };
 
 #[derive(Debug)]
@@ -289,19 +289,28 @@ impl Local {
 /// # Choosing what to keep
 impl Local {
     /// Changes the selection, and gives the types for which that makes a difference. Call [`Local::reconsider`] for each.
-    pub fn select(
-        &mut self,
-        core: &mut Core,
-        selection: Selection,
-        on_demand: BTreeSet<TypeName>,
-    ) -> Result<(Commit, BTreeSet<TypeName>)> {
+    pub fn select(&mut self, core: &mut Core, choice: Choice) -> Result<(Option<Commit>, BTreeSet<TypeName>)> {
         let queued = BTreeMap::from_iter(self.outbox.types.iter().map(|(ty, overlay)| (ty, &overlay.trees)));
-        let (commit, moved) =
-            self.trees.select(core, selection, on_demand, &queued, |tree| self.outbox.is_written(tree))?;
+        let (commit, moved) = self.trees.select(core, choice, &queued, |tree| self.outbox.is_written(tree))?;
         for ty in moved.iter().filter(|ty| !self.trees.selects(ty)) {
             self.marks.note_deselected(ty);
         }
         Ok((commit, moved))
+    }
+
+    /// The same for a change of the device's grant. Content goes only once the index `has_matched` a node's.
+    pub fn follow_grant(&mut self, core: &mut Core, has_matched: bool) -> Result<BTreeSet<TypeName>> {
+        // The cluster may have lost a wider grant, and content that only this device has.
+        let has_matched = has_matched && !self.outbox.has_lost_member_edits();
+        let due = self.trees.due_reach(core, has_matched).filter(|reach| reach != self.trees.reach());
+        let mut moved = BTreeSet::new();
+        if let Some(reach) = due {
+            let (selection, on_demand) = (self.trees.selection().clone(), self.trees.on_demand().clone());
+            (_, moved) = self.select(core, Choice { selection, on_demand, reach })?;
+            self.has_moved = true;
+        }
+        self.trees.note_reach_followed();
+        Ok(moved)
     }
 
     /// Follows a change in whether a type is selected.
@@ -356,6 +365,7 @@ impl Local {
     /// Moves a pending tree to the front of the queue.
     pub fn want(&mut self, core: &mut Core, tree: TreeId) -> Result<()> {
         let (ty, stub) = self.locate(core, tree)?;
+        self.trees.check_readable(&ty)?;
         if !self.trees.wants(&ty, tree) {
             return Err(Error::NotHeld("the object's type is not selected: select the type, or pin the object"));
         }

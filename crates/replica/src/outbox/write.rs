@@ -184,7 +184,9 @@ impl Local {
         time_ms: u64,
     ) -> Result<Signed> {
         let is_right = |it: &Change| (it.tree(), &it.parents, it.author) == (tree, &parents, core.config.key.id());
-        if let Some(change) = content.guess.take().map(|guess| guess.change).filter(is_right) {
+        // It may have been signed without knowing the type.
+        let is_salted = |it: &Change| it.mark.is_some() || !ty.is_private();
+        if let Some(change) = content.guess.take().map(|guess| guess.change).filter(is_right).filter(is_salted) {
             return Ok(Signed { space: self.id, record: Record { ty: ty.clone(), nonce: None, change } });
         }
         self.outbox.work.signings += 1;
@@ -333,6 +335,8 @@ impl Local {
             Err(Error::Invalid("membership is changed by granting and revoking".into()))
         } else if self.trees.members().is_deleted() {
             Err(Error::SpaceDeleted)
+        } else if self.trees.forbids(ty) {
+            Err(Error::TypeNotPermitted(ty.plain()))
         } else if !self.trees.selects(ty) && !self.trees.is_on_demand(ty) {
             Err(Error::TypeNotSelected(ty.plain()))
         } else {

@@ -62,6 +62,11 @@ impl Relayed<'_> {
         self.trees().selection()
     }
 
+    /// Whether a type is private, and its content is not kept since the box may not read it.
+    pub fn forbids(&self, ty: &TypeName) -> bool {
+        self.trees().forbids(ty)
+    }
+
     /// The members, by the edits that are held.
     pub fn members(&self) -> &Members {
         self.trees().members()

@@ -29,6 +29,7 @@ use crate::{
     status::{Monitor, Parts},
     stream::{Hearsay, Inbox, Notice, Stream, channel_of},
     syncs::{Deletions, SaveChecks, Syncs},
+    trees::Choice,
     upload::Uploader,
 };
 
@@ -144,6 +145,7 @@ impl Space {
                 self.reload(core);
             }
             self.do_offers_rest = false;
+            self.follow_grant(core);
             self.guarded(core, Self::sync_on);
         } else if !self.do_offers_rest {
             let until = self.rest.until;
@@ -242,10 +244,15 @@ impl Space {
         if self.local.must_reload() {
             return;
         }
-        let Err(error) = work(self, core).and_then(|()| self.commit(core)) else { return };
+        if let Err(error) = work(self, core).and_then(|()| self.commit(core)) {
+            self.pause_after(core, &error);
+        }
+    }
+
+    fn pause_after(&mut self, core: &mut Core, error: &crate::Error) {
         tracing::warn!(space = ?self.id(), %error, "syncing has to pause");
-        core.note_failure(&error);
-        self.monitor.note_failure(&error);
+        core.note_failure(error);
+        self.monitor.note_failure(error);
         self.start_over(core);
     }
 
@@ -290,14 +297,34 @@ impl Space {
 /// # From the application
 impl Space {
     pub fn select(&mut self, core: &mut Core, selection: Selection, on_demand: BTreeSet<TypeName>) -> Result<Commit> {
-        let (commit, moved) = self.local.select(core, selection, on_demand)?;
-        for ty in &moved {
+        let reach = self.local.trees().reach().clone();
+        let (commit, moved) = self.local.select(core, Choice { selection, on_demand, reach })?;
+        self.reconsider(core, &moved);
+        Ok(commit.unwrap_or_else(|| core.hurry()))
+    }
+
+    /// Follows a change in whether these types are selected.
+    fn reconsider(&mut self, core: &mut Core, moved: &BTreeSet<TypeName>) {
+        for ty in moved {
             self.local.reconsider(core, ty);
             self.untold.add(ty);
             self.syncs.owe_again(ty);
             self.settle(core);
         }
-        Ok(commit)
+    }
+
+    /// Narrows and widens the private types as the device's grant does.
+    fn follow_grant(&mut self, core: &mut Core) {
+        if self.local.must_reload() {
+            return;
+        }
+        let following = self.stream.connected(core);
+        let has_matched = following.is_some_and(|it| it.covers(0) && it.is_verified());
+        match self.local.follow_grant(core, has_matched) {
+            Ok(moved) => self.reconsider(core, &moved),
+            // A `sync` must not end without a type that has become readable.
+            Err(error) => self.pause_after(core, &error),
+        }
     }
 
     pub fn pin(&mut self, core: &mut Core, tree: TreeId) -> Result<Commit> {
@@ -499,6 +526,7 @@ impl Space {
         if self.stream.mismatches() > mismatches {
             self.start_over(core);
         }
+        self.follow_grant(core);
         self.stream.relay.look(core, self.local.id());
     }
 

@@ -6,6 +6,7 @@ mod origin;
 mod overridden;
 mod periods;
 mod row_text;
+mod salt;
 mod sign;
 mod unfinished;
 pub(crate) mod write_key;

@@ -155,7 +155,7 @@ impl Stager {
             }
             (None, _) => (Target::Create(root.ty), first_patch(text, &row), Mark::Name(name.clone())),
         };
-        let mut content = self.patch(patch)?;
+        let mut content = self.patch(self.padded(ty, patch))?;
         content.derived = Some(Derived { mark, nonce: root.nonce, time_ms: None });
         Ok(Put::Write(Staged { target, contents: vec![content] }))
     }

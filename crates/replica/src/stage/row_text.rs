@@ -19,7 +19,7 @@ pub(super) fn patch_of_row(text: &[u8]) -> Vec<u8> {
 /// The text of the row that a first put with this `patch` was given.
 pub fn row_of_first_put(patch: &[u8]) -> Vec<u8> {
     let mut row = Vec::with_capacity(patch.len());
-    for part in split_at_null_names(patch) {
+    for part in split_at_null_names(patch.trim_ascii_end()) {
         row.extend(part.split_at_checked(PREFIX_BYTES).filter(|(start, _)| is_prefix(start)).map_or(part, |it| it.1));
     }
     row

@@ -99,7 +99,10 @@ impl Stager {
                 }
                 Target::After(index) => made.get(index).map(|&(tree, id)| (tree, Heads::one(id))),
             };
-            let sign = |(tree, parents)| content.to_change(tree, parents, time_ms).sign(&self.key);
+            let sign = |(tree, parents)| {
+                let ty = held.get(&tree).map(|(ty, _)| ty);
+                self.salted(ty, content.to_change(tree, parents, time_ms)).sign(&self.key)
+            };
             let change = place.filter(|(_, parents)| parents.len() <= PARENTS).and_then(|place| sign(place).ok());
             made.extend(change.as_ref().map(|change| (at, (change.tree(), change.id()))));
             content.guess = change.map(|change| {
@@ -173,7 +176,7 @@ impl Stager {
         content: &Content,
         time_ms: u64,
     ) -> Result<Signed> {
-        let change = content.to_change(tree, parents, time_ms).sign(&self.key)?;
+        let change = self.salted(Some(ty), content.to_change(tree, parents, time_ms)).sign(&self.key)?;
         Ok(Signed { space, record: Record { ty: ty.clone(), nonce: None, change } })
     }
 }

@@ -14,6 +14,7 @@ use std::num::NonZeroU64;
 
 use instep_model::{Kind, Mark, Nonce, OperationId, Payload, PayloadHash, Root, SpaceId, TreeId, parse_patch};
 
+use super::salt::secret_operation;
 use crate::{Content, Error, Result, Stager, Target};
 
 const KEY_BYTES: usize = 256;
@@ -236,14 +237,18 @@ fn derive(writes: &mut [Staged], whole: &blake3::Hash, tag: &Tag, time_ms: Optio
         for (step, content) in (0..).zip(contents) {
             let mut nonce = Nonce::default();
             stream.fill(&mut nonce);
-            let operation = match target {
-                Target::Create(_) => NonZeroU64::MIN.saturating_add(step),
-                _ => OF_AN_EDIT | u128::from_le_bytes(nonce) as u64 >> 2,
+            let mark = match target {
+                // Every member sees a root's nonce.
+                Target::Create(ty) if ty.is_private() => {
+                    secret_operation(&blake3::keyed_hash(whole.as_bytes(), &nonce))
+                }
+                Target::Create(_) => Mark::Operation(OperationId(NonZeroU64::MIN.saturating_add(step))),
+                _ => Mark::Operation(OperationId(OF_AN_EDIT | u128::from_le_bytes(nonce) as u64 >> 2)),
             };
             if at == last {
                 nonce[..tag.len()].copy_from_slice(tag);
             }
-            content.derived = Some(Derived { mark: Mark::Operation(OperationId(operation)), nonce, time_ms });
+            content.derived = Some(Derived { mark, nonce, time_ms });
         }
     }
 }

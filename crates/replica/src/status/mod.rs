@@ -172,6 +172,7 @@ impl Monitor {
             only_own_writes: trees.are_untouched(core) && !stream.has_cursors() && !local.must_reload(),
             selection: trees.selection().clone(),
             on_demand: trees.on_demand().clone(),
+            forbidden: trees.forbidden(core),
             counts: total(&by_type),
             unsaved: local.outbox().unsaved.len() as u64,
             unsaved_bytes: local.outbox().unsaved_bytes(),

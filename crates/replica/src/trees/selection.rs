@@ -9,7 +9,7 @@ use instep_model::{Heads, Selection, TreeId, TypeName};
 use instep_store::Stub;
 use instep_wire::{PayloadKey, Record};
 
-use super::{Pins, Remains, Trees, pins::Holder, remains::OfType};
+use super::{Pins, Reach, Remains, Trees, pins::Holder, remains::OfType};
 use crate::{
     Commit, Error, Event, Result, State,
     core::{Core, DiskRoom, Purpose},
@@ -17,6 +17,14 @@ use crate::{
 };
 
 const PINS: usize = 65_536;
+
+/// What the application selects, and how much of that the grant allows.
+#[derive(Debug)]
+pub(crate) struct Choice {
+    pub selection: Selection,
+    pub on_demand: BTreeSet<TypeName>,
+    pub reach: Reach,
+}
 
 /// What a tree that is no longer kept leaves on the disk.
 #[derive(Debug)]
@@ -39,7 +47,7 @@ impl Trees {
 
     /// Whether a type is selected object by object.
     pub fn is_on_demand(&self, ty: &TypeName) -> bool {
-        self.joined.is_on_demand(ty)
+        self.joined.is_on_demand(ty) && !self.forbids(ty)
     }
 
     pub fn pins(&self) -> &Pins {
@@ -48,7 +56,11 @@ impl Trees {
 
     /// Whether the content of all of a type's trees is kept.
     pub fn selects(&self, ty: &TypeName) -> bool {
-        self.joined.selection.contains(ty)
+        self.joined.selection.contains(ty) && !self.forbids(ty)
+    }
+
+    pub fn check_readable(&self, ty: &TypeName) -> Result<()> {
+        if self.forbids(ty) { Err(Error::TypeNotReadable(ty.plain())) } else { Ok(()) }
     }
 
     /// Whether that of any may be.
@@ -83,31 +95,38 @@ impl Trees {
     pub fn select(
         &mut self,
         core: &mut Core,
-        selection: Selection,
-        on_demand: BTreeSet<TypeName>,
+        Choice { selection, on_demand, reach }: Choice,
         queued: &BTreeMap<&TypeName, &BTreeSet<TreeId>>,
         is_written: impl Fn(TreeId) -> bool,
-    ) -> Result<(Commit, BTreeSet<TypeName>)> {
-        // An app may join at each start, which must work on a full disk.
-        if selection == self.joined.selection && on_demand == self.joined.on_demand {
-            return Ok((core.hurry(), BTreeSet::new()));
-        }
+    ) -> Result<(Option<Commit>, BTreeSet<TypeName>)> {
+        let is_as_chosen = selection == self.joined.selection && on_demand == self.joined.on_demand;
         let types = core.store.types(self.space).map(|(ty, _)| ty).chain(queued.keys().copied());
         let joined = Joined { selection, on_demand, ..self.joined };
+        let selects = |ty: &TypeName| joined.selection.contains(ty) && !reach.forbids(ty);
+        let is_on_demand = |ty: &TypeName| joined.is_on_demand(ty) && !reach.forbids(ty);
         let has_moved = |ty: &&TypeName| {
-            self.selects(ty) != joined.selection.contains(ty)
-                || self.is_on_demand(ty) != joined.is_on_demand(ty) && queued.contains_key(ty)
+            self.selects(ty) != selects(ty)
+                || self.is_on_demand(ty) != is_on_demand(ty) && queued.contains_key(ty)
+                || reach.forbids(ty) && !self.forbids(ty) && self.has_anything_of(core, ty)
         };
         let moved = BTreeSet::from_iter(types.filter(has_moved).cloned());
+        // An app may join at each start, which must work on a full disk.
+        if is_as_chosen && moved.is_empty() {
+            self.reach = reach;
+            return Ok((None, moved));
+        }
         let queued_of = |ty: &TypeName| queued.get(ty).into_iter().flat_map(|trees| trees.iter().copied());
-        let is_kept_for_writes =
-            |pins: &Pins, ty, tree| joined.is_on_demand(ty) && is_written(tree) && !pins.is_of_app(tree);
-        let dropped = Vec::from_iter(moved.iter().filter(|ty| !joined.selection.contains(ty)));
-        let mut pinned = Vec::new();
+        let is_kept_for_writes = |pins: &Pins, ty, tree| is_on_demand(ty) && is_written(tree) && !pins.is_of_app(tree);
+        let dropped = Vec::from_iter(moved.iter().filter(|ty| !selects(ty)));
+        let (mut pinned, mut unpinned) = (Vec::new(), Vec::new());
         for &ty in &dropped {
             let of_app = self.pins.of_type(ty).iter().copied().filter(|tree| self.pins.is_of_app(*tree));
             let written = queued_of(ty).filter(|tree| is_kept_for_writes(&self.pins, ty, *tree));
-            pinned.extend(of_app.chain(written).map(|tree| (ty, tree)));
+            if reach.forbids(ty) {
+                unpinned.extend(of_app);
+            } else {
+                pinned.extend(of_app.chain(written).map(|tree| (ty, tree)));
+            }
         }
         let store = |core: &mut Core, keeps_pinned: bool| {
             core.txn.write_at_once();
@@ -118,6 +137,9 @@ impl Trees {
                 if may_await_purge {
                     self.wipe_strays(core, ty)?;
                 }
+            }
+            for tree in &unpinned {
+                Table::Pins.remove(&mut core.store, self.space, &tree.0)?;
             }
             for ty in moved.iter().filter(|ty| self.remains.has(ty)) {
                 Remains::store(&mut core.store, self.space, ty, None)?;
@@ -146,6 +168,9 @@ impl Trees {
             }
             outcome => outcome?,
         };
+        for tree in unpinned {
+            self.pins.remove(tree);
+        }
         for ty in &moved {
             self.remains.set(ty, None);
             for tree in queued_of(ty) {
@@ -158,7 +183,13 @@ impl Trees {
             }
         }
         self.joined = joined;
-        Ok((commit, moved))
+        self.reach = reach;
+        Ok((Some(commit), moved))
+    }
+
+    /// Takes in that the reach is as the members have it.
+    pub fn note_reach_followed(&mut self) {
+        self.has_new_members = false;
     }
 
     /// Follows a change in whether a type is selected.
@@ -182,6 +213,7 @@ impl Trees {
     /// Pins a tree that is not pinned. It has no `stub` if it is only in the outbox.
     pub fn pin(&mut self, core: &mut Core, ty: &TypeName, tree: TreeId, stub: Option<&Stub>) -> Result<Commit> {
         assert!(!self.pins.is_of_app(tree), "a tree is pinned once");
+        self.check_readable(ty)?;
         if self.pins.count_of_app() >= PINS {
             return Err(Error::TooLarge(format!("at most {PINS} objects of a space can be pinned")));
         }

@@ -10,6 +10,7 @@ mod damage;
 mod damaged_batches;
 mod fetching;
 mod full_disk;
+mod guessing;
 mod lacking;
 mod layers;
 mod leases;

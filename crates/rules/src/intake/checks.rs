@@ -187,7 +187,11 @@ fn is_unsupported(space: SpaceId, record @ Record { ty, change, .. }: &Record) -
         let is_known = |it| {
             matches!(
                 it,
-                Ok(Extension::Grant { .. } | Extension::Label(_) | Extension::Repeat { .. } | Extension::Site(_))
+                Ok(Extension::Grant { .. }
+                    | Extension::Label(_)
+                    | Extension::Repeat { .. }
+                    | Extension::Site(_)
+                    | Extension::PrivateTypes)
             )
         };
         ty.is_members() && Extension::of(change).is_some_and(is_known)

@@ -104,7 +104,10 @@ impl World {
     pub fn check_boxes_are_used(&mut self) -> usize {
         let has_box = |world: &Self, tablet: &Tablet| {
             let is_its = |host: &Host| world.site_of(*host) == world.site_of(*tablet) && !world.is_lying(*host);
-            let is_member = |host: &Host| world.record.role(Tablet { host: *host, ..*tablet }).is_some();
+            let is_member = |host: &Host| {
+                let site = Tablet { host: *host, ..*tablet };
+                world.record.role(site).is_some() && world.reads_all_selected_by(site, *tablet)
+            };
             world.is_up(*tablet)
                 && world.boxes().iter().any(|host| is_its(host) && world.is_up(*host) && is_member(host))
         };

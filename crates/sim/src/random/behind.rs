@@ -1,6 +1,6 @@
 //! An owner that stays far behind for a while. A run's spaces are so small that its streams would catch up at once.
 
-use super::{Run, work::TYPES};
+use super::Run;
 use crate::{ms, secs};
 
 impl Run {
@@ -12,7 +12,7 @@ impl Run {
         self.world.drop_connections(late, None);
         for _ in 0..6 {
             if self.world.is_up(tablet) && self.world.apps.get(&tablet).is_some_and(|app| app.selection().is_some()) {
-                let ty = self.pick(&TYPES);
+                let ty = self.pick(&self.types());
                 drop(self.world.try_create(tablet, ty, Some(15_000)));
             }
         }

@@ -5,7 +5,7 @@
 use instep_disk::SimDisk;
 use instep_model::Role;
 
-use super::{Fault, Outcome, Run, TYPES, names::SIGN_OFF, options_of};
+use super::{Fault, Outcome, Run, names::SIGN_OFF, options_of};
 use crate::{Tablet, World, secs};
 
 /// The weight of [`Fault::LoneRecord`], which every seed has.
@@ -23,7 +23,7 @@ pub(super) fn play_mixed(mut run: Run, seed: u64) -> Outcome {
     run.is_mixed = true;
     run.begin_retention();
     for tablet in run.tablets.clone() {
-        let grant = run.world.grant_types(tablet, &TYPES, &[SIGN_OFF]);
+        let grant = run.world.grant_types(tablet, &run.types(), &[SIGN_OFF]);
         run.world.wait_until("the grant is saved", secs(60), |world| world.is_saved(grant));
     }
     let (backup, fault_percent) = (SimDisk::new(seed), run.pick(&[5, 10, 25]));
@@ -50,6 +50,7 @@ pub(super) fn play_mixed(mut run: Run, seed: u64) -> Outcome {
         run.take_turn(fault_percent);
         run.pass_time();
     }
+    run.world.end_snooping();
     run.outlast_the_liars();
     let converged_in = run.rest();
     run.check_boxes_are_used();
@@ -68,7 +69,7 @@ impl Run {
     fn switch_role(&mut self, tablet: Tablet) {
         self.count(Fault::RoleChange);
         if self.world.record.role(tablet) != Some(Role::Writer) {
-            self.world.grant_types(tablet, &TYPES, &[SIGN_OFF]);
+            self.world.grant_types(tablet, &self.types(), &[SIGN_OFF]);
         } else if self.chance(50) {
             let role = self.pick(&[None, Some(Role::Reader)]);
             self.world.grant(&[tablet], role);

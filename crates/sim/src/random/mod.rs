@@ -13,6 +13,7 @@ mod mixed;
 mod names;
 mod payloads;
 mod pledged;
+mod private;
 mod refusals;
 mod repeats;
 mod restores;
@@ -34,7 +35,8 @@ use rand::{Rng, seq::IndexedRandom};
 
 use self::strikes::FAULTS;
 pub use self::{
-    crowds::run_crowd_seed, maps::run_map_seed, mixed::run_mixed_seed, sites::run_site_seed, zones::run_zone_seed,
+    crowds::run_crowd_seed, maps::run_map_seed, mixed::run_mixed_seed, private::run_private_seed, sites::run_site_seed,
+    zones::run_zone_seed,
 };
 pub(crate) use self::{strikes::Fault, work::TYPES};
 use crate::{
@@ -381,6 +383,9 @@ impl Run {
             self.strike()
         } else {
             self.work()
+        }
+        if self.has_private_types() {
+            self.change_readers();
         }
         if self.chance(fault_percent / 2) {
             self.strike_at_next_save()

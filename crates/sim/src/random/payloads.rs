@@ -2,7 +2,7 @@
 
 use rand::seq::SliceRandom;
 
-use super::{Run, strikes::Fault, work::TYPES};
+use super::{Run, strikes::Fault};
 use crate::{Crash, Host, Tablet, World, ms, secs};
 
 const READING: &str = "read payloads";
@@ -39,7 +39,7 @@ impl Run {
     fn take_photos(&mut self, tablet: Tablet, count: usize) {
         for _ in 0..count {
             if self.world.is_up(tablet) && self.world.apps.get(&tablet).is_some_and(|app| app.selection().is_some()) {
-                let (ty, bytes) = (self.pick(&TYPES), self.pick(&[17_000, 40_000]));
+                let (ty, bytes) = (self.pick(&self.types()), self.pick(&[17_000, 40_000]));
                 drop(self.world.try_create(tablet, ty, Some(bytes)));
             }
         }

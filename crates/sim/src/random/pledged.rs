@@ -2,7 +2,7 @@
 
 use rand::seq::SliceRandom;
 
-use super::{Run, work::TYPES};
+use super::Run;
 use crate::{Crash, Tablet, ms, secs};
 
 impl Run {
@@ -29,7 +29,7 @@ impl Run {
         // A device recalls its offers only if that is shorter than sending them again.
         for _ in 0..self.pick(&[1, 12, 40]) {
             if self.world.is_up(tablet) && self.world.apps.get(&tablet).is_some_and(|app| app.selection().is_some()) {
-                let ty = self.pick(&TYPES);
+                let ty = self.pick(&self.types());
                 drop(self.world.try_create(tablet, ty, Some(15_000)));
             }
         }

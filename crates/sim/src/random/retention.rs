@@ -1,6 +1,6 @@
 //! The operator sets, changes and lifts rules of retention, and runs `cluster expire`, at any step of a run.
 
-use super::{Run, TYPES};
+use super::Run;
 use crate::{machine::TRUE_CLOCK_MS, ms};
 
 impl Run {
@@ -16,7 +16,8 @@ impl Run {
     pub(super) fn tend_retention(&mut self, step: u32) {
         let space = self.pick(&self.tablets.clone()).space;
         if step % 20 == 5 || step == 6 {
-            let (ty, keep_ms) = (self.pick(&TYPES), self.pick(&[Some(200), Some(1000), Some(1000), Some(8000), None]));
+            let (ty, keep_ms) =
+                (self.pick(&self.types()), self.pick(&[Some(200), Some(1000), Some(1000), Some(8000), None]));
             let even_if_edited = self.chance(60);
             self.world.retain(space, ty, keep_ms.map(|keep_ms| ms(keep_ms) * self.stretch), even_if_edited);
         }

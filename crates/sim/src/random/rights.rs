@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use instep_model::{ChangeId, Role};
 
-use super::{Run, work::TYPES};
+use super::Run;
 use crate::{World, secs};
 
 impl World {
@@ -33,7 +33,7 @@ impl Run {
             self.world.isolate(tablet);
         }
         let mut rights = [Vec::new(), Vec::new(), Vec::new()];
-        for ty in TYPES {
+        for ty in self.types() {
             rights[self.pick(&[0, 1, 1, 2])].push(ty);
         }
         let [types, create_only, _] = rights;

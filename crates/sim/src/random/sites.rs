@@ -38,7 +38,14 @@ pub(crate) enum SiteFault {
 /// Like [`run_seed`](super::run_seed) for an even seed and [`run_mixed_seed`](super::run_mixed_seed) for an odd one, with one
 /// or two sites. In the third and fourth of each four seeds, their boxes lie.
 pub fn run_site_seed(seed: u64, trace: bool) -> Outcome {
-    let (options, usual) = (options_of(seed / 4, [3, 3, 3, 4, 5], trace), instep_site::Config::default());
+    let mut run = Run::new(World::new(with_sites(seed, options_of(seed / 4, [3, 3, 3, 4, 5], trace))));
+    run.build_sites(seed % 4 >= 2);
+    if seed.is_multiple_of(2) { play(run, seed / 4) } else { play_mixed(run, seed / 4) }
+}
+
+/// The same `options` for another `seed`, with boxes whose sizes are like the nodes'.
+pub(super) fn with_sites(seed: u64, options: Options) -> Options {
+    let usual = instep_site::Config::default();
     let feed = instep_node::FeedConfig {
         frame_bytes: options.feed.frame_bytes,
         page_bytes: options.feed.page_bytes,
@@ -48,13 +55,11 @@ pub fn run_site_seed(seed: u64, trace: bool) -> Outcome {
         ..usual.feed
     };
     let site = instep_site::Config { feed, slice_items: [3, usual.slice_items][(seed / 8 % 2) as usize], ..usual };
-    let mut run = Run::new(World::new(Options { seed, site, ..options }));
-    run.build_sites(seed % 4 >= 2);
-    if seed.is_multiple_of(2) { play(run, seed / 4) } else { play_mixed(run, seed / 4) }
+    Options { seed, site, ..options }
 }
 
 impl Run {
-    fn build_sites(&mut self, has_liars: bool) {
+    pub(super) fn build_sites(&mut self, has_liars: bool) {
         // The other faults would otherwise leave the boxes little time to be of use.
         if self.chance(50) {
             let world = &mut self.world;

@@ -13,6 +13,10 @@ use crate::{
 pub(crate) const TYPES: [&str; 3] = ["order", "photo", "log"];
 
 impl Run {
+    pub(super) fn types(&self) -> [&'static str; 3] {
+        self.world.options.types
+    }
+
     pub(crate) fn work(&mut self) {
         let tablet = self.pick(&self.tablets.clone());
         self.work_at(tablet);
@@ -54,7 +58,7 @@ impl Run {
             }
             (30..70, Some(object)) => self.edit(tablet, object),
             _ => {
-                let (ty, body) = (type_name(self.pick(&TYPES)), self.some_body());
+                let (ty, body) = (type_name(self.pick(&self.types())), self.some_body());
                 if !self.world.record.changes.len().is_multiple_of(5) {
                     drop(self.world.write(tablet, Target::Create(ty), body));
                 } else {
@@ -87,7 +91,7 @@ impl Run {
                 // A planned crash can come at any write.
                 _ if !self.world.is_up(tablet) => return,
                 Some(object) => self.edit(tablet, object),
-                None => drop(self.world.try_create(tablet, TYPES[0], None)),
+                None => drop(self.world.try_create(tablet, self.types()[0], None)),
             }
         }
     }
@@ -96,7 +100,8 @@ impl Run {
     fn batch(&mut self, tablet: Tablet) {
         let (mut writes, most) = (Vec::new(), if self.chance(10) { 200 } else { 5 });
         for at in 0..self.world.random.random_range(2..=most) {
-            let (ty, object) = (type_name(self.pick(&TYPES)), (at < 3).then(|| self.some_object(tablet)).flatten());
+            let (ty, object) =
+                (type_name(self.pick(&self.types())), (at < 3).then(|| self.some_object(tablet)).flatten());
             let target = match object.filter(|_| self.chance(50)) {
                 Some(object) => Target::Append { object, parents: None },
                 None if !writes.is_empty() && self.chance(70) => Target::After(writes.len() - 1),
@@ -130,9 +135,10 @@ impl Run {
 
     pub(super) fn select(&mut self, tablet: Tablet) {
         let named = self.is_mixed.then_some(SIGN_OFF);
-        let types = TYPES.into_iter().chain(named).filter(|_| self.chance(65)).map(type_name).collect();
+        let types = self.types().into_iter().chain(named).filter(|_| self.chance(65)).map(type_name).collect();
         let types = if self.chance(15) { Selection::All } else { types };
-        let on_demand = TYPES.into_iter().map(type_name).filter(|ty| !types.contains(ty) && self.chance(60)).collect();
+        let on_demand =
+            self.types().into_iter().map(type_name).filter(|ty| !types.contains(ty) && self.chance(60)).collect();
         drop(self.world.try_choose(tablet, Chosen { types, on_demand }));
     }
 

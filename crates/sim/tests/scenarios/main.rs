@@ -43,6 +43,7 @@ mod outliving_folders;
 mod paces;
 mod payloads;
 mod persisting;
+mod private_types;
 mod reading;
 mod rebuilds;
 mod recovery;

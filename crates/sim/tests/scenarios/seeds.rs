@@ -1,7 +1,8 @@
 //! The fixed set of random runs.
 
 use instep_sim::{
-    Holes, run_crowd_seed, run_log_seed, run_map_seed, run_mixed_seed, run_seed, run_site_seed, run_zone_seed,
+    Holes, run_crowd_seed, run_log_seed, run_map_seed, run_mixed_seed, run_private_seed, run_seed, run_site_seed,
+    run_zone_seed,
 };
 
 #[test]
@@ -89,6 +90,16 @@ fn the_first_seeds_with_sites_keep_every_promise() {
     }
     assert!(counts.iter().all(|(_, count)| *count >= 5), "a part of them has become rare: {counts:?}");
     assert_eq!(run_site_seed(3, false), run_site_seed(3, false), "a seed with a liar does not replay");
+}
+
+#[test]
+fn the_first_seeds_with_private_types_keep_every_promise() {
+    let mut changes = 0;
+    for seed in 0..10 {
+        println!("to replay: cargo run --release -p instep-sim -- --private --first {seed} --trace");
+        changes += run_private_seed(seed, false).faults.get("Readers").unwrap_or(&0);
+    }
+    assert!(changes >= 30, "only {changes} changes of who may read");
 }
 
 /// Small objects and photos between nodes, small objects on slow disks, and photos and batches on a bloated uplink.

@@ -7,6 +7,7 @@ use instep_wire::{End, PayloadMessage, RequestId, ToDevice};
 use super::relaying::is_closed;
 use crate::{
     feed::Feed,
+    permit::Guarded,
     relay::{Asked, Down, Inquiry, Note, StreamId, Supply, Up},
     requests::{Asker, Read, Subject},
     seam::Source,
@@ -24,9 +25,10 @@ impl Feed {
         let supply = self.relays.supplies.get_mut(&key).filter(|supply| supply.stream == stream);
         match (up, supply) {
             (Up::Follow(..), Some(_)) => {}
-            (Up::Follow(after, content), _) if !self.relays.mirrors.contains_key(&space) => {
+            (Up::Follow(after, content, checks_permits), _) if !self.relays.mirrors.contains_key(&space) => {
                 let sibling = self.relays.any_supply(space);
-                let supply = Supply::new(stream, (after, content), source.barrier(space), sibling, self.now);
+                let supply =
+                    Supply::new(stream, (after, content, checks_permits), source.barrier(space), sibling, self.now);
                 self.relays.supplies.insert(key, supply);
             }
             (Up::Leave, supply) => _ = supply.is_some().then(|| self.relays.supplies.remove(&key)),
@@ -47,7 +49,7 @@ impl Feed {
     }
 
     /// Takes what a job has read for a relay. With no `answer`, the relay is better off with another owner.
-    pub(crate) fn answer_relay(&mut self, key: Key, request: RequestId, answer: Option<ToDevice>) {
+    pub(crate) fn answer_relay(&mut self, key: Key, request: RequestId, answer: Option<Guarded>) {
         match self.relays.supplies.get_mut(&key).zip(answer) {
             Some((supply, answer)) => supply.inquiries.answer(request, answer),
             None => self.end_supply(key),
@@ -116,17 +118,20 @@ impl Feed {
 
     fn next_down(&mut self, source: &mut impl Source, key @ (id, _): Key) -> Result<Option<Down>, End> {
         let (supply, space) = self.relays.supplies.get_mut(&key).zip(self.spaces.get(id)).ok_or(End::Unavailable)?;
+        let Some(permit) = supply.permit(space) else {
+            self.relays.pools.entry(id).and_modify(|pool| pool.rest(key.1, self.now));
+            return Err(End::Unavailable);
+        };
         let (request, asked) = match supply.next_inquiry(space) {
-            None => return supply.next_entries(source, space, self.now),
-            Some(Inquiry::Send(answer)) => return Ok(Some(Down::Answer(answer.into()))),
+            None => return supply.next_entries(source, space, permit, self.now),
+            Some(Inquiry::Send(answer)) => return Ok(Some(Down::Answer(answer.open_for_relay(permit)))),
             Some(Inquiry::Begin(request, asked)) => (request, asked),
         };
         let (subject, max_bytes) = match asked {
             Asked::Payload(payload, part) if payload.space == id => {
                 let found = source.payload_part(&payload, part).map(|bytes| PayloadMessage::Part { request, bytes });
-                supply
-                    .inquiries
-                    .answer(request, ToDevice::Payload(found.unwrap_or(PayloadMessage::Missing { request })));
+                let answer = ToDevice::Payload(found.unwrap_or(PayloadMessage::Missing { request }));
+                supply.inquiries.answer(request, Guarded::new(id, Some(payload.ty), answer));
                 return Ok(None);
             }
             Asked::Payload(..) => return Err(End::Unavailable),

@@ -5,6 +5,7 @@ use instep_wire::{End, Malformed, Now, PayloadMessage, ToDevice};
 
 use crate::{
     feed::Feed,
+    permit::Guarded,
     relay::{Down, Event, Forwarded, Load, Mirror, Note, Pool, StreamId, Up},
     requests::{Want, soon},
     seam::{Source, Standing},
@@ -128,12 +129,12 @@ impl Feed {
                 self.flush_by(Now::ZERO);
             }
             Event::Spliced => self.runs.stored.ask_anew(space),
-            Event::Answered(forwarded, answer) if matches!(*answer, ToDevice::LookedUp { .. }) => {
-                self.pass_on_finding(space, forwarded.conn, &answer);
+            Event::Answered(forwarded, answer) if answer.is_finding() => {
+                self.pass_on_finding(space, forwarded.conn, answer);
             }
             Event::Answered(forwarded, answer) => {
                 // The device will soon try the owners, of which another may have it. They must not send it back here.
-                if let ToDevice::Payload(PayloadMessage::Missing { .. }) = *answer
+                if answer.is_missing_payload()
                     && let Some(device) = self.connections.get(&forwarded.conn).map(|connection| connection.device)
                 {
                     self.relays.outbox.extend(self.map.owners(&space).map(|owner| (owner, space, Note::Keep(device))));
@@ -142,7 +143,9 @@ impl Feed {
                     self.give_up(&forwarded);
                 }
             }
-            Event::Lost(forwarded) => _ = self.take_back(&forwarded, Want::Answered(soon(forwarded.request).into())),
+            Event::Lost(forwarded) => {
+                self.take_back(&forwarded, Want::Answered(Guarded::new(space, None, soon(forwarded.request))));
+            }
             Event::Disordered(conn, channel) => self.end_session(conn, channel, End::Unavailable),
         }
     }

@@ -302,7 +302,7 @@ impl Feed {
         let is_stranger = copied.is_some_and(|members| members.role(&guest.device).is_none());
         if !self.relays.pools.get_mut(&id).is_some_and(Pool::arrive)
             || is_stranger
-            || source.role(id, &guest.device) == Ok(None)
+            || source.permit(id, &guest.device) == Ok(None)
         {
             return Welcome::Serve;
         }
@@ -321,7 +321,8 @@ impl Feed {
         }
         let is_crowded = pool.own().duty == Duty::Owner && pool.spare() > 0 && !pool.wanted().is_empty();
         // An admin may have come to revoke a device, and that must not wait for a crowd.
-        let must_queue = is_crowded && source.role(id, &guest.device) != Ok(Some(Role::Admin));
+        let mut role = || source.members(id, Some(&[guest.device]))?.role(&guest.device);
+        let must_queue = is_crowded && role() != Some(Role::Admin);
         if !must_queue || pool.line.waiters.is_empty() && pool.line.starts_one(self.config.crowd_starts) {
             return Welcome::Serve;
         }

@@ -57,10 +57,9 @@ impl Feed {
         request: RequestId,
         name: RunName,
     ) {
-        if !self.relays.supplies.contains_key(&(space, relay)) {
-            return;
-        }
-        match self.spaces.peek(space).and_then(|space| Some((key_of(name, space, source)?, space))) {
+        let Some(supply) = self.relays.supplies.get(&(space, relay)) else { return };
+        let permitted = self.spaces.peek(space).filter(|space| supply.permit(space).is_some());
+        match permitted.and_then(|space| Some((key_of(name, space, source)?, space))) {
             Some((mut key, space)) => {
                 if key.form.is_page() {
                     // Relays share the owner's pages, unless those follow a revocation that they may not have heard of.

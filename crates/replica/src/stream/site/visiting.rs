@@ -187,7 +187,8 @@ impl Stream {
         if !core.clock.due(choice.open_at(self.route.has_every_owner_failed())) || choice.has_failed() && is_busy {
             return Ok(leeway);
         }
-        let sighting = core.net().look_for_box(members.sites(), is_awaited_back);
+        let usable = local.trees().usable_sites(core);
+        let sighting = core.net().look_for_box(usable.into_iter(), is_awaited_back);
         if core.links.sites.take_change() {
             match core.links.sites.last() {
                 Some(device) => core.store.put_meta(meta::SITE_KEY, &instep_wire::encode(&device))?,
@@ -282,6 +283,7 @@ impl Stream {
         if core.using(conn).is_none() {
             return self.leave_box(core, Departure::Lost, "its connection has ended");
         } else if local.trees().members().site(&device).is_none()
+            || local.trees().outreaches(core, &device)
             || !self.may_use_boxes(core, local)
             || !self.has_proven_era(core)
         {
