@@ -45,7 +45,7 @@ pub use frame::Frame;
 pub use groups::{Differing, Groups};
 pub use hello::{Capabilities, Hello, Protocol};
 pub use instep_model::codec::Malformed;
-pub use link::{Awaited, Estimator, Path, THIN_BYTES_PER_S, Usual};
+pub use link::{Awaited, Estimator, Line, Path, THIN_BYTES_PER_S, Turns, Usual};
 pub use look_up::{Finding, LookUp, PurgeCursor};
 pub use offer::{BatchName, Offered, ShortName};
 pub use payload::{PayloadKey, PayloadMessage, PayloadPart};

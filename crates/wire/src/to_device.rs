@@ -302,6 +302,8 @@ pub enum ToDevice {
         /// node has no memory for more, and what it then calls [`Verdict::Crowded`] is to be offered here again later.
         window_bytes: u32,
     },
+    /// From a site's box, ahead of all streams: the device's [turn](crate::ToNode::Turn) to upload begins.
+    Turn,
 }
 
 impl ToDevice {

@@ -242,6 +242,13 @@ pub enum ToNode {
         /// As in [`Opening`].
         report: Option<crate::DeviceReport>,
     },
+    /// To a site's box: ends the device's turn to upload, or its wait for one.
+    Turn {
+        /// What it has uploaded since the last of these.
+        sent_bytes: u64,
+        /// Whether it joins the line for a [turn](crate::ToDevice::Turn).
+        wants_more: bool,
+    },
 }
 
 /// How a subscription's first round begins.

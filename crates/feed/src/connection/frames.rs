@@ -20,6 +20,8 @@ use crate::{
 
 /// A pull is cut short once its answer has the length of this many frames.
 const ANSWER_FRAMES: usize = 8;
+/// Heads that are overdue get this many times the bytes of what the app waits for. All other content waits for them.
+const OVERDUE_SHARES: isize = 3;
 
 /// What a connection makes its frames from.
 pub(crate) struct Means<'a> {
@@ -84,9 +86,11 @@ impl Connection {
         class: Class,
         now: Now,
     ) -> Result<Option<Frame>, (Channel, Failure)> {
+        let overdue = self.next_session(|it| it.has_heads_overdue(means.spaces, means.config, now));
+        let is_app_waiting = || self.requests.iter().any(|request| self.awaited.has(request));
         let (channel, step) = if let Some(channel) = self.next_session(Following::has_selected_due) {
             (channel, Step::Selected)
-        } else if let Some(channel) = self.next_session(|it| it.has_heads_overdue(means.spaces, means.config, now)) {
+        } else if let Some(channel) = overdue.filter(|_| self.round_lead <= 0 || !is_app_waiting()) {
             (channel, Step::Round)
         } else {
             let round = self.next_session(|session| session.has_round_due(now)).map(|channel| (channel, Step::Round));
@@ -118,6 +122,7 @@ impl Connection {
                 self.round_lead = match step {
                     Step::Selected => self.round_lead,
                     Step::Round => self.round_lead.min(0) + bytes,
+                    Step::Request(_) if overdue.is_some() => self.round_lead.max(0) - OVERDUE_SHARES * bytes,
                     Step::Request(_) | Step::Trailing => self.round_lead.max(0) - bytes,
                 };
                 Ok(frame)

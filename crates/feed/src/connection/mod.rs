@@ -2,6 +2,7 @@
 //!
 //! Its [port](crate::port) puts verdicts first. Of the frames made here, the selected types come first. Skipped heads and requested content share the rest.
 
+mod awaited;
 mod comparing;
 mod depth;
 mod frames;

@@ -11,7 +11,7 @@ use instep_wire::{
     Challenge, Channel, ConnId, End, Fetch, LookUp, Now, PayloadMessage, RequestId, ToDevice, ToNode, limits::CHANNELS,
 };
 
-use super::{depth::Depth, sessions::Sessions};
+use super::{awaited::Awaited, depth::Depth, sessions::Sessions};
 use crate::{
     config::Config,
     port::{Gauge, Port},
@@ -83,6 +83,7 @@ pub(crate) struct Connection {
     pub pulling: Vec<Rank>,
     /// How many look-ups jobs are reading for it.
     pub look_ups: usize,
+    pub awaited: Awaited,
     /// Bytes of rounds less bytes of answers, while both wait.
     pub(super) round_lead: isize,
     /// The session that made the last frame, so that they take turns.
@@ -118,6 +119,7 @@ impl Connection {
             is_in_line: false,
             pulling: Vec::new(),
             look_ups: 0,
+            awaited: Awaited::default(),
             round_lead: 0,
             last_channel: 0,
             queued: [false; 3],

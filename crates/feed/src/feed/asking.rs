@@ -86,6 +86,7 @@ impl Feed {
             ToNode::Members { channel, devices } => self.tell_members(source, conn, channel, &devices),
             ToNode::Locate { channel, ty, trees } => self.tell_places(source, conn, channel, &ty, &trees),
             ToNode::LookUp { channel, request, what } => self.look_up(source, conn, channel, request, what),
+            ToNode::Turn { sent_bytes, wants_more } => self.take_turn_request(conn, sent_bytes, wants_more),
             ToNode::Sound { space, bytes } => self.ask_for_sounding(source, conn, space, bytes),
             ToNode::Fetch { channel, what: Fetch::Compare(_), .. }
                 if self.session(conn, channel).is_some_and(|session| !session.has_stream()) =>
@@ -175,7 +176,9 @@ impl Feed {
     }
 
     fn look_up(&mut self, source: &mut impl Source, conn: ConnId, channel: Channel, request: RequestId, what: LookUp) {
-        if let Some(space) = self.connections.get(&conn).and_then(|it| it.sessions.get(&channel)).map(Session::space) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        if let Some(space) = connection.sessions.get(&channel).map(Session::space) {
+            connection.awaited.note_look_up(&what);
             self.ask(source, conn, space, Topic::LookUp { channel, request, what });
         }
     }
@@ -189,6 +192,7 @@ impl Feed {
         part: PayloadPart,
     ) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
+        connection.awaited.note_payload(request, &key);
         let is_closed = source.is_closed_to(key.space, &connection.device);
         match connection.channel_for(key.space).filter(|_| !is_closed) {
             Some(channel) => self.queue_request(conn, Request::new(channel, request, Want::Payload(key, part))),

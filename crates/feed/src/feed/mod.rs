@@ -16,6 +16,7 @@ mod state;
 mod subscribing;
 mod timers;
 mod turns;
+mod uplink;
 mod visit;
 mod waiting;
 

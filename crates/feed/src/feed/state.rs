@@ -80,6 +80,8 @@ pub struct Feed {
     pub(super) waiting: Waiting,
     pub(super) doubts: Doubts,
     pub(super) gates: Gates,
+    /// The devices that take turns to upload, if this is a site's box.
+    pub(super) uplink: instep_wire::Line,
     pub(super) returns: Returns,
     pub(super) sightings: Sightings,
     pub(super) outputs: VecDeque<Output>,
@@ -123,6 +125,7 @@ impl Feed {
             waiting,
             doubts: Doubts::default(),
             gates: Gates::default(),
+            uplink: instep_wire::Line::default(),
             returns: Returns::default(),
             sightings: Sightings::default(),
             outputs,
@@ -155,6 +158,7 @@ impl Feed {
             self.sightings.add(connection.last_sighting(channel, self.now));
             connection.remove_session(&mut self.rings, &mut self.desk, channel);
         }
+        self.uplink.keep(|other| other != conn);
         connection.port.close();
     }
 

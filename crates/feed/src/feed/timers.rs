@@ -79,6 +79,7 @@ impl Feed {
     pub(super) fn flush(&mut self) {
         self.spread_map();
         self.tend_gates();
+        self.tend_uplink();
         self.tend_returns();
         let (now, mut next) = (self.now, None::<Now>);
         for conn in std::mem::take(&mut self.awake) {

@@ -380,6 +380,7 @@ impl Port {
                 | ToDevice::LookedUp { .. }
                 | ToDevice::Answer { .. }
                 | ToDevice::Gated { .. }
+                | ToDevice::Turn
                 | ToDevice::Sounding(_)
                 | ToDevice::Ended { why: instep_wire::End::NotAMember | instep_wire::End::Deleted(_), .. }
                 | ToDevice::Map(_)

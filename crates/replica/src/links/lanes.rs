@@ -41,7 +41,8 @@ impl Links {
     }
 
     /// Notes that a frame of an upload has been sent on `conn`.
-    pub fn note_uploaded(&mut self, conn: ConnId, now: Now) {
+    pub fn note_uploaded(&mut self, conn: ConnId, bytes: usize, now: Now) {
+        self.estimators.nodes.turns.note_sent(bytes);
         self.open.entry(self.main_of(conn)).and_modify(|main| main.uploaded = now);
         let Some(link) = self.open.get_mut(&conn) else { return };
         link.uploaded = now;
@@ -53,13 +54,18 @@ impl Links {
 }
 
 impl Net<'_> {
-    /// Dials the lanes that `main` is short of, if it is asked for a large payload on a link that is not thin.
+    /// Dials the lanes that `main` is short of, if it is asked for a large payload on a link that is neither thin nor filled by others.
     pub fn open_lanes(&mut self, main: ConnId) {
         let missing = self.config.upload_lanes.saturating_sub(self.links.lanes_of(main).count());
         let (now, is_thin) = (self.clock.now, self.links.is_thin());
         let Some(link) = self.links.open.get_mut(&main).filter(|link| link.lane.is_none()) else { return };
         let is_large = link.uploads.iter().any(|upload| upload.key.len >= LEAST_PAYLOAD_BYTES);
-        if missing > 0 && is_large && !is_thin && now >= link.lanes_at {
+        if missing > 0
+            && is_large
+            && !is_thin
+            && !link.path.holds_bulk_up(&self.links.estimators.nodes)
+            && now >= link.lanes_at
+        {
             let node = link.node;
             link.lanes_at = now + UNUSED;
             for _ in 0..missing {

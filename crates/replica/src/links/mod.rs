@@ -11,6 +11,7 @@ mod openings;
 mod site;
 mod spacing;
 mod stall;
+mod turns;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -39,8 +40,6 @@ use crate::{Config, Output, Pace, clock::Clock};
 const UNUSED: Duration = Duration::from_secs(30);
 /// A connection that lasts this long has had time to go on with the frames that earlier ones have begun.
 const LASTING: Duration = Duration::from_secs(300);
-/// An upload gets a frame at least this often, however many offers there are.
-const UPLOAD_TURN: Duration = Duration::from_secs(2);
 
 /// A node's request for part of a payload, not yet answered in full.
 #[derive(Debug)]
@@ -148,12 +147,6 @@ impl Connection {
         self.uploads.insert(overtaken.unwrap_or(self.uploads.len()), upload);
     }
 
-    /// Whether an upload has had no frame for too long. One that yields to others waits longer, but its node must not give it up.
-    pub fn is_owed_a_turn(&self, now: Now) -> bool {
-        let longest = if self.path.holds_bulk_up() { 5 * UPLOAD_TURN } else { UPLOAD_TURN };
-        now >= self.uploaded + longest && !self.is_crossing(self.upload_place, now)
-    }
-
     /// Names the end of all that has been sent so far.
     pub fn place(&self) -> u64 {
         self.path.place()
@@ -251,7 +244,8 @@ impl Links {
 
     /// Whether bulk has had to rest for the sake of others `since` then.
     pub fn is_shared(&self, since: Now) -> bool {
-        self.open.values().any(|link| link.path.gave_way_at() > since)
+        self.estimators.nodes.turns.waits_since().is_some_and(|at| at <= since)
+            || self.open.values().any(|link| link.path.gave_way_at() > since)
     }
 
     /// The measured bytes per second down.
@@ -315,6 +309,20 @@ impl Links {
         self.open
             .get(&conn)
             .is_some_and(|link| link.unsent < 32 << 10 && link.path.has_room_for_bulk(&self.estimators.nodes))
+    }
+
+    /// Whether an upload has had no frame for too long.
+    pub fn is_owed_a_frame(&self, conn: ConnId, now: Now) -> bool {
+        self.open.get(&conn).is_some_and(|link| {
+            now >= link.uploaded + link.path.longest_upload_pause(&self.estimators.nodes)
+                && !link.is_crossing(link.upload_place, now)
+        })
+    }
+
+    /// The size that a piece of a payload should have.
+    pub fn piece_bytes(&self) -> usize {
+        let sizes = self.up_to_nodes().map(|link| link.path.piece_bytes(&self.estimators.nodes));
+        sizes.min().unwrap_or(self.estimators.nodes.frame_bytes_up())
     }
 
     /// Whether part of a payload is waiting for `conn` or its lanes, or is on its way over them.

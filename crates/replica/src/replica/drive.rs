@@ -68,6 +68,7 @@ impl Replica {
             // A box may only keep its link going, and answer for payloads, which are checked against their hashes.
             ToDevice::Payload(PayloadMessage::Want { .. }) if is_from_box => {}
             ToDevice::Payload(message) => self.payload_message(conn, message, bytes),
+            ToDevice::Turn => self.core.links.note_turn(conn),
             ToDevice::Echo { at_us } => self.core.links.echoed(conn, at_us, now),
             ToDevice::Beats { added, removed, age_ms, stamp } => {
                 self.joint_beat(conn, (added, removed), (age_ms, stamp), bytes)
@@ -456,6 +457,7 @@ impl Replica {
     /// Answers nodes' requests for parts of payloads, as fast as the link takes them.
     fn upload(&mut self) {
         let (now, core) = (self.core.clock.now, &mut self.core);
+        core.net().tend_turns();
         if core.links.open.values().all(|link| link.uploads.is_empty()) {
             return;
         }
@@ -463,10 +465,10 @@ impl Replica {
             core.net().open_lanes(conn);
             let main = core.links.main_of(conn);
             let brings_back = core.links.open.get(&main).is_some_and(|link| link.brings_back);
-            while let (has_room, frame_bytes) = (core.links.has_room_for_upload(conn), core.links.frame_bytes())
+            while let (has_room, frame_bytes) = (core.links.has_room_for_upload(conn), core.links.piece_bytes())
                 && (has_room && core.net().feed_lane(conn) || !core.links.leaves_to_lanes(conn))
+                && (has_room || core.links.is_owed_a_frame(conn, now))
                 && let Some(link) = core.links.open.get_mut(&conn)
-                && (has_room || link.is_owed_a_turn(now))
                 && let Some(Upload { request, key, part, rest }) = link.uploads.pop_front()
             {
                 // A payload that has gone to another owner since must not go up twice.
@@ -490,13 +492,15 @@ impl Replica {
                 if !rest.is_empty() {
                     link.uploads.push_front(Upload { request, key: key.clone(), part, rest: Some(rest) });
                 }
-                space.monitor_mut().count_sent(core.send(conn, &ToNode::Payload(answer)));
-                core.links.note_uploaded(conn, now);
+                let sent_bytes = core.send(conn, &ToNode::Payload(answer));
+                space.monitor_mut().count_sent(sent_bytes);
+                core.links.note_uploaded(conn, sent_bytes as usize, now);
                 if is_whole {
                     space.note_whole(core, &key, conn);
                 }
             }
         }
+        core.net().tend_turns();
     }
 
     fn download(&mut self) {

@@ -63,6 +63,7 @@ mod thin_links;
 mod ticks;
 mod traps;
 mod turns_to_save;
+mod turns_to_upload;
 
 use instep_model::{SpaceId, TreeId};
 use instep_sim::{Host, Link, Options, Tablet, World, ms};

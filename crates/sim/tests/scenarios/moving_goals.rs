@@ -192,6 +192,21 @@ fn a_thrifty_fetch_gets_a_photo_ahead_of_the_catch_up() {
 }
 
 #[test]
+fn a_fetch_gets_a_photo_although_the_heads_are_overdue() {
+    for pace in [Pace::Live, Pace::Thrifty] {
+        let mut story = Story::new(&["order"]);
+        story.world.crash(story.tablet, Crash::Kill);
+        story.save("reading", 20_000, 4);
+        let photo = story.save("photo", 1, 20_000)[0];
+        story.restart_on(0.1);
+        story.world.set_pace(story.tablet, pace).unwrap();
+        story.world.run_for(secs(15));
+        story.fetch(photo, secs(12));
+        assert!(!story.world.status(story.tablet).in_step);
+    }
+}
+
+#[test]
 fn a_fetched_photo_finds_room_among_the_thousands_that_are_on_their_way() {
     let mut story = Story::new(&["photo"]);
     story.world.crash(story.tablet, Crash::Kill);

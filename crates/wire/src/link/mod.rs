@@ -2,7 +2,7 @@
 //!
 //! One [`Estimator`] has the link's round trip and its rate each way. Each connection over it has a [`Path`], which feeds the
 //! estimator and says what may be sent. `uplink` and `downlink` fit the windows to a link that the device has to itself, and
-//! `yielding` narrows them while `queues` finds that one stands. `patience` has the time-outs that follow from it.
+//! `yielding` narrows them while `queues` finds that one stands. At a site with a box, uploads also take `turns`. `patience` has the time-outs that follow from it.
 
 mod downlink;
 mod path;
@@ -10,6 +10,7 @@ mod patience;
 mod queues;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod uplink;
 mod yielding;
 
@@ -20,6 +21,7 @@ use self::{downlink::Downlink, uplink::Uplink};
 pub use self::{
     path::Path,
     patience::{Awaited, Usual},
+    turns::{Line, Turns},
 };
 use crate::{Now, limits::PACKET_BYTES};
 
@@ -31,6 +33,8 @@ const LONG_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// The round trip and the rates of one link, which all connections over it share.
 #[derive(Debug, Default)]
 pub struct Estimator {
+    /// Whether the device may upload, at a site that has a box.
+    pub turns: Turns,
     uplink: Uplink,
     downlink: Downlink,
     round_trip: Duration,
@@ -40,14 +44,19 @@ pub struct Estimator {
     pub has_right_of_way: bool,
     /// Whether the way up is too thin for yielding.
     is_narrow: bool,
+    /// Whether a connection has ended while an upload waited for it to listen. The next does not, so that some bytes get through.
+    was_cut_listening: bool,
+    /// The least credit that yielding leaves any connection, as of the last review.
+    limit_bytes_down: Option<usize>,
     /// How long a message from a node waits behind feed and content, as of the last review.
     queue: Duration,
 }
 
 impl Estimator {
     /// Brings what follows from the measurements up to date. Call it after each input, with the paths that are up.
-    pub fn review<'a>(&mut self, paths: impl IntoIterator<Item = &'a Path>, now: Now) {
-        self.round_trip = paths.into_iter().map(Path::round_trip).min().unwrap_or(self.round_trip);
+    pub fn review<'a>(&mut self, paths: impl Iterator<Item = &'a Path> + Clone, now: Now) {
+        self.limit_bytes_down = paths.clone().filter_map(Path::limit_bytes_down).min();
+        self.round_trip = paths.map(Path::round_trip).min().unwrap_or(self.round_trip);
         self.queue = self.downlink.queue(self.round_trip, now);
     }
 

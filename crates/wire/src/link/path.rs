@@ -6,7 +6,7 @@ use super::{
     Estimator, LONG_ROUND_TRIP,
     downlink::Credit,
     queues::{Queues, Reading},
-    uplink::{LEAST_FRAME_BYTES, Mark, Outflow, Purpose},
+    uplink::{HANDSHAKE_TIME, LEAST_FRAME_BYTES, Mark, Outflow, Purpose},
     yielding::{Sample, Target, Yielding},
 };
 use crate::{Channel, NodeClock, Now, PayloadMessage, ToDevice, ToNode, limits::ARRIVING_EVERY};
@@ -37,8 +37,8 @@ const ALONE_SHARE: f64 = 0.6;
 const NARROW_BYTES_PER_S: f64 = 32e3;
 /// An upload counts as bulk once this much has gone without a lull.
 const BULK_BYTES: u64 = 32 << 10;
-/// A device that is in step pulls less than this for a pinned object's change.
-const BULK_PULL_BYTES: usize = 4 << 10;
+/// An upload gets a frame at least this often, however many offers there are.
+const UPLOAD_PAUSE: Duration = Duration::from_secs(2);
 /// A mark times the way down no more often than this.
 const SAMPLE_EVERY: Duration = Duration::from_millis(40);
 
@@ -67,8 +67,10 @@ struct Round {
 struct Bulk {
     round: Option<Round>,
     arrived_at: Now,
-    /// Whether any has come since the last beat, and between the two before.
-    has_come: [bool; 2],
+    /// The length of the last frame.
+    last_bytes: usize,
+    /// How much has come since the last beat, and between the two before.
+    recent_bytes: [usize; 2],
     /// Whether any has come since the last mark left.
     is_unsampled: bool,
     /// The rate at which it has lately come, and when that was measured.
@@ -109,13 +111,17 @@ pub struct Path {
     marked_at: Now,
     /// What had been sent before the last lull.
     lull_place: u64,
-    /// When the last frame that has an echo left and arrived, and whether any has followed another as on a wider link.
+    /// When the last frame that has an echo left and arrived, and the best rate at which one has followed another.
     last_frame: Option<(Now, Duration)>,
-    has_been_quick: bool,
+    paired_bytes_per_s: Option<f64>,
     /// The length of a recent frame that was longer than it should be, since it held a whole record.
     indivisible_bytes: usize,
     /// What had arrived at the last echo.
     echoed_bytes: u64,
+    /// Whether its node has asked for a payload.
+    is_asked: bool,
+    /// When the last turn began that it knows of.
+    turn_at: Option<Now>,
 }
 
 impl Path {
@@ -125,8 +131,9 @@ impl Path {
         link.downlink.dialled(round_trip);
         link.uplink.first_bytes = link.uplink.first_bytes.max(link.downlink.first_window_bytes());
         let mut path = Self { outflow: Outflow::new(round_trip), ..Self::default() };
-        path.bulk.has_come[0] = true;
+        path.bulk.recent_bytes[0] = YIELDING_FRAME_BYTES_DOWN;
         path.empty_round_trip = link.base.unwrap_or(SHORT_ROUND_TRIP) + 2 * STIR;
+        path.turn_at = link.turns.began_at;
         path.least_base_s = f64::INFINITY;
         if link.base.is_some_and(|base| round_trip > base + STIR) && !link.is_narrow {
             path.up.start_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_UP);
@@ -176,12 +183,35 @@ impl Path {
 
     /// Whether to send more of a payload now.
     pub fn has_room_for_bulk(&self, link: &Estimator) -> bool {
-        !self.holds_bulk_up() && self.has_room(link, 1, true)
+        !self.holds_bulk_up(link) && self.has_room(link, 1, true)
     }
 
-    /// Whether it sends no payloads for now, because others fill the link.
-    pub fn holds_bulk_up(&self) -> bool {
-        self.up.rests_until().is_some()
+    /// The size that the next piece of a payload should have.
+    pub fn piece_bytes(&self, link: &Estimator) -> usize {
+        if link.turns.waits_since().is_some() { LEAST_FRAME_BYTES } else { self.frame_bytes(link) }
+    }
+
+    /// The longest that an upload goes without a frame, however full the link is. Its node must not give it up.
+    pub fn longest_upload_pause(&self, link: &Estimator) -> Duration {
+        if self.holds_bulk_up(link) { 5 * UPLOAD_PAUSE } else { UPLOAD_PAUSE }
+    }
+
+    /// Takes in any turn that has begun. Others use the link too, so it starts small.
+    pub fn follow_turns(&mut self, link: &Estimator) {
+        if std::mem::replace(&mut self.turn_at, link.turns.began_at) != self.turn_at {
+            self.up.start_from(2 * FIRST_FRAMES * YIELDING_FRAME_BYTES_UP);
+            self.up.resume();
+        }
+    }
+
+    /// Whether it sends no payloads for now, because others fill the link, or may.
+    pub fn holds_bulk_up(&self, link: &Estimator) -> bool {
+        link.turns.waits_since().is_some() || self.up.rests_until().is_some() || self.echoes_to_hear().is_some()
+    }
+
+    /// The credit that yielding leaves it, if that sets a limit.
+    pub(super) fn limit_bytes_down(&self) -> Option<usize> {
+        self.down.limit_bytes().filter(|bytes| *bytes == 0 || self.has_bulk_down())
     }
 
     /// Until when its node has a reason to be silent, because others fill the link and it has been given no credit.
@@ -196,7 +226,7 @@ impl Path {
 
     /// When it last found the queue long although it had nothing in it.
     pub fn gave_way_at(&self) -> Now {
-        self.up.gave_way_at.max(self.down.gave_way_at)
+        self.up.gave_way_at.max(self.down.gave_way_at).unwrap_or_default()
     }
 
     /// Counts a frame that is sent, and says whether a [`ToNode::Mark`] has to follow it.
@@ -256,6 +286,7 @@ impl Path {
             self.bulk.whole_bytes = self.bulk.whole_bytes.max(bytes);
         }
         self.bulk.arrived_at = now;
+        self.bulk.last_bytes = bytes;
         match is_whole {
             true => self.credit.received(&mut link.downlink, bytes, round_trip, now),
             false => self.credit.arriving(&mut link.downlink, bytes, round_trip, now),
@@ -264,6 +295,7 @@ impl Path {
 
     /// Takes in what a frame has held. Only bulk yields, so a device that is in step stays so.
     pub fn note_message(&mut self, message: &ToDevice) {
+        self.is_asked |= matches!(message, ToDevice::Payload(PayloadMessage::Want { .. }));
         let (now, bulk) = (self.bulk.arrived_at, &mut self.bulk);
         let is_long = |round: Round| now >= round.began_at + LONG_ROUND;
         let is_bulk = match *message {
@@ -279,23 +311,23 @@ impl Path {
                 if bulk.round.take_if(|round| round.channel == channel).is_some_and(is_long) {
                     bulk.round = Some(Round { channel, began_at: now, is_behind: true });
                 }
-                bulk.has_come = [false, bulk.has_come[0]];
+                bulk.recent_bytes = [0, bulk.recent_bytes[0]];
                 false
             }
             ToDevice::Feed { channel, behind: 1.., .. } => {
                 bulk.round.is_some_and(|round| round.channel == channel && (round.is_behind || is_long(round)))
             }
-            ToDevice::Pulled { ref batch, .. } => batch.len() >= BULK_PULL_BYTES,
-            ToDevice::Page { .. } | ToDevice::Compared { .. } => true,
+            ToDevice::Pulled { .. } | ToDevice::Page { .. } | ToDevice::Compared { .. } => true,
             ToDevice::Payload(PayloadMessage::Piece { .. } | PayloadMessage::Part { .. }) => true,
             _ => false,
         };
-        bulk.has_come[0] |= is_bulk;
+        bulk.recent_bytes[0] += if is_bulk { bulk.last_bytes } else { 0 };
         bulk.is_unsampled |= is_bulk;
     }
 
+    /// Less than a frame or two makes no queue, whatever it holds.
     fn has_bulk_down(&self) -> bool {
-        self.bulk.has_come != [false; 2]
+        self.bulk.recent_bytes.iter().sum::<usize>() >= YIELDING_FRAME_BYTES_DOWN
     }
 
     /// Takes in the [echo](ToDevice::Echo) of the oldest mark.
@@ -317,6 +349,7 @@ impl Path {
         let frames_s =
             [0, 1].map(|way| (rates[way].map(|rate| least_bytes[way] / rate), new_bytes[way] / least_bytes[way]));
         let [up, down] = self.queues.read(mark.at, arrived_at, now, frames_s);
+        self.queues.rebase([self.up.has_lengthened(mark.at, up), self.down.has_lengthened(mark.at, down)]);
         self.review_trust(link, guess, took, up, now);
         let frame_bytes = least_bytes[0].max(self.indivisible_bytes as f64);
         let sample = Sample {
@@ -325,6 +358,9 @@ impl Path {
             reading: Reading { frame_s: up.frame_s * frame_bytes / least_bytes[0], ..up },
             target: TARGET_UP,
             doubts_base: up.base_s > self.empty_round_trip.as_secs_f64(),
+            is_at_base: self.is_at_base(took),
+            is_asked: self.is_asked,
+            paired_frame_s: Some(self.paired_bytes_per_s.map_or(0.0, |rate| frame_bytes / rate)),
             flight_bytes: mark.unconfirmed_bytes as f64,
             new_bytes: (self.outflow.confirmed - confirmed) as f64,
             least_bytes: frame_bytes,
@@ -338,11 +374,17 @@ impl Path {
         if link.is_narrow {
             self.up = Yielding::default();
         }
-        self.yield_down(
-            link,
-            mark,
-            Sample { reading: down, target: TARGET_DOWN, least_bytes: least_bytes[1], ..sample },
-        );
+        let (target, least_bytes) = (TARGET_DOWN, least_bytes[1]);
+        self.yield_down(link, mark, Sample { reading: down, target, least_bytes, paired_frame_s: None, ..sample });
+    }
+
+    fn is_at_base(&self, took: Duration) -> bool {
+        took + STIR < self.empty_round_trip
+    }
+
+    /// How many more echoes a payload that is asked for has to wait for, at most.
+    fn echoes_to_hear(&self) -> Option<usize> {
+        self.up.echoes_to_hear().filter(|_| self.is_asked)
     }
 
     /// Judges the way up by frames that have left together. A crowd delays those, but does not come between them.
@@ -353,8 +395,9 @@ impl Path {
         else {
             return;
         };
-        self.has_been_quick |= bytes > NARROW_BYTES_PER_S * arrived_at.saturating_sub(before).as_secs_f64();
-        link.is_narrow = !self.has_been_quick;
+        let bytes_per_s = bytes / arrived_at.saturating_sub(before).as_secs_f64().max(1e-6);
+        let best = self.paired_bytes_per_s.insert(bytes_per_s.max(self.paired_bytes_per_s.unwrap_or(0.0)));
+        link.is_narrow = *best <= NARROW_BYTES_PER_S;
     }
 
     fn yield_down(&mut self, link: &Estimator, mark: Mark, sample: Sample) {
@@ -384,9 +427,18 @@ impl Path {
                 self.up.start_from(BULK_BYTES as usize);
             } else if is_late || took.abs_diff(guess) > STIR {
                 self.up.start_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_UP);
-                if is_late {
+                // A spare connection's echo waits behind the device's own catch-up, whose limit tells more.
+                if let Some(bytes) = link.limit_bytes_down {
+                    self.down.start_from(bytes.max(YIELDING_FRAME_BYTES_DOWN));
+                } else if is_late && link.queue.is_zero() {
                     self.down.start_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_DOWN);
                 }
+            }
+            if !self.is_at_base(took)
+                && took.abs_diff(guess) >= HANDSHAKE_TIME
+                && !std::mem::take(&mut link.was_cut_listening)
+            {
+                self.up.listen();
             }
             self.trust = if is_steady { Trust::Sure } else { Trust::Probation { until: now + PROBATION } };
         }
@@ -401,8 +453,7 @@ impl Path {
     /// The next credit or mark to send. `room_bytes` is what the device can take in beyond what it gets through in a round
     /// trip; it may be negative.
     pub fn poll(&mut self, link: &Estimator, room_bytes: isize, now: Now) -> Option<ToNode> {
-        let limit = self.down.limit_bytes().filter(|bytes| *bytes == 0 || self.has_bulk_down());
-        let limit = limit.map(|bytes| (bytes, (bytes / 4).max(YIELDING_FRAME_BYTES_DOWN)));
+        let limit = self.limit_bytes_down().map(|bytes| (bytes, (bytes / 4).max(YIELDING_FRAME_BYTES_DOWN)));
         self.credit.renewal(&link.downlink, self.round_trip(), room_bytes, limit).or_else(|| {
             let is_due = self.next_wake().is_some_and(|at| at <= now)
                 || self.bulk.is_unsampled && now >= self.marked_at + SAMPLE_EVERY;
@@ -413,10 +464,12 @@ impl Path {
         })
     }
 
-    /// When a rest calls for a probe.
+    /// When a probe is due, since it rests or listens.
     pub fn next_wake(&self) -> Option<Now> {
         let rests = [self.up.rests_until(), self.down.rests_until()].into_iter().flatten();
-        rests.min().filter(|_| self.outflow.is_all_echoed())
+        let listens = self.echoes_to_hear().is_some_and(|echoes| self.outflow.unechoed() < echoes);
+        let listening = listens.then_some(self.marked_at + SAMPLE_EVERY);
+        rests.min().filter(|_| self.outflow.is_all_echoed()).into_iter().chain(listening).min()
     }
 
     /// Whether the link has become so much slower that heads and verdicts would come sooner on a new connection.
@@ -426,6 +479,7 @@ impl Path {
 
     /// Learns from what the connection's end has lost. Its node was last `heard` then.
     pub fn note_end(&self, link: &mut Estimator, heard: Now) {
+        link.was_cut_listening |= self.echoes_to_hear().is_some();
         self.outflow.ended(&mut link.uplink, heard.saturating_sub(link.queue));
     }
 }

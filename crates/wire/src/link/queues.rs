@@ -13,6 +13,9 @@ const EPOCH_ECHOES: u32 = 12;
 const CLOSE: Duration = Duration::from_millis(60);
 /// The jitter is a mean over about this many such pairs.
 const JITTER_PAIRS: f64 = 16.0;
+/// No queue that others are filling stays within this many seconds of one length, for this many echoes.
+const STILL_S: f64 = 0.002;
+const STILL_ECHOES: u32 = 6;
 
 /// What one echo shows of one direction, in seconds.
 #[derive(Debug, Clone, Copy)]
@@ -24,6 +27,17 @@ pub(super) struct Reading {
     pub jitter_s: f64,
     /// How long the shortest frame takes up the link.
     pub frame_s: f64,
+    /// How many echoes in a row have had this very delay.
+    pub alike: u32,
+    /// By how much the delay is shorter than the least so far.
+    pub fall_s: f64,
+}
+
+impl Reading {
+    /// Whether the delay is that of the path, provided that the connection itself has sent nothing.
+    pub fn is_still(self) -> bool {
+        self.alike >= STILL_ECHOES
+    }
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -45,12 +59,15 @@ struct Direction {
     least: [Least; 2],
     last_delay_s: f64,
     jitter_s: f64,
+    /// The first of the delays that have been alike, and their number.
+    run: (f64, u32),
 }
 
 impl Direction {
     /// Its `base_s` is that of this direction alone, plus the difference between the clocks.
     fn read(&mut self, delay_s: f64, (frame_s, frames): (Option<f64>, f64), spacing: Option<Duration>) -> Reading {
         let [now, before] = &mut self.least;
+        let fall_s = (now.delay_s.min(before.delay_s) - delay_s).max(0.0);
         now.delay_s = now.delay_s.min(delay_s);
         now.frame_s = frame_s.map_or(now.frame_s, |time| time.min(now.frame_s));
         let base_s = now.delay_s.min(before.delay_s);
@@ -60,7 +77,9 @@ impl Direction {
             let leap_s = (rise_s - spacing.as_secs_f64() - frame_s * frames.max(1.0)).max(0.0);
             self.jitter_s += (leap_s - self.jitter_s) / JITTER_PAIRS;
         }
-        Reading { queue_s: delay_s - base_s, base_s, jitter_s: self.jitter_s, frame_s }
+        let (first_s, alike) = self.run;
+        self.run = if (delay_s - first_s).abs() <= STILL_S { (first_s, alike.saturating_add(1)) } else { (delay_s, 1) };
+        Reading { queue_s: delay_s - base_s, base_s, jitter_s: self.jitter_s, frame_s, alike: self.run.1, fall_s }
     }
 }
 
@@ -74,6 +93,15 @@ pub(super) struct Queues {
 }
 
 impl Queues {
+    /// Takes the last delay of each direction that has `lengthened` for its least.
+    pub fn rebase(&mut self, lengthened: [bool; 2]) {
+        for (direction, _) in self.directions.iter_mut().zip(lengthened).filter(|(_, has)| *has) {
+            for least in &mut direction.least {
+                least.delay_s = direction.last_delay_s;
+            }
+        }
+    }
+
     /// The way up and the way down, by a mark that reached the node when its clock read `arrived_at`. `frames_s` has
     /// what the shortest frame seems to take each way, and for how many of those the bytes since the last echo stand.
     pub fn read(

@@ -5,13 +5,16 @@ use std::{
     time::Duration,
 };
 
+use instep_model::{PayloadHash, SpaceId, TreeId};
+
 use super::*;
 use crate::{
-    ToDevice, ToNode,
+    PayloadKey, PayloadMessage, PayloadPart, ToDevice, ToNode,
     limits::{ARRIVING_EVERY, FRAMING_BYTES},
 };
 
 const HEADER_BYTES: usize = 52;
+const WRITE_BYTES: usize = 500;
 const FIRST_TCP_BYTES: usize = 14_480;
 
 #[derive(Debug, Clone, Copy)]
@@ -31,6 +34,8 @@ struct Story {
     foreign_ms: u64,
     /// Whether the devices have used the link before.
     knows_link: bool,
+    /// The share of the way up that small writes take, which do not yield.
+    writes: f64,
 }
 
 const ALONE: Story = Story {
@@ -44,11 +49,14 @@ const ALONE: Story = Story {
     stall_ms: 0,
     foreign_ms: 0,
     knows_link: true,
+    writes: 0.0,
 };
 
 enum Event {
     Dialled(Duration),
     Arrives,
+    /// Somebody's small write.
+    Write,
     Wake,
     AtNode(ToNode),
     /// So many bytes have been acknowledged, down or up.
@@ -68,6 +76,7 @@ struct Device {
     /// All frames that its node has sent.
     counted_bytes: u64,
     wake_at: Option<Now>,
+    uploaded_at: Now,
 }
 
 /// One direction of a connection.
@@ -89,6 +98,10 @@ struct Net {
     last_at: [Now; 2],
 }
 
+fn chance(of: u64) -> f64 {
+    xxhash_rust::xxh3::xxh3_64(&of.to_le_bytes()) as f64 / u64::MAX as f64
+}
+
 impl Net {
     fn at(&mut self, at: Now, device: usize, event: Event) {
         self.serial += 1;
@@ -102,7 +115,6 @@ impl Net {
     /// When so many `bytes` arrive that leave now.
     fn cross(&mut self, is_up: bool, bytes: usize) -> Now {
         let Story { megabits, round_trip_ms, jitter_ms, stall_ms, foreign_ms, .. } = self.story;
-        let chance = |of: u64| xxhash_rust::xxh3::xxh3_64(&of.to_le_bytes()) as f64 / u64::MAX as f64;
         let (way, bytes) = (usize::from(is_up), bytes + FRAMING_BYTES + (1 + bytes / 1448) * HEADER_BYTES);
         let swing = 0.7 + 0.3 * (self.now.as_secs_f64() / 12.0).fract();
         let foreign = Duration::from_millis(foreign_ms).mul_f64(swing * f64::from(self.now.as_secs() >= 3));
@@ -156,12 +168,21 @@ struct Outcome {
     queue_ms: [u128; 2],
 }
 
+fn want() -> ToDevice {
+    let (space, tree, hash) = (SpaceId([0; 32]), TreeId([0; 32]), PayloadHash([0; 32]));
+    let key = PayloadKey { space, ty: "photo".parse().unwrap(), tree, hash, len: 1 };
+    ToDevice::Payload(PayloadMessage::Want { request: 0, key, part: PayloadPart::Hashes })
+}
+
 fn play(story: Story) -> Outcome {
     let (sockets, events, [busy_until, last_at]) = Default::default();
     let mut net = Net { sockets, story, now: Now::ZERO, events, serial: 0, busy_until, last_at };
     let mut devices = Vec::from_iter((0..story.devices).map(|_| Device::default()));
     for at in 0..story.devices {
         net.at(Duration::from_secs_f64(story.spread_s * at as f64 / story.devices as f64), at, Event::Arrives);
+    }
+    if story.writes > 0.0 {
+        net.at(Now::ZERO, 0, Event::Write);
     }
     let (mut left_bytes, mut queues) = (story.devices * story.bytes, Vec::new());
     while left_bytes > 0 {
@@ -179,9 +200,18 @@ fn play(story: Story) -> Outcome {
                 let took = 2 * round_trip + Duration::from_secs_f64(8e-3 / story.megabits);
                 net.at(now + took, at, Event::Dialled(took));
             }
+            Event::Write => {
+                net.cross(true, WRITE_BYTES - FRAMING_BYTES - HEADER_BYTES);
+                let mean_s = WRITE_BYTES as f64 * 8e-6 / story.megabits / story.writes;
+                net.at(now + Duration::from_secs_f64(-mean_s * chance(net.serial).ln()), at, Event::Write);
+                continue;
+            }
             Event::Dialled(took) => {
                 assert!(device.path.insert(Path::new(&mut device.link, took)).probe(true, now));
                 net.send_up(at, 1, Event::AtNode(ToNode::Mark));
+                if story.is_up {
+                    device.path.as_mut().unwrap().note_message(&want());
+                }
             }
             Event::Acked(is_up, bytes) => net.transmit(at, is_up, bytes),
             Event::Arriving(bytes) => device.path.as_mut().unwrap().note_arrival(&mut device.link, bytes, false, now),
@@ -208,13 +238,21 @@ fn play(story: Story) -> Outcome {
                 device.moved_bytes += bytes;
             }
         }
-        let Device { link, path: Some(path), sent_bytes, wake_at, moved_bytes, .. } = device else { continue };
-        link.review([&*path], now);
+        let Device { link, path: Some(path), sent_bytes, wake_at, moved_bytes, uploaded_at, .. } = device else {
+            continue;
+        };
+        link.review([&*path].into_iter(), now);
         if path.probe(false, now) {
             net.send_up(at, 1, Event::AtNode(ToNode::Mark));
         }
         // A node asks for a payload a round trip after the dial.
-        while story.is_up && *moved_bytes > 0 && *sent_bytes < story.bytes && path.has_room_for_bulk(link) {
+        while story.is_up
+            && *moved_bytes > 0
+            && *sent_bytes < story.bytes
+            && (path.has_room_for_bulk(link)
+                || path.holds_bulk_up(link) && now >= *uploaded_at + path.longest_upload_pause(link))
+        {
+            *uploaded_at = now;
             let bytes = path.frame_bytes(link).min(story.bytes - *sent_bytes);
             *sent_bytes += bytes;
             net.send_up(at, bytes, Event::Payload(bytes));
@@ -230,7 +268,7 @@ fn play(story: Story) -> Outcome {
         }
     }
     queues.sort();
-    let least_s = (story.devices * story.bytes) as f64 * 1500.0 / 1448.0 * 8e-6 / story.megabits;
+    let least_s = (story.devices * story.bytes) as f64 * 1500.0 / 1448.0 * 8e-6 / story.megabits / (1.0 - story.writes);
     let queue_ms = [queues[queues.len() * 99 / 100], queues[queues.len() - 1]];
     Outcome { speed: least_s / net.now.as_secs_f64(), queue_ms }
 }
@@ -257,6 +295,15 @@ fn a_crowd_that_comes_one_by_one_fills_the_link_and_keeps_its_queue_short() {
         check(Story { megabits: 20.0, ..crowd(1000, 300.0, 1_000_000) }, 0.9, if knows_link { 450 } else { 750 });
     }
     check(Story { is_up: false, megabits: 20.0, devices: 200, spread_s: 60.0, bytes: 3_000_000, ..ALONE }, 0.9, 1000);
+}
+
+#[test]
+fn a_crowd_leaves_room_for_small_writes_that_take_half_of_the_link() {
+    for (knows_link, round_trip_ms) in [(true, 40), (false, 40), (false, 100)] {
+        let crowd = Story { devices: 150, spread_s: 60.0, bytes: 1_000_000, writes: 0.45, ..ALONE };
+        check(Story { knows_link, round_trip_ms, ..crowd }, 0.9, 600);
+    }
+    check(Story { megabits: 0.5, devices: 4, spread_s: 5.0, bytes: 1_000_000, writes: 0.2, ..ALONE }, 0.9, 750);
 }
 
 #[test]

@@ -19,7 +19,7 @@ const MOST_WINDOW_BYTES: usize = 10 << 20;
 /// The rate forgets what lies further back than one window, or than this much time of sending.
 const MEMORY: Duration = Duration::from_secs(2);
 /// A link that adds less than this for the bytes of a handshake has several Mbit/s, and may be sent this much at once.
-const HANDSHAKE_TIME: Duration = Duration::from_millis(2);
+pub(super) const HANDSHAKE_TIME: Duration = Duration::from_millis(2);
 const FAST_FIRST_BYTES: usize = 512 << 10;
 /// For how long a cut that lost frames on a slow link is remembered.
 const WARY: Duration = Duration::from_secs(30);
@@ -164,6 +164,11 @@ impl Outflow {
 
     pub fn is_all_echoed(&self) -> bool {
         self.marks.is_empty()
+    }
+
+    /// How many marks have no echo yet.
+    pub fn unechoed(&self) -> usize {
+        self.marks.len()
     }
 
     pub fn has_confirmed(&self, place: u64) -> bool {

@@ -1,11 +1,13 @@
 //! What a light device knows of its link.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use instep_wire::{Awaited, Estimator, Now, THIN_BYTES_PER_S};
+use instep_wire::{Awaited, ConnId, Estimator, Now, THIN_BYTES_PER_S, encode};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::connections::lock;
 use crate::link::{Link, Shape};
 
 /// A link with a longer round trip counts as thin.
@@ -20,17 +22,34 @@ pub struct Gauge {
     /// The product's own, for the way to the nodes and for the way to a box.
     estimators: [Estimator; 2],
     epoch: Instant,
+    /// The connection to the site's box, which hands out turns to upload, and the way to speak on it.
+    pub referee: Option<(ConnId, Weak<Mutex<instep_net::Link>>)>,
+    /// Wakes the uploads when a turn is given, or the box comes or goes.
+    pub turn_news: Arc<Notify>,
 }
 
 impl Gauge {
     /// A device that `keeps_link` has nothing but `link` between itself and the cluster.
     pub fn new(link: Arc<Link>, keeps_link: bool) -> Self {
-        Self { known: keeps_link.then(|| link.shape()), link, estimators: Default::default(), epoch: Instant::now() }
+        let (estimators, referee, turn_news) = Default::default();
+        Self { known: keeps_link.then(|| link.shape()), link, estimators, epoch: Instant::now(), referee, turn_news }
     }
 
     /// The estimator of one way, and the time as that counts it.
     pub fn estimator(&mut self, is_to_box: bool) -> (&mut Estimator, Now) {
         (&mut self.estimators[usize::from(is_to_box)], self.epoch.elapsed())
+    }
+
+    /// Begins and ends turns to upload, and says when that is next due.
+    pub fn tend_turns(&mut self, is_busy: bool) -> Option<Instant> {
+        let referee = self.referee.as_ref().and_then(|(conn, link)| Some((*conn, link.upgrade()?)));
+        let (link, now) = self.estimator(false);
+        let round_trip = link.round_trip();
+        let message = link.turns.poll(referee.as_ref().map(|(conn, _)| *conn), is_busy, round_trip, now);
+        if let Some(((_, to_box), message)) = referee.zip(message) {
+            lock(&to_box).send(encode(&message));
+        }
+        link.turns.next_wake().map(|at| self.instant_of(at))
     }
 
     pub fn instant_of(&self, at: Now) -> Instant {

@@ -226,9 +226,14 @@ impl Outbox {
 
     /// Waits for word from the owner or a time-out, and takes those in. It is safe to cancel.
     pub async fn tend(&mut self) {
+        let is_backlog = self.queue == Queue::Backlog;
+        let turn_at = self.tend_turns();
+        let turn_news = self.connections.gauge().turn_news.clone();
         let heard = tokio::select! {
             biased;
             heard = Handle::hear_if(self.owner.as_mut()) => heard,
+            () = turn_news.notified(), if is_backlog => Ok(None),
+            () = until(turn_at) => Ok(None),
             () = until(self.due) => Err(Closed),
         };
         match heard {
@@ -253,10 +258,15 @@ impl Outbox {
 
     /// Sends what the way has room for. The owner waits for the device, and not the other way round.
     fn upload(&mut self) {
+        self.tend_turns();
         if let Some(owner) = &mut self.owner {
             self.uploads.send(owner);
         }
         self.wait_anew();
+    }
+
+    fn tend_turns(&mut self) -> Option<Instant> {
+        (self.queue == Queue::Backlog).then(|| self.connections.gauge().tend_turns(self.uploads.are_wanted()))?
     }
 
     fn wait_anew(&mut self) {

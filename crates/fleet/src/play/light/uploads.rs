@@ -1,7 +1,6 @@
 //! The large payloads of a light device's backlog: made again from their seeds when an owner asks, and sent at the link's pace.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -12,9 +11,6 @@ use tokio::time::Instant;
 
 use super::connections::Handle;
 use crate::plan::{Plan, Rng};
-
-/// As on a real device, an upload gets a frame at least this often, or five times as seldom while it yields.
-const TURN: Duration = Duration::from_secs(2);
 
 pub struct Uploads {
     /// The type of each unsaved payload, and what it was drawn from. A crowd's bytes would not fit in memory.
@@ -59,6 +55,7 @@ impl Uploads {
             None => Some(payload.chunks(CHUNK_BYTES).flat_map(chunk_hash).skip(part.start()).collect()),
         });
         self.wanted.push_back((request, bytes));
+        self.sent_at = Instant::now();
     }
 
     fn make(&mut self, plan: &Plan, hash: PayloadHash) -> Option<Bytes> {
@@ -72,10 +69,8 @@ impl Uploads {
     /// Sends what the way to the `owner` has room for.
     pub fn send(&mut self, owner: &mut Handle) {
         while let Some((request, rest)) = self.wanted.front_mut() {
-            let ((frame_bytes, has_room), yields) = owner.on_wire(|wire| (wire.room_for_bulk(), wire.holds_bulk()));
-            if owner.is_closed() || !has_room && self.sent_at.elapsed() < if yields { 5 * TURN } else { TURN } {
-                return;
-            }
+            let room = owner.on_wire(|wire| wire.take_room_for_piece(self.sent_at.elapsed()));
+            let Some(frame_bytes) = room.filter(|_| !owner.is_closed()) else { return };
             let (request, missing) = (*request, PayloadMessage::Missing { request: *request });
             let piece = rest.as_mut().map_or(missing, |rest| PayloadMessage::next_of(request, rest, frame_bytes));
             self.wanted.pop_front_if(|(_, rest)| rest.as_ref().is_none_or(Bytes::is_empty));

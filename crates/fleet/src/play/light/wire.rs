@@ -1,11 +1,12 @@
 //! One connection of a light device, paced by the product's own [`Path`]: its credit, its marks and its heartbeats.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use instep_net::{Link, LinkEvent};
 use instep_wire::limits::HEARTBEAT;
-use instep_wire::{Awaited, Estimator, Fragments, Now, Path, ToDevice, ToNode, encode};
+use instep_wire::{Awaited, ConnId, Estimator, Fragments, Now, Path, ToDevice, ToNode, encode};
 use tokio::time::Instant;
 
 use super::connections::{Closed, lock};
@@ -15,7 +16,8 @@ use super::gauge::Gauge;
 const ROOM_BYTES: isize = 2 << 20;
 
 pub struct Wire {
-    link: Link,
+    link: Arc<Mutex<Link>>,
+    conn: ConnId,
     gauge: Arc<Mutex<Gauge>>,
     is_to_box: bool,
     path: Path,
@@ -31,7 +33,8 @@ pub struct Wire {
 impl Wire {
     pub fn new(link: Link, gauge: Arc<Mutex<Gauge>>, is_to_box: bool) -> Self {
         let (path, fragments, now) = (Path::default(), Fragments::default(), Instant::now());
-        Self { link, gauge, is_to_box, path, fragments, dialled: now, heard: None, spoke: now, early: Vec::new() }
+        let (link, conn) = (Arc::new(Mutex::new(link)), ConnId(rand::random()));
+        Self { link, conn, gauge, is_to_box, path, fragments, dialled: now, heard: None, spoke: now, early: Vec::new() }
     }
 
     pub fn heard_at(&self) -> Option<Instant> {
@@ -54,22 +57,22 @@ impl Wire {
         work(&mut self.path, estimator, now)
     }
 
-    /// The size of the next piece of a payload, and whether there is room for it now.
-    pub fn room_for_bulk(&mut self) -> (usize, bool) {
-        self.measure(|path, link, _| (path.frame_bytes(link), path.has_room_for_bulk(link)))
+    /// The size of the next piece of a payload if it may go now, after a `pause` since the last.
+    pub fn take_room_for_piece(&mut self, pause: Duration) -> Option<usize> {
+        self.measure(|path, link, _| {
+            path.follow_turns(link);
+            let may_go = path.has_room_for_bulk(link) || pause >= path.longest_upload_pause(link);
+            may_go.then(|| path.piece_bytes(link)).inspect(|bytes| link.turns.note_sent(*bytes))
+        })
     }
 
     pub fn is_yielding(&mut self) -> bool {
         self.measure(|path, _, now| path.is_yielding(now))
     }
 
-    pub fn holds_bulk(&self) -> bool {
-        self.path.holds_bulk_up()
-    }
-
     fn put(&mut self, frame: Bytes) {
         self.spoke = Instant::now();
-        self.link.send(frame);
+        lock(&self.link).send(frame);
     }
 
     fn mark_if(&mut self, is_due: impl FnOnce(&mut Path, &mut Estimator, Now) -> bool) {
@@ -98,7 +101,7 @@ impl Wire {
     }
 
     fn renew_credit(&mut self) {
-        self.measure(|path, link, now| link.review([&*path], now));
+        self.measure(|path, link, now| link.review([&*path].into_iter(), now));
         while let Some(message) = self.measure(|path, link, now| path.poll(link, ROOM_BYTES, now)) {
             self.put(encode(&message));
         }
@@ -112,6 +115,11 @@ impl Wire {
                 let took = self.dialled.elapsed();
                 self.measure(|path, link, _| *path = Path::new(link, took));
                 self.mark_if(|path, _, now| path.probe(true, now));
+                if self.is_to_box {
+                    let mut gauge = lock(&self.gauge);
+                    gauge.referee = Some((self.conn, Arc::downgrade(&self.link)));
+                    gauge.turn_news.notify_one();
+                }
             }
             LinkEvent::Arriving(bytes) => self.measure(|path, link, now| path.note_arrival(link, bytes, false, now)),
             LinkEvent::Frame(frame) => {
@@ -126,6 +134,11 @@ impl Wire {
         self.heard = Some(Instant::now());
         match &message {
             Some(ToDevice::Echo { at_us }) => self.measure(|path, link, now| path.note_echo(link, *at_us, now)),
+            Some(ToDevice::Turn) => {
+                let mut gauge = lock(&self.gauge);
+                gauge.estimator(false).0.turns.note_given(self.conn);
+                gauge.turn_news.notify_one();
+            }
             Some(ToDevice::Sounding(_)) => self.measure(|_, link, now| link.sounded(now)),
             Some(message) => self.path.note_message(message),
             None => {}

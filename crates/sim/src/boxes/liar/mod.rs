@@ -188,6 +188,7 @@ struct Victim {
 pub(super) struct Liar {
     lies: Vec<Lie>,
     percent: u32,
+    keeps_back_turns: bool,
     told: BTreeMap<Lie, u64>,
     /// The tablets that may have been told one since they were last checked.
     unchecked: BTreeSet<Tablet>,
@@ -230,6 +231,11 @@ impl World {
         for victim in liar.victims.values_mut() {
             victim.stalled = None;
         }
+    }
+
+    /// Has a box give no turns to upload.
+    pub fn keep_back_turns(&mut self, host: Host) {
+        self.boxes.liars.entry(host).or_default().keeps_back_turns = true;
     }
 
     /// How often boxes have told each lie.
@@ -305,6 +311,7 @@ impl World {
         // Its first fragments may have passed before the liar was there.
         let message = if frame.is_empty() { None } else { fragments.read(&frame).ok().flatten().map(|it| it.0) };
         let frames = match message {
+            Some(ToDevice::Turn) if liar.keeps_back_turns => vec![Bytes::new()],
             Some(message) => self.lie_about(&mut liar, from, to, message),
             None => vec![Bytes::new()],
         };
