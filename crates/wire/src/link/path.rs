@@ -317,6 +317,12 @@ impl Path {
             ToDevice::Feed { channel, behind: 1.., .. } => {
                 bulk.round.is_some_and(|round| round.channel == channel && (round.is_behind || is_long(round)))
             }
+            ToDevice::Gated { .. } => {
+                // Its stream may begin at any time, on a link that others are known to fill.
+                self.down.start_again_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_DOWN);
+                bulk.recent_bytes[0] = bulk.recent_bytes[0].max(YIELDING_FRAME_BYTES_DOWN);
+                false
+            }
             ToDevice::Pulled { .. } | ToDevice::Page { .. } | ToDevice::Compared { .. } => true,
             ToDevice::Payload(PayloadMessage::Piece { .. } | PayloadMessage::Part { .. }) => true,
             _ => false,
@@ -410,7 +416,11 @@ impl Path {
         let flight_bytes = (received - mark.received_bytes) as f64;
         let pace = flight_bytes / now.saturating_sub(mark.at).max(SAMPLE_EVERY).as_secs_f64();
         let leeway_s = self.bulk.leeway_s(pace, self.down.limit_bytes().is_some(), now);
-        self.down.take(Sample { flight_bytes, new_bytes, leeway_s, has_bulk: self.has_bulk_down(), ..sample });
+        // A busy node makes round trips longer too, but no queue can hide in one that is this near to the link's known base.
+        let is_short = now.saturating_sub(mark.at) + 2 * STIR
+            < self.empty_round_trip + Duration::from_secs_f64(TARGET_DOWN.queue_s);
+        let (has_bulk, may_grow) = (self.has_bulk_down(), sample.may_grow || is_short);
+        self.down.take(Sample { flight_bytes, new_bytes, leeway_s, has_bulk, may_grow, ..sample });
     }
 
     /// Takes in that an echo `took` so long, where the dial or earlier echoes had suggested the `guess`.

@@ -139,6 +139,11 @@ impl Yielding {
         self.limit_bytes.get_or_insert(bytes as f64);
     }
 
+    /// The same, unless there is a lower one.
+    pub fn start_again_from(&mut self, bytes: usize) {
+        self.limit_bytes = Some(self.limit_bytes.map_or(bytes as f64, |limit| limit.min(bytes as f64)));
+    }
+
     /// Sends again, whether it rests or listens.
     pub fn resume(&mut self) {
         if matches!(self.state, State::Resting { .. } | State::Listening { .. }) {
