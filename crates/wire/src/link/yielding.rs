@@ -220,8 +220,8 @@ impl Yielding {
         } else if levels.in_crowd && reading.fall_s > levels.empty_s / 4.0 {
             // The queue is still draining, so its end is not in sight.
             self.rest(sample);
-        } else if levels.in_crowd && !was_empty {
-            // Each cut empties the queue for a moment. Only a link that stays idle has room for one more.
+        } else if levels.in_crowd && !was_empty && REST.after(self.rests) == REST.longest {
+            // Each cut empties the queue for a moment. If many wait, only a link that stays idle has room for one more.
             self.state = State::Resting { until: now, was_empty: true };
         } else {
             self.rests = self.rests.saturating_sub(1);
