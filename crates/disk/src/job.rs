@@ -11,6 +11,7 @@ use std::{
 #[must_use = "a job does nothing until it is run"]
 pub struct Job {
     label: &'static str,
+    written_bytes: u64,
     work: Box<dyn FnOnce() + Send>,
 }
 
@@ -27,12 +28,22 @@ impl Job {
             let result = work();
             *slot.lock().unwrap_or_else(PoisonError::into_inner) = Some(result);
         });
-        (Job { label, work }, ticket)
+        (Job { label, written_bytes: 0, work }, ticket)
     }
 
     /// What the job is.
     pub fn label(&self) -> &'static str {
         self.label
+    }
+
+    /// Says that it writes so many `bytes` itself before its fsync. A simulated disk has to know that beforehand.
+    pub fn writing(self, bytes: u64) -> Self {
+        Self { written_bytes: bytes, ..self }
+    }
+
+    /// See [`Job::writing`].
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes
     }
 
     /// Does the work, blocking the calling thread.

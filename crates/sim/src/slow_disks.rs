@@ -18,7 +18,7 @@ pub struct DiskSpeed {
 
 pub(crate) struct SlowDisk {
     speed: DiskSpeed,
-    /// How much of all that was ever written it has at `busy_until`.
+    /// How much of all that was ever written, or is about to be, it has at `busy_until`.
     counted_bytes: u64,
     busy_until: Now,
 }
@@ -36,8 +36,8 @@ impl World {
     pub(crate) fn disk_is_done_at(&mut self, host: Host, job: &Job) -> Now {
         let machine = &mut self.machines[host.0];
         let Some(slow) = &mut machine.slow_disk else { return self.now };
-        let written = machine.disk.written_bytes();
-        let bytes = written - std::mem::replace(&mut slow.counted_bytes, written);
+        let bytes = machine.disk.written_bytes().saturating_sub(slow.counted_bytes) + job.written_bytes();
+        slow.counted_bytes += bytes;
         let writing = Duration::from_secs_f64(bytes as f64 / slow.speed.bytes_per_second as f64);
         slow.busy_until = slow.busy_until.max(self.now) + writing;
         if self.syncing_jobs.contains(job.label()) { slow.busy_until + slow.speed.fsync } else { self.now }

@@ -256,7 +256,7 @@ impl Saver {
             && let Some(job) = self.log.store.log_sync_job_then(move_mark)
         {
             self.ready.counters.log_syncs += 1;
-            self.ready.start(self.disk_watch.time_log(job, self.now));
+            self.ready.start(self.disk_watch.time_log(job, self.now).writing(self.log.end() - self.log.synced()));
         }
     }
 
