@@ -27,7 +27,7 @@ use beats::Beats;
 use hush::Hush;
 use instep_wire::{
     Channel, Fragmenter, Frame, Now, PayloadMessage, ToDevice, ToNode,
-    limits::{DEVICE_SILENCE, FRAME_BYTES, HEARTBEAT, HUSHED_BEAT},
+    limits::{DEVICE_SILENCE, FRAME_BYTES, HEARTBEAT, HUSHED_BEAT, HUSHED_HEARTBEAT},
 };
 pub use known::KnownKeys;
 pub use load::Load;
@@ -61,6 +61,9 @@ const BEAT_SLACK: Duration = Duration::from_millis(100);
 pub(crate) const PULSE: Duration = Duration::from_millis(250);
 /// After a silence this long, the first bytes may be as old as its start: it may have been the node that stood still.
 const GAP: Duration = Duration::from_secs(3);
+/// A device that is silent for this long has most likely left. It is sent no more of its streams until it is heard, since they would
+/// take the room of those that stay.
+const ABSENCE: Duration = HEARTBEAT.saturating_mul(4);
 /// How soon a heartbeat that was held back is tried again.
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -153,11 +156,13 @@ struct Flow {
     frame_bytes: usize,
     /// Bytes that the driver has taken, and the socket has not.
     unflushed_bytes: usize,
+    /// As of the last write.
+    is_absent: bool,
 }
 
 impl Flow {
     fn may_send(&self, window_bytes: usize) -> bool {
-        self.sent_bytes < self.credit_bytes && self.unflushed_bytes < window_bytes
+        self.sent_bytes < self.credit_bytes && self.unflushed_bytes < window_bytes && !self.is_absent
     }
 
     fn count(&mut self, bytes: usize) {
@@ -193,6 +198,8 @@ struct State {
     unwritten_bytes: usize,
     opened_at: Now,
     heard_at: Now,
+    /// Whether it had the connection hushed then.
+    was_hushed: bool,
     /// The last silence of a [`GAP`] or more.
     gap: Option<std::ops::Range<Now>>,
     sent_at: Now,
@@ -237,6 +244,7 @@ impl Port {
             state.gap = Some(state.heard_at..now);
         }
         state.heard_at = now;
+        state.was_hushed = false;
         !state.is_closed
     }
 
@@ -270,6 +278,9 @@ impl Port {
     /// The frames for the next write, if there are any. Report them to [`Port::flushed`].
     pub fn take(&self, now: Now) -> Option<Load> {
         let (state, window_bytes, mut load) = (&mut *self.lock(), self.all.window_bytes, Load::default());
+        state.was_hushed |= state.hush.is_some();
+        let pause = if state.was_hushed { HUSHED_HEARTBEAT } else { Duration::ZERO };
+        state.flow.is_absent = now >= state.heard_at + pause + ABSENCE;
         while state.flow.unflushed_bytes < 4 * window_bytes
             && let Some(frame) = state.urgent.pop_front()
         {

@@ -176,3 +176,17 @@ fn only_bulk_that_waits_for_a_thread_holds_back_further_bulk_and_the_feed_is_cal
     }
     assert!(!all.are_writers_behind());
 }
+
+#[test]
+fn a_silent_device_gets_verdicts_but_no_streams_until_it_is_heard() {
+    for (is_hushed, silence, is_sent) in [(false, 3, true), (false, 4, false), (true, 8, true), (true, 9, false)] {
+        let (port, now) = (Ports::new(1 << 20).open(NOW), Duration::from_secs(silence));
+        assert!(port.received(ToNode::Hush(is_hushed).into(), NOW).is_none());
+        port.push(&verdicts());
+        port.push(&feed(0, 1000));
+        let count = || std::iter::from_fn(|| port.take(now)).map(|load| load.frames().count()).sum::<usize>();
+        assert_eq!(count(), 1 + usize::from(is_sent), "after {silence} s");
+        port.heard(now);
+        assert_eq!(count(), usize::from(!is_sent), "after {silence} s");
+    }
+}
