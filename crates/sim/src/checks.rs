@@ -25,6 +25,12 @@ impl World {
         self.disk(node).files().iter().any(|(path, _)| path.starts_with(SET_APART))
     }
 
+    /// Whether a node has a saved change in the log that it now uses, by the bytes alone.
+    pub(crate) fn has_in_its_log(&self, change: ChangeId, node: Host) -> bool {
+        let is_saved = self.record.changes.get(&change).is_some_and(|written| written.saved.is_some());
+        is_saved && !self.has_set_apart(node) && self.has_record(change, node)
+    }
+
     /// Whether a change, payload and all, would be on a disk after the worst power cut. It looks at the bytes alone.
     pub fn is_durable_on(&self, change: ChangeId, host: impl Into<Host> + Copy) -> bool {
         self.has_record(change, host.into()) && self.has_large_payload(change, host.into())

@@ -111,7 +111,7 @@ pub(crate) struct Machine {
     pub(crate) corruption: Corruption,
     /// Its log was harmed, perhaps while another node had lost data too.
     pub(crate) has_bad_sectors: bool,
-    /// While it had lost data, a peer has told it that one of its records has lapsed.
+    /// While it had lost data, a peer has told it that one of its records has lapsed, and lacked that record.
     pub(crate) has_lapsed_record: bool,
     /// One copy of a file that it keeps twice was harmed. That excuses nothing, but it may take a pass of the scrub to find.
     pub(crate) has_harmed_copy: bool,
@@ -237,6 +237,8 @@ impl World {
         let is_excused =
             machine.is_corrupted() || machine.has_bad_sectors || machine.has_lapsed_record || !self.has_set_apart(host);
         assert!(is_excused, "{} has set apart a log that nobody harmed", self.name(host));
+        // The excuse ends once that log has been salvaged.
+        self.machines[host.0].has_lapsed_record &= opened.is_err() || self.has_set_apart(host);
         self.trace(host, format_args!("START {:?}", opened.as_ref().err()));
         let machine = &mut self.machines[host.0];
         machine.started_at = self.now;

@@ -88,7 +88,10 @@ impl World {
                 let sent = instep_node::decode(frame.clone()).expect("a node's frames can be decoded");
                 self.wiretap.shipped_to.entry(from).or_default().extend(sent.has_records().then_some(to));
                 let has_lost_data = self.record.lossy_node == Some(to) || self.record.is_restored();
-                self.machines[to.0].has_lapsed_record |= sent.is_lapse() && has_lost_data;
+                // Only what the sender has gone on without can have lapsed.
+                let is_lacking = |change| !self.has_in_its_log(change, from);
+                let has_lapsed = has_lost_data && sent.lapsed_change().is_some_and(is_lacking);
+                self.machines[to.0].has_lapsed_record |= has_lapsed;
                 self.check_facts_are_durable(from, to, &sent);
             }
             (true, false) => {

@@ -48,9 +48,9 @@ impl Incoming {
         matches!(&self.0, Frame::Peer(_, batches) if !batches.is_empty())
     }
 
-    /// Whether it tells a node to give up its log, for a record that has lapsed.
-    pub fn is_lapse(&self) -> bool {
-        matches!(self.0, Frame::Peer(Message::Lapsed(_), _))
+    /// The change that has lapsed, if it tells a node to give up its log for that.
+    pub fn lapsed_change(&self) -> Option<instep_model::ChangeId> {
+        if let Frame::Peer(Message::Lapsed(doubt), _) = &self.0 { Some(doubt.change) } else { None }
     }
 
     /// Whether it is a device's offer of changes.
