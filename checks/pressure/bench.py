@@ -2,6 +2,10 @@
 
 import contextlib
 import itertools
+import os
+import pty
+import subprocess
+import termios
 import time
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
@@ -91,6 +95,21 @@ class Bench(Rig):
         with Repeating(0.05, save), Repeating(0.2, sync), Repeating(0.2, look):
             time.sleep(1)
             yield seen
+
+    def on_a_terminal(self, *words: object) -> str:
+        """Runs a command that has no reason to fail, and gives all that it has drawn."""
+        screen, terminal = pty.openpty()
+        termios.tcsetwinsize(terminal, (24, 160))
+        line, drawn = [str(word) for word in (self.program, *words)], b""
+        with subprocess.Popen(line, stdout=terminal, stderr=terminal, env={"TERM": "xterm"}) as command:
+            os.close(terminal)
+            # Reading fails once the command has ended.
+            with contextlib.suppress(OSError):
+                while more := os.read(screen, 4096):
+                    drawn += more
+        os.close(screen)
+        need(command.returncode == 0, f"`instep {words[0]}` succeeds")
+        return drawn.decode(errors="replace")
 
     def audit(self, crowd: Sequence[Device], objects_each: int) -> None:
         need(self.is_healthy(120), "the cluster is healthy afterwards")

@@ -2,12 +2,13 @@
 
 import functools
 import os
+import re
 import time
 from collections.abc import Callable
 
 from bench import Backlog, Bench, Figure, bring, give
 from disks import Disk
-from waits import NEVER, side_by_side, until, waited
+from waits import NEVER, Repeating, need, side_by_side, until, waited
 
 DEVICES = 40
 
@@ -71,13 +72,15 @@ def slow_fsyncs(bench: Bench) -> list[Figure]:
     nodes = bench.start_slow(10)
     crowd, each = bench.crowd(6), Backlog(700, 70_000, 1)
     give(crowd, each)
+    before = sum(node.cpu_seconds() for node in nodes)
     took = bring(crowd)
     bench.audit(crowd, each.objects)
+    cpu = Figure("a node's CPU for each, ms", (sum(node.cpu_seconds() for node in nodes) - before) / 3 / 4.2)
     nodes[0].wipe()
     nodes[0].start()
     refill = until(nodes[0].is_ready, "the node is refilled", 300)
     bench.audit(crowd, each.objects)
-    return [Figure("1,500 photos, s", 1500 * took / (6 * each.objects), 1), Figure("the refill, s", refill, 3)]
+    return [Figure("1,500 photos, s", 1500 * took / (6 * each.objects), 1), cpu, Figure("the refill, s", refill, 3)]
 
 
 def slow_giver(bench: Bench) -> list[Figure]:
@@ -110,6 +113,32 @@ def importing(bench: Bench) -> list[Figure]:
     return [*seen.figures(), Figure("all is saved, s", took)]
 
 
+def explained(bench: Bench) -> list[Figure]:
+    """Four devices upload 8 MB each over links of 10 Mbit/s, and then one node's fsyncs take 300 ms. People are told of both."""
+    links = bench.links_between_nodes()
+    ailing = bench.start_slow(2)[2]
+    crowd, each = bench.crowd(4, True), Backlog(800, 10_000, 10)
+    give(crowd, each)
+    for link in links.values():
+        link.shape(10_000, 0.03)
+    for device in crowd:
+        device.ok("PUT", "/v1/pace", {"pace": "live"})
+
+    def status() -> str:
+        return bench.attempt("cluster", "status", bench.cluster).out
+
+    reason = until(lambda: any("busy" in str(it.status()["problem"]) for it in crowd), "a device says why it waits")
+    until(lambda: "wait with backlogs" in status(), "the cluster's status tells of the backlogs")
+    shown = bench.on_a_terminal("sync", "--device", crowd[0].data, "--space", bench.space)
+    steps = set(re.findall(r"uploading.*?([0-9.]+ [KM]iB)", shown))
+    need(len(steps) >= 3, "`instep sync` shows how far its upload is")
+    bring(crowd)
+    bench.audit(crowd, each.objects)
+    with ailing.faulty_fsyncs("delay_enter=300ms"), Repeating(0.05, lambda: crowd[0].save("log", {"n": 1})):
+        named = until(lambda: "has a slow disk" in status(), "the cluster's status names the slow disk")
+    return [Figure("a device says why it waits, s", reason), Figure("the slow disk is named, s", named)]
+
+
 SHIFT = Backlog(1600, 10_000, 100)
 SCENES: dict[str, Callable[[Bench], list[Figure]]] = {
     "backlog": functools.partial(backlog, each=SHIFT),
@@ -120,6 +149,7 @@ SCENES: dict[str, Callable[[Bench], list[Figure]]] = {
     "backlog-small-changes": functools.partial(backlog, each=Backlog(10_000, 200, 5000), mbit=100),
     "backlog-photos": functools.partial(backlog, each=Backlog(53, 300_000, 3), mbit=100),
     "backlog-long-batches": functools.partial(backlog, each=Backlog(1000, 10_000, 1000), mbit=100),
+    "explained": explained,
     "importing": importing,
     "memory-512": functools.partial(memory, mib=512),
     "memory-256": functools.partial(memory, mib=256),
