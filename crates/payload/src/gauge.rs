@@ -13,6 +13,8 @@ const PROBE_BYTES: u64 = 16 << 10;
 
 /// A cache or a bucket of tokens makes a little work look fast. So the window is at most this many times what has lately been done.
 const GROWTH: u64 = 3;
+/// Until it is twice what was last found to be the limit, it grows by only this part in a span.
+const CAUTIOUS_GROWTH: u64 = 8;
 
 /// A full queue hides that a long path has become shorter. So it is let run dry after so many spans.
 const SPANS_BETWEEN_DRAINS: u32 = 8;
@@ -24,6 +26,8 @@ pub struct Start {
     pub at: Now,
     done_bytes: u64,
     done_at: Now,
+    /// Whether so little was awaited with it that it shows the time of an answer, and nothing of the rate.
+    is_light: bool,
 }
 
 /// A run of answers that have all taken too long.
@@ -33,6 +37,14 @@ struct Lateness {
     quickest: Duration,
     /// The most that any of them has shown to fit.
     fitting_bytes: u64,
+}
+
+/// How things stood when the present span began.
+#[derive(Debug, Default)]
+struct Lately {
+    since: Now,
+    done_bytes: u64,
+    window_bytes: u64,
 }
 
 /// Times work, and fits a window to it so that the queue stays short and is never empty.
@@ -45,13 +57,15 @@ pub struct Gauge {
     window_bytes: u64,
     /// What the work takes with nothing ahead of it.
     base: Option<Duration>,
+    elsewhere: Duration,
     lateness: Option<Lateness>,
+    /// The window that the last run of late answers has left.
+    narrowed_bytes: u64,
     awaited_bytes: u64,
     done_bytes: u64,
     /// The last answer, or the start that ended a time with none awaited.
     done_at: Now,
-    /// When the present span began, and what had been done by then.
-    lately: (Now, u64),
+    lately: Lately,
     /// When the queue was last short, or from when it is let run dry.
     short_at: Now,
     is_draining: bool,
@@ -65,7 +79,8 @@ impl Gauge {
 
     /// How long an answer may take.
     pub fn span(&self) -> Duration {
-        self.base.unwrap_or_default() * 3 / 2 + self.queue
+        let base = self.base.unwrap_or_default();
+        base.max(self.elsewhere) + base / 2 + self.queue
     }
 
     /// How much is taken in that time.
@@ -88,13 +103,18 @@ impl Gauge {
         self.awaited_bytes < self.window_bytes && (!self.is_draining || self.is_half_idle())
     }
 
+    /// Whether late answers have shown that the rate is about all there is. Otherwise it may only never have been needed.
+    pub fn is_near_limit(&self) -> bool {
+        self.window_bytes < 2 * self.narrowed_bytes
+    }
+
     /// Whether it allows enough to make a queue.
     pub fn is_wide(&self) -> bool {
         self.window_bytes > LEAST_WINDOW_BYTES
     }
 
     /// Whether the work would go at under half of its rate if no more were begun.
-    pub fn is_half_idle(&self) -> bool {
+    fn is_half_idle(&self) -> bool {
         self.awaited_bytes as f64 <= self.bytes_per_s() * self.base.unwrap_or_default().as_secs_f64() / 2.0
     }
 
@@ -103,9 +123,9 @@ impl Gauge {
         if self.awaited_bytes == 0 { Duration::ZERO } else { now.saturating_sub(self.done_at + self.span()) }
     }
 
-    /// Allows a little more, for work that is held below its rate and so cannot show that this has grown.
-    pub fn widen(&mut self) {
-        self.window_bytes = self.most_bytes.min(self.window_bytes + self.window_bytes / 32);
+    /// Takes in that the work now spends so much `time` in queues that another gauge sees to.
+    pub fn allow_for(&mut self, time: Duration) {
+        self.elsewhere = time;
     }
 
     /// Counts some work. Follow this with [`Gauge::end`] or [`Gauge::forget`].
@@ -114,7 +134,8 @@ impl Gauge {
             self.done_at = now;
         }
         self.awaited_bytes += bytes;
-        Start { at: now, done_bytes: self.done_bytes, done_at: self.done_at }
+        let is_light = self.awaited_bytes < LEAST_WINDOW_BYTES / 2;
+        Start { at: now, done_bytes: self.done_bytes, done_at: self.done_at, is_light }
     }
 
     /// Takes back work that shows nothing of the rate.
@@ -124,8 +145,8 @@ impl Gauge {
 
     /// Takes in an answer to so many `bytes`, of which the last began at `start`. `is_shared` says whether others are filling the queue.
     pub fn end(&mut self, start: Start, bytes: u64, is_shared: impl FnOnce() -> bool, now: Now) {
-        if now >= self.lately.0 + self.span() {
-            self.lately = (now, self.done_bytes);
+        if now >= self.lately.since + self.span() {
+            self.lately = Lately { since: now, done_bytes: self.done_bytes, window_bytes: self.window_bytes };
         }
         self.awaited_bytes -= bytes;
         self.done_bytes += bytes;
@@ -149,15 +170,25 @@ impl Gauge {
         // Answers come in lumps, so the bytes are counted from one answer to another.
         let time = now.saturating_sub(start.done_at).max(Duration::from_millis(1));
         let fitting_bytes = (self.done_bytes - start.done_bytes) as f64 * self.span().div_duration_f64(time);
-        self.fit(took, fitting_bytes as u64, is_shared, now);
+        let is_late = took > self.span();
+        let is_shared = is_late && is_shared();
+        // A small write that others have held up would take the window down to its own size.
+        if !(is_shared && start.is_light) {
+            self.fit(took, fitting_bytes as u64, is_shared, now);
+        }
     }
 
     /// One timely answer widens the window, and it takes a run of late ones to narrow it. So a hiccup costs nothing.
-    fn fit(&mut self, took: Duration, fitting_bytes: u64, is_shared: impl FnOnce() -> bool, now: Now) {
+    fn fit(&mut self, took: Duration, fitting_bytes: u64, is_shared: bool, now: Now) {
         let span = self.span();
         if took <= span {
             self.lateness = None;
-            let shown_bytes = fitting_bytes.min(GROWTH * (self.done_bytes - self.lately.1));
+            let Lately { done_bytes, window_bytes, .. } = self.lately;
+            let most_bytes = match self.is_near_limit() {
+                true => window_bytes + window_bytes / CAUTIOUS_GROWTH,
+                false => GROWTH * (self.done_bytes - done_bytes),
+            };
+            let shown_bytes = fitting_bytes.min(most_bytes);
             self.window_bytes = (shown_bytes + PROBE_BYTES).clamp(self.window_bytes, self.most_bytes);
             return;
         }
@@ -166,10 +197,12 @@ impl Gauge {
         lateness.fitting_bytes = lateness.fitting_bytes.max(fitting_bytes);
         let Some(lateness) = self.lateness.take_if(|it| now >= it.since + span) else { return };
         // If nobody is queueing and answers are still late, the path has become longer, or a disk slower.
-        if !self.is_wide() && !is_shared() {
+        if !self.is_wide() && !is_shared {
             self.base = Some(lateness.quickest.min(LONGEST_BASE));
         }
         self.window_bytes = lateness.fitting_bytes.clamp(LEAST_WINDOW_BYTES, self.window_bytes);
+        self.narrowed_bytes = self.window_bytes;
+        self.lately.window_bytes = self.window_bytes;
     }
 }
 

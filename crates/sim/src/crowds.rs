@@ -57,6 +57,7 @@ impl Watched {
     /// Fails if bystanders waited much longer than `at_rest`, or a node was not ready.
     #[track_caller]
     pub fn check_nobody_was_held_up(&self, at_rest: &Self) {
+        assert!(self.not_ready.is_zero(), "bulk kept a node from being ready for {:?}", self.not_ready);
         let calls = [
             ("small write", Self::longest_save as fn(&Self) -> Duration, SAVE_SLACK),
             ("sync", Self::longest_sync, SYNC_SLACK),
@@ -68,7 +69,6 @@ impl Watched {
                 "bulk held up another space's {call} for {took:?}, against {usual:?} at rest"
             );
         }
-        assert!(self.not_ready.is_zero(), "bulk kept a node from being ready for {:?}", self.not_ready);
     }
 }
 

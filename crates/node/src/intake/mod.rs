@@ -160,8 +160,6 @@ struct Load {
     /// The key at the other end of the connection.
     sender: DeviceId,
     waiting_bytes: usize,
-    /// The length of all its offers so far.
-    admitted_bytes: u64,
     turnaround: Turnaround,
 }
 
@@ -313,18 +311,17 @@ impl Intake {
         (arrival, pass): (Arrival, Pass),
         now: Now,
     ) {
-        let Arrival { from: from @ Remote { conn, id: sender }, space, standing, offered, cost, bytes, .. } = arrival;
+        let Arrival { from: from @ Remote { conn, id: sender }, space, standing, offered, cost, .. } = arrival;
         let load = self.loads.entry(conn).or_insert(Load { sender, ..Load::default() });
         let has_room = load.waiting_bytes + cost <= CONN_WAITING_BYTES
             && self.total.waiting_bytes + cost <= self.admission.most_bytes;
         let is_owner = is_owner_or_tells(ledger, &mut self.answers, conn, space);
         if !is_owner || !has_room {
-            self.admission.settle(pass, 0..0);
+            self.admission.settle(pass, 0..0, now);
             let why = if is_owner { Rebuff::Crowded } else { Rebuff::Unavailable };
             return self.answers.rebuff_all(conn, space, &offered, why);
         }
         load.waiting_bytes += cost;
-        load.admitted_bytes += bytes;
         self.total.waiting_bytes += cost;
         if !log.has_nothing_of(space) {
             self.offered.insert(space);
@@ -425,7 +422,7 @@ impl Intake {
                         self.answers.rebuff_all(conn, space, &offered, self.why_not_now())
                     }
                 }
-                self.admission.settle(pass, start..log.end());
+                self.admission.settle(pass, start..log.end(), now);
             }
             look_ahead(log, space, queue, share);
             ready.busy |= budget == 0 && !queue.is_empty();

@@ -68,8 +68,8 @@ impl Intake {
         replication: &'a Replication,
         payloads: &mut Payloads,
         link: ConnId,
-        key: &PayloadKey,
-        held_as: HeldAs,
+        (key, held_as): (&PayloadKey, HeldAs),
+        now: Now,
     ) -> Option<Held<'a>> {
         let may_log = replication.groups().is_clear(ledger, &ledger.place(key.space)) && payloads.files.has(key);
         let Some(cleared) = Clearance::of(replication, ledger, key.space).filter(|_| may_log) else {
@@ -77,7 +77,7 @@ impl Intake {
             return None;
         };
         let batches =
-            self.uploads.held(payloads, key, (link, held_as), |link| stands(ledger, replication, key.space, link));
+            self.uploads.held(payloads, key, (link, held_as, now), |link| stands(ledger, replication, key.space, link));
         Some(Held { cleared, batches })
     }
 

@@ -129,6 +129,8 @@ pub(super) struct Uploads {
     depositing: BTreeSet<(Now, Name)>,
     loads: BTreeMap<ConnId, Load>,
     total: Load,
+    /// When a payload last got its second copy.
+    pub held_at: Option<Now>,
     /// Batches that the co-owners have yet to hear of.
     pub new: Vec<Name>,
     /// Payloads that no batch waits for any more.
@@ -313,11 +315,12 @@ impl Uploads {
         &mut self,
         store: &mut Payloads,
         key: &PayloadKey,
-        (link, held_as): (ConnId, HeldAs),
+        (link, held_as, now): (ConnId, HeldAs, Now),
         is_current: impl Fn(ConnId) -> bool,
     ) -> Vec<Parked> {
         let mut ready = Vec::new();
         let Some(upload) = self.payloads.get_mut(key) else { return ready };
+        self.held_at = Some(now);
         let is_content = |name: &mut Name| self.parked.get(name).is_none_or(|batch| batch.is_content_with(held_as));
         let content = Vec::from_iter(upload.batches.extract_if(.., is_content));
         if upload.batches.is_empty() {

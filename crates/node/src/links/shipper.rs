@@ -213,6 +213,11 @@ impl Shipper {
         self.in_flight.front().is_none_or(|(.., sent_at)| now < *sent_at + LULL)
     }
 
+    /// Whether the follower has acknowledged all that it needs of the log before `end`.
+    pub fn has_acked(&self, end: Offset) -> bool {
+        self.acked >= end || self.next >= end && self.load.due.is_none() && self.in_flight.is_empty()
+    }
+
     /// The records that a failed read was of.
     pub fn next_to_read(&self) -> Range<Offset> {
         let start = self.overtaking.unread.unwrap_or(self.next);

@@ -35,6 +35,10 @@ struct Offer {
 
 pub(crate) struct Stage {
     offers: BTreeMap<StageName, Offer>,
+    /// The offers that are all here and have yet to be logged, with since when.
+    waiting: BTreeMap<StageName, Now>,
+    /// The highest serial number of any.
+    pub last_serial: u64,
     memory: u64,
     most_memory: u64,
 }
@@ -51,11 +55,14 @@ pub(crate) struct Slice {
 
 impl Stage {
     pub fn new(memory: Memory) -> Self {
-        Self { offers: BTreeMap::new(), memory: 0, most_memory: memory.part(BYTES) as u64 }
+        let (offers, waiting) = Default::default();
+        Self { offers, waiting, last_serial: 0, memory: 0, most_memory: memory.part(BYTES) as u64 }
     }
 
     /// Says whether the slice is kept, with all before it.
     pub fn add(&mut self, Slice { name, space, after, changes, memory, records }: Slice, now: Now) -> bool {
+        // No peer may use up this node's own.
+        self.last_serial = self.last_serial.max(name.serial.min(u64::MAX / 2));
         if after == 0 && self.memory < self.most_memory && !self.offers.contains_key(&name) {
             let memory = memory.clamp(NAME_BYTES, u32::MAX.into());
             self.memory += memory;
@@ -68,7 +75,15 @@ impl Stage {
         let Some(offer) = self.offers.get_mut(&name).filter(fits) else { return false };
         offer.records.extend(records);
         offer.heard = now;
+        if offer.records.len() == changes as usize {
+            self.waiting.insert(name, now);
+        }
         true
+    }
+
+    /// The offers that only have to be let in by their owners, each with the memory that it takes and since when.
+    pub fn waiting(&self) -> impl Iterator<Item = (StageName, u64, Now)> {
+        self.waiting.iter().filter_map(|(name, since)| Some((*name, self.offers.get(name)?.memory, *since)))
     }
 
     /// The records that a stream refers to, or none if they have been logged since. `None` if they are not here.
@@ -82,6 +97,7 @@ impl Stage {
 
     pub fn note_logged(&mut self, reference: &Reference, now: Now) {
         let Some(offer) = self.offers.get_mut(&reference.name) else { return };
+        self.waiting.remove(&reference.name);
         if offer.logged.insert(reference.first) {
             offer.unlogged = offer.unlogged.saturating_sub(reference.changes);
             offer.heard = now;
@@ -93,6 +109,7 @@ impl Stage {
     }
 
     pub fn remove(&mut self, name: StageName) {
+        self.waiting.remove(&name);
         self.memory -= self.offers.remove(&name).map_or(0, |offer| offer.memory);
     }
 
@@ -111,5 +128,6 @@ impl Stage {
 
     fn forget(&mut self, chosen: impl Fn(&Offer) -> bool) {
         self.memory -= self.offers.extract_if(.., |_, offer| chosen(offer)).map(|(_, offer)| offer.memory).sum::<u64>();
+        self.waiting.retain(|name, _| self.offers.contains_key(name));
     }
 }

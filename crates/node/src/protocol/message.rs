@@ -340,9 +340,10 @@ impl Batch {
         Self { space, origin: None, records, is_whole: false, is_remnant: false, reference: None }
     }
 
-    /// The length of the records that it has or refers to.
+    /// What it counts for in a stream's window. Records that it refers to count less: they are in the follower's memory already,
+    /// and each stream refers to those of two owners.
     pub fn bytes(&self) -> usize {
-        self.reference.as_ref().map_or(self.records.len(), |reference| reference.bytes as usize)
+        self.reference.as_ref().map_or(self.records.len(), |reference| reference.bytes as usize / 4)
     }
 }
 

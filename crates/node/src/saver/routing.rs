@@ -316,7 +316,9 @@ impl Saver {
             Message::Held(..) if !replication.links().shippers.get(&lane).is_some_and(|it| it.is_counted()) => {}
             Message::Held(key, _) if !replication.groups().works_with(lane.0, &ledger.place(key.space)) => {}
             Message::Held(key, held_as) => {
-                if let Some(held) = self.intake.held(ledger, replication, &mut self.payloads, conn, &key, held_as) {
+                if let Some(held) =
+                    self.intake.held(ledger, replication, &mut self.payloads, conn, (&key, held_as), now)
+                {
                     self.intake.log_held(log, ledger, ready, &mut self.payloads, held, now);
                 }
             }

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use instep_model::limits::CHUNK_BYTES;
 use instep_wire::{ConnId, Now, PayloadKey, PayloadMessage, PayloadPart, RequestId};
 
 use super::{Attempt, Fetch, Fetcher, Output, Setback};
@@ -18,6 +19,8 @@ use crate::{
 const WINDOW_BYTES: u64 = 6 << 20;
 /// A source that answers on several connections is asked for enough to keep each busy.
 const LANE_REQUESTS: usize = 16;
+/// Quorum checks and records wait behind a peer's chunks. If one takes longer than this, the link had better idle between two.
+const LONG_CHUNK: Duration = Duration::from_millis(100);
 /// A source that has sent nothing for this long is no reason to keep a payload from another.
 const LULL: Duration = Duration::from_secs(1);
 /// A source that sends no piece for this long is taken not to have what was asked. It doubles each time, so that even
@@ -115,6 +118,10 @@ impl Fetcher {
         match bytes.as_ref().map(|_| flight.expected_bytes()) {
             Some(bytes) => link.window.answered(flight, bytes, now),
             None => link.window.lost(flight),
+        }
+        if self.unsynced.pacing.is_some() && !link.is_device {
+            let is_thin = link.window.rate() * LONG_CHUNK.as_secs_f64() < CHUNK_BYTES as f64;
+            link.window.allow_requests(if is_thin { 1 } else { 2 });
         }
         if let Some(pacing) = self.unsynced.pacing.as_mut().filter(|_| bytes.is_none()) {
             pacing.note_missing(request);

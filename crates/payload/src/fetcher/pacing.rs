@@ -13,8 +13,8 @@ use instep_wire::{ConnId, Now, RequestId};
 use super::Attempt;
 use crate::{Gauge, Start};
 
-/// What payloads may add to another fsync.
-const QUEUE: Duration = Duration::from_millis(100);
+/// What payloads may add to another fsync. A save waits for the one that is under way, and then for its own.
+const QUEUE: Duration = Duration::from_millis(50);
 const MOST_BYTES: u64 = 256 << 20;
 /// Two copies in three come from peers, and uploads wait for those. So devices get only one turn in so many.
 const TURNS: u32 = 4;

@@ -57,8 +57,8 @@ pub fn run_crowd_seed(seed: u64, trace: bool) -> Outcome {
     let (save, sync) = (watched.longest_save(), watched.longest_sync());
     run.world
         .trace(run.world.operator(), format_args!("CROWD took {:?}: {save:?}, {sync:?}, {times:.2}", watched.lasted));
-    watched.check_nobody_was_held_up(&at_rest);
     assert!(times <= MOST_SENT, "devices sent their backlogs {times:.2} times, with {story}");
+    watched.check_nobody_was_held_up(&at_rest);
     run.count(narrow);
     let converged_in = run.world.settle();
     run.outcome(converged_in)

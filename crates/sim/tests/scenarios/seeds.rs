@@ -102,10 +102,22 @@ fn the_first_seeds_with_private_types_keep_every_promise() {
     assert!(changes >= 30, "only {changes} changes of who may read");
 }
 
-/// Small objects and photos between nodes, small objects on slow disks, and photos and batches on a bloated uplink.
+/// The next seed of its kind is 37.
+const WITH_BATCHES_THAT_TAKE_THE_DISK_LONG: u64 = 5;
+
+/// Narrow links between nodes, and slow disks.
+#[test]
+fn crowds_that_are_too_much_for_the_nodes_hold_up_nobody() {
+    for seed in (0..36).filter(|seed| seed % 4 < 2 && *seed != WITH_BATCHES_THAT_TAKE_THE_DISK_LONG) {
+        println!("to replay: cargo run --release -p instep-sim -- --crowds --first {seed} --trace");
+        run_crowd_seed(seed, false);
+    }
+}
+
+/// Photos and batches on a bloated uplink.
 #[test]
 fn crowds_that_bring_backlogs_hold_up_nobody() {
-    for seed in [4, 32, 9, 3, 27] {
+    for seed in [3, 27] {
         println!("to replay: cargo run --release -p instep-sim -- --crowds --first {seed} --trace");
         run_crowd_seed(seed, false);
     }
@@ -114,7 +126,7 @@ fn crowds_that_bring_backlogs_hold_up_nobody() {
 #[test]
 #[should_panic(expected = "bulk held up another space's")]
 fn long_batches_on_slow_disks_hold_up_nobody() {
-    run_crowd_seed(5, false);
+    run_crowd_seed(WITH_BATCHES_THAT_TAKE_THE_DISK_LONG, false);
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! All spaces share one log and one stream to each peer, and a quorum check waits behind all that is logged. So whatever is let in
 //! delays everybody. `drain` measures how much that may be, `line` holds the rest in a fair order, `turns` moves offers on,
-//! `staging` sends bulk ahead, and `telling` keeps the devices from sending more. None of it bears on what is saved.
+//! `staging` sends bulk ahead, `writing` has the owners take turns with long batches, `telling` keeps the devices from sending more,
+//! and `moving` sends them to other owners. None of it bears on what is saved.
 //!
 //! ```text
 //! offer ─┬─ there is room ───────────────────────────┬─▶ round ─▶ log
@@ -13,9 +14,11 @@
 
 mod drain;
 mod line;
+mod moving;
 mod staging;
 mod telling;
 mod turns;
+mod writing;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
@@ -29,14 +32,17 @@ use smallvec::SmallVec;
 pub(super) use staging::Staged;
 use staging::Stagings;
 pub(crate) use turns::Parts;
+use writing::Writing;
 
 use super::{Arrival, CONN_WAITING_BYTES};
-use crate::{links::LULL, log::Log, protocol::StageName, ready::Ready, replication::Replication};
+use crate::{links::LULL, log::Log, map::Lane, protocol::StageName, ready::Ready, replication::Replication};
 
 /// After offers have been held for this long without a break, they are a backlog and no burst.
 const SUSTAINED: Duration = Duration::from_millis(500);
 /// An offer up to this long is staged only as a part of a backlog. A device's frames are no longer.
 const UNSTAGED_BYTES: u64 = 128 << 10;
+/// Sending devices on to share out a backlog may cost them this part of it again.
+const RESENT_PART: u64 = 16;
 
 #[derive(Default)]
 pub(crate) struct Admission {
@@ -49,12 +55,17 @@ pub(crate) struct Admission {
     /// The memory for all three.
     pub(super) most_bytes: usize,
     stagings: Stagings,
+    writing: Writing,
     /// Since when the last two lines have had offers.
     held_since: Option<Now>,
     /// The senders for whose offers there was no memory, and since when.
     shut_out: BTreeMap<(ConnId, SpaceId), Now>,
     /// How many offers have left `long` since the last heartbeat.
     freed_places: usize,
+    /// It changes with each heartbeat. See [`Admission::way`].
+    is_slowers_turn: bool,
+    /// What is left of [`RESENT_PART`] of all that has been logged during this backlog.
+    movable_bytes: u64,
     /// Whether large payloads are filling the disk's queue.
     is_disk_shared: bool,
 }
@@ -66,6 +77,8 @@ pub(super) struct Pass {
     starts: SmallVec<[(ConnId, Start); 2]>,
     stage: Option<StageName>,
     pub staged: Option<Staged>,
+    /// Its sender, if it is long for the disk.
+    heavy: Option<(ConnId, SpaceId)>,
 }
 
 /// The connections on which some co-owners follow this node.
@@ -94,14 +107,14 @@ impl Admission {
     }
 
     /// A save needs only the quicker co-owner. But the other would fall behind for good under a backlog, and lose its devices.
-    /// So it may then hold the quicker one to half of its rate.
+    /// So it then sets the pace for half of the time.
     fn way(&self, sinks: &Sinks, cargo: Cargo, now: Now) -> Way {
         let has_room = |conn: &ConnId| self.drains.get(conn).is_none_or(|drain| drain.has_room(cargo));
         let (mut open, full): (Sinks, Sinks) = sinks.iter().copied().partition(has_room);
         let is_any_draining = full.iter().any(|conn| !self.drains[conn].is_stalled(cargo, now));
         let is_any_heard = full.iter().any(|conn| self.drains[conn].gauge(cargo).silence(now) < LULL);
-        if is_any_heard && cargo != Cargo::Short && self.is_backlogged(now) {
-            open.retain(|conn| self.drains.get(conn).is_none_or(|drain| drain.gauge(cargo).is_half_idle()));
+        if is_any_heard && cargo != Cargo::Short && self.is_backlogged(now) && self.is_slowers_turn {
+            open.clear();
         }
         match open.is_empty() && !sinks.is_empty() {
             false => Way::Open,
@@ -117,7 +130,18 @@ impl Admission {
     /// Staging costs a round trip. It pays if the offer would hold up a link, or if the links have no room for second copies.
     fn is_worth_staging(&self, sinks: &Sinks, bytes: u64, now: Now) -> bool {
         let fits = |conn| self.drains.get(conn).is_some_and(|drain| bytes <= drain.window_bytes() / 2);
-        !sinks.is_empty() && (self.is_backlogged(now) || bytes > UNSTAGED_BYTES && !sinks.iter().all(fits))
+        let is_long = self.writing.is_heavy(bytes) || bytes > UNSTAGED_BYTES && !sinks.iter().all(fits);
+        !sinks.is_empty() && (self.is_backlogged(now) || is_long)
+    }
+
+    /// Whether a space's next offer that has been sent is long for the disk, and it is not this node's turn.
+    fn awaits_disk(&mut self, space: SpaceId, log: &Log, now: Now) -> bool {
+        let is_heavy = |held: &Held| self.writing.is_heavy(held.arrival.bytes);
+        self.sent.next(space).is_some_and(|held| is_heavy(held)) && {
+            let offers = self.sent.shares().flat_map(|(_, _, sender, _)| sender.offers());
+            let names = offers.filter(|held| is_heavy(held)).filter_map(|held| held.stage);
+            !self.writing.is_turn_of(names.min(), log, now)
+        }
     }
 
     fn pop_long(&mut self, space: SpaceId) -> Option<Held> {
@@ -130,11 +154,18 @@ impl Admission {
         let staged =
             stage.filter(|_| cargo == Cargo::Staged).and_then(|name| self.stagings.holders(name, &self.drains));
         let starts = sinks.iter().map(|conn| (*conn, self.drains.entry(*conn).or_default().admit(cargo, bytes, now)));
-        Pass { cargo, bytes, starts: starts.collect(), stage, staged }
+        let starts = starts.collect();
+        let heavy = self.writing.is_heavy(bytes).then_some((held.arrival.from.conn, held.arrival.space));
+        heavy.inspect(|_| self.writing.pass());
+        Pass { cargo, bytes, starts, stage, staged, heavy }
     }
 
     /// Takes back the pass of an offer that has been decided, and has left this part of the log.
-    pub(super) fn settle(&mut self, Pass { cargo, bytes, starts, stage, staged }: Pass, logged: Range<Offset>) {
+    pub(super) fn settle(&mut self, pass: Pass, logged: Range<Offset>, now: Now) {
+        let Pass { cargo, bytes, starts, stage, staged, heavy } = pass;
+        if let Some(sender) = heavy {
+            self.writing.settle(sender, &logged, now);
+        }
         if let Some(name) = stage {
             self.stagings.end(name, &staged.filter(|_| !logged.is_empty()).map(|it| it.holders).unwrap_or_default());
         }
@@ -150,17 +181,22 @@ impl Admission {
 
     /// Learns from the co-owners' acknowledgements.
     fn measure(&mut self, log: &Log, replication: &Replication, beat: bool, now: Now) {
-        let (links, is_backlogged) = (replication.links(), self.is_backlogged(now));
+        let links = replication.links();
+        let kept = || links.shippers.values().filter(|shipper| shipper.need.lane == Lane::Kept);
+        let grown_bytes = self.writing.measure(log, |end| kept().all(|shipper| shipper.has_acked(end)), now);
+        self.movable_bytes = if self.held_since.is_some() { self.movable_bytes + grown_bytes / RESENT_PART } else { 0 };
+        let is_shared_here = self.is_disk_shared || self.writing.excuses().is_some() || !self.stagings.is_empty();
         for shipper in links.shippers.values() {
             if let Some(drain) = self.drains.get_mut(&shipper.conn) {
-                let is_shared = || self.is_disk_shared || replication.is_any_peer_queueing(now);
+                let is_shared = || is_shared_here || replication.is_any_peer_queueing(now);
                 drain.acknowledged(shipper.acked.min(log.synced()), is_shared, now);
-                if beat && is_backlogged {
-                    drain.widen();
+                if let Some(until) = self.writing.excuses() {
+                    drain.excuse(until);
                 }
             }
         }
         if beat {
+            self.is_slowers_turn = !self.is_slowers_turn;
             self.drains.retain(|conn, _| links.shippers.values().any(|shipper| shipper.conn == *conn));
         }
     }
@@ -174,7 +210,7 @@ impl Admission {
     }
 
     fn end_turn(&mut self, ready: &mut Ready, now: Now) {
-        self.stagings.tell_of_abandoned(ready, &self.drains);
+        self.stagings.send_queued(ready, &mut self.drains, now);
         self.held_since = self.held_since.or(Some(now)).filter(|_| !self.long.is_empty() || !self.sent.is_empty());
     }
 

@@ -15,10 +15,10 @@ use crate::{
     ready::Ready,
 };
 
-/// A slice is a quarter of the narrowest window, within these bounds.
+/// A slice is an eighth of the narrowest window, within these bounds.
 const SLICE_BYTES: std::ops::RangeInclusive<u64> = 8 << 10..=256 << 10;
 /// How long an offer that one co-owner has waits for the other.
-const PATIENCE: Duration = Duration::from_millis(750);
+pub(super) const PATIENCE: Duration = Duration::from_millis(750);
 
 /// An offer's records, which these co-owners have.
 #[derive(Debug, Clone)]
@@ -52,12 +52,22 @@ pub(super) struct Stagings {
 type Drains = BTreeMap<ConnId, Drain>;
 
 impl Stagings {
-    pub fn begin(&mut self, boot: BootId, sinks: impl Iterator<Item = (ConnId, NodeIndex)>, now: Now) -> StageName {
-        self.last_serial += 1;
+    /// Names an offer, with a serial number that is beyond any that this node has `seen`.
+    pub fn begin(
+        &mut self,
+        (boot, seen): (BootId, u64),
+        sinks: impl Iterator<Item = (ConnId, NodeIndex)>,
+        now: Now,
+    ) -> StageName {
+        self.last_serial = self.last_serial.max(seen) + 1;
         let name = StageName { boot, serial: self.last_serial };
         let holders = sinks.map(|(conn, peer)| Holder { conn, peer, slice: 0 }).collect();
         self.all.insert(name, Staging { holders, sent: 0, sent_at: now });
         name
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
     }
 
     /// Gives up the co-owners that are gone or cannot keep up, and gives the links to the others.
@@ -83,7 +93,7 @@ impl Stagings {
         let Some(staging) = self.all.get_mut(&name) else { return (0, true) };
         let window_bytes = |holder: &Holder| Some(drains.get(&holder.conn)?.gauge(Cargo::Slice).window_bytes());
         let narrowest = staging.holders.iter().filter_map(window_bytes).min().unwrap_or(0);
-        let (wanted, mut encoded) = ((narrowest / 4).clamp(*SLICE_BYTES.start(), *SLICE_BYTES.end()), Vec::new());
+        let (wanted, mut encoded) = ((narrowest / 8).clamp(*SLICE_BYTES.start(), *SLICE_BYTES.end()), Vec::new());
         let after = staging.sent as u32;
         while let Some(record) = records.get(staging.sent).filter(|_| (encoded.len() as u64) < wanted) {
             record.encode(&mut encoded);
@@ -92,8 +102,11 @@ impl Stagings {
         let (bytes, changes) = (encoded.len() as u64, records.len() as u32);
         let frame = Message::Stage { name, after, changes, memory, slice: Batch::loose(space, encoded.into()) }.frame();
         for holder in &mut staging.holders {
-            holder.slice = drains.entry(holder.conn).or_default().send_slice(bytes, now);
-            ready.send_frame(holder.conn, frame.clone());
+            let drain = drains.entry(holder.conn).or_default();
+            holder.slice = drain.queue_slice(frame.clone(), bytes);
+            if let Some(frame) = drain.next_frame(now) {
+                ready.send_frame(holder.conn, frame);
+            }
             ready.counters.shipped_bytes += bytes;
         }
         staging.sent_at = now;
@@ -125,9 +138,15 @@ impl Stagings {
         self.abandoned.extend(holders.filter(|it| !referred.contains(&it.peer)).map(|it| (it.conn, name)));
     }
 
-    pub fn tell_of_abandoned(&mut self, ready: &mut Ready, drains: &Drains) {
-        for (conn, name) in self.abandoned.drain(..).filter(|(conn, _)| drains.contains_key(conn)) {
-            ready.send(conn, &Message::Unstage(name));
+    /// Sends the slices for which the links have made room, and tells of the offers that have been given up.
+    pub fn send_queued(&mut self, ready: &mut Ready, drains: &mut Drains, now: Now) {
+        for (conn, name) in self.abandoned.drain(..) {
+            drains.entry(conn).and_modify(|drain| drain.queue_note(Message::Unstage(name).frame()));
+        }
+        for (conn, drain) in drains {
+            while let Some(frame) = drain.next_frame(now) {
+                ready.send_frame(*conn, frame);
+            }
         }
     }
 }

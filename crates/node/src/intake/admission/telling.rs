@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use instep_model::{NodeIndex, SpaceId};
+use instep_model::SpaceId;
 use instep_payload::Fetcher;
 use instep_wire::{ConnId, Now};
 
-use super::{Admission, Cargo, Drain};
+use super::{
+    Admission, Cargo, Drain,
+    moving::{co_owners, is_far_better},
+};
 use crate::{
     intake::Intake,
     ledger::Ledger,
     links::HEARTBEAT,
-    protocol::{Pong, Workload},
+    protocol::Workload,
     replication::{Rebuff, Replication},
 };
 
@@ -22,12 +25,6 @@ const WINDOW_TIME: Duration = HEARTBEAT.saturating_mul(3);
 /// Nobody fills the gaps that a lone sender leaves, and they would lower the rate that its next window follows.
 const LONE_WINDOW_TIME: Duration = WINDOW_TIME.saturating_mul(4);
 const LEAST_WINDOW_BYTES: u64 = 32 << 10;
-/// A sender is sent on to an idle co-owner that would give it this many times as much.
-const BETTER: u64 = 3;
-/// It then has to send again what was held here, which is not worth it if that would be through within this time.
-const WORTH_MOVING: Duration = Duration::from_secs(1);
-/// Unless the co-owner is that much faster as a whole, it also has to be at most this part of what the sender has had saved.
-const RESENT_PART: u64 = 8;
 /// The most senders that are told to come back. Others go on to the next owner.
 const SHUT_OUT: usize = 16_384;
 
@@ -38,7 +35,7 @@ impl Admission {
         ((bytes_per_s as f64 * time.as_secs_f64()) as u64).max(LEAST_WINDOW_BYTES)
     }
 
-    fn bytes_per_s(&self) -> u64 {
+    pub(super) fn bytes_per_s(&self) -> u64 {
         let best = self.drains.values().map(Drain::bytes_per_s).reduce(f64::max);
         best.unwrap_or_else(|| Drain::default().bytes_per_s()) as u64
     }
@@ -54,24 +51,6 @@ impl Admission {
     }
 }
 
-/// A co-owner that holds nobody back, saves far more than `bytes_per_s`, and has not had a device `sent_on` since it has said so.
-fn better_owner(
-    ledger: &Ledger,
-    replication: &Replication,
-    (space, bytes_per_s): (SpaceId, u64),
-    sent_on: &[NodeIndex],
-    now: Now,
-) -> Option<NodeIndex> {
-    let place = ledger.place(space);
-    let is_better = |pong: &Pong| {
-        let Workload { kib_per_s, senders, .. } = pong.workload;
-        !pong.cannot_write && senders == 0 && kib_per_s.saturating_mul(1024) > BETTER * bytes_per_s
-    };
-    let sound = replication.links().sources(ledger.me(), &place).filter(|it| it.can_answer(now, &place));
-    let better = sound.filter(|follower| follower.pong.as_ref().is_some_and(is_better));
-    better.map(|follower| follower.peer).find(|peer| !sent_on.contains(peer))
-}
-
 impl Intake {
     /// Tells a sender that is about to be turned away for lack of memory to come back here, unless it would do better elsewhere.
     pub(in crate::intake) fn shut_out(
@@ -85,7 +64,7 @@ impl Intake {
         let share = admission.bytes_per_s() / (admission.workload().senders + 1);
         let waits_here = !admission.long.is_empty()
             && admission.shut_out.len() < SHUT_OUT
-            && better_owner(ledger, replication, (space, share), &[], now).is_none();
+            && !co_owners(ledger, replication, space, now).any(|(_, other)| is_far_better(other, share));
         if waits_here {
             admission.shut_out.entry((conn, space)).or_insert(now);
             self.answers.replies.wait(conn, space, 0);
@@ -106,8 +85,11 @@ impl Intake {
 
     /// Takes the steps of a heartbeat.
     pub(super) fn tell_of_lines(&mut self, ledger: &Ledger, replication: &mut Replication, now: Now) {
+        for (space, conn) in self.admission.choose_moves(ledger, replication, now) {
+            self.send_on(space, conn);
+        }
         let (admission, replies) = (&mut self.admission, &mut self.answers.replies);
-        let (rate, mut better, mut moved) = (admission.bytes_per_s(), Vec::new(), Vec::new());
+        let rate = admission.bytes_per_s();
         // Without a crowd to explain it, the fault may be this node's, and a writer had better follow its own time-outs.
         let is_overdue = |drain: &Drain| !drain.silence(Cargo::Long, now).is_zero();
         let is_in_doubt = admission.long.senders <= 1 && admission.drains.values().all(is_overdue);
@@ -115,20 +97,9 @@ impl Intake {
         let others = waiting.filter(|(space, conn, ..)| admission.long.sender(*space, *conn).is_none());
         let newcomer = admission.long.senders as u64 + 1;
         let others = others.map(|(space, conn, sender, parts)| (space, conn, sender, newcomer.max(parts)));
-        for (space, conn, sender, parts) in admission.long.shares().chain(others) {
-            let share = rate / parts.saturating_sub(moved.len() as u64).max(1);
-            let through = |time: Duration| (share as f64 * time.as_secs_f64()) as u64;
-            let is_cheap = self.loads.get(&conn).is_some_and(|load| sender.bytes <= load.admitted_bytes / RESENT_PART);
-            let to_beat = if is_cheap { share } else { rate };
-            if sender.bytes > through(WORTH_MOVING)
-                && admission.is_backlogged(now)
-                && let Some(peer) = better_owner(ledger, replication, (space, to_beat), &better, now)
-            {
-                better.push(peer);
-                moved.push((space, conn));
-            } else if !is_in_doubt
-                && admission.held_of(space, conn).next().is_some_and(|held| now >= held.since + BRIEF)
-            {
+        for (space, conn, _, parts) in admission.long.shares().chain(others) {
+            let share = rate / parts;
+            if !is_in_doubt && admission.held_of(space, conn).next().is_some_and(|held| now >= held.since + BRIEF) {
                 if !admission.shut_out.contains_key(&(conn, space)) {
                     replies.wait(conn, space, admission.window_bytes(share));
                 }
@@ -136,6 +107,11 @@ impl Intake {
                 if let Some(batch) = admission.held_of(space, conn).find_map(|held| held.arrival.name) {
                     replies.gathered(conn, space, batch, (batch.changes, 0));
                 }
+            }
+        }
+        for (conn, space) in admission.writing.senders() {
+            if admission.held_of(space, conn).next().is_none() && !admission.shut_out.contains_key(&(conn, space)) {
+                replies.wait(conn, space, admission.window_bytes(rate / newcomer));
             }
         }
         // As many may try again as offers have made room, and those that have waited longest do.
@@ -148,24 +124,23 @@ impl Intake {
             }
             replies.wait(conn, space, if place < places { LEAST_WINDOW_BYTES } else { 0 });
         }
-        for (space, conn) in moved {
-            self.send_on(space, conn);
-        }
         replication.workload = self.admission.workload();
     }
 
-    /// Has the devices wait whose large payloads are held up here, if they would be at a co-owner too. Otherwise they go on by
-    /// themselves. Call it on each heartbeat, after [`Intake::let_in`].
+    /// Has the devices wait whose large payloads are held up here, while second copies keep coming or if they would be held up at a
+    /// co-owner too. Otherwise they go on by themselves. Call it on each heartbeat, after [`Intake::let_in`].
     pub fn tell_of_uploads(&mut self, ledger: &Ledger, replication: &mut Replication, fetcher: &mut Fetcher, now: Now) {
         let held_up = fetcher.share_disk(replication.workload.is_queueing || replication.is_any_peer_queueing(now));
         let is_slow = held_up.is_some() || self.uploads.asked().any(|(_, asked)| now >= asked + HEARTBEAT);
         self.admission.is_disk_shared = held_up == Some(true);
         replication.workload.is_queueing |= self.admission.is_disk_shared;
         replication.workload.has_slow_uploads = is_slow;
+        let is_moving = held_up.is_none() && self.uploads.held_at.is_some_and(|at| now < at + WINDOW_TIME);
         for (conn, space) in if is_slow { self.uploads.senders() } else { Default::default() } {
             let place = ledger.place(space);
             let heard = replication.links().sources(ledger.me(), &place).filter(|it| it.is_lively(now));
-            if heard.filter_map(|follower| follower.pong.as_ref()).any(|pong| pong.workload.has_slow_uploads)
+            let mut pongs = heard.filter_map(|follower| follower.pong.as_ref());
+            if (is_moving || pongs.any(|pong| pong.workload.has_slow_uploads))
                 && self.admission.held_of(space, conn).next().is_none()
                 && !self.admission.shut_out.contains_key(&(conn, space))
             {

@@ -96,6 +96,7 @@ impl Intake {
     pub fn let_in(&mut self, mut node: Parts<'_>, ready: &mut Ready, beat: bool) {
         let (now, node) = (node.now, &mut node);
         self.admission.measure(node.log, node.replication, beat, now);
+        self.admission.stagings.send_queued(ready, &mut self.admission.drains, now);
         let mut turns = self.admission.short.turns();
         while let Some((_, space)) = turns.pop_first() {
             if self.let_next_pass(node, space, Cargo::Short) {
@@ -111,7 +112,8 @@ impl Intake {
                 continue;
             }
             let is_staged = stage.and_then(|name| admission.stagings.holders(name, &admission.drains)).is_some();
-            match self.let_next_pass(node, space, if is_staged { Cargo::Staged } else { Cargo::Long }) {
+            let cargo = if is_staged { Cargo::Staged } else { Cargo::Long };
+            match !admission.awaits_disk(space, node.log, now) && self.let_next_pass(node, space, cargo) {
                 true => turns.extend(self.admission.sent.turn_of(space)),
                 false => blocked.extend(self.sinks(node, space)),
             }
@@ -221,7 +223,8 @@ impl Intake {
         };
         let able = links.kept_shippers().filter(|(peer, conn)| sinks.contains(conn) && has_stage(*peer));
         let able = able.filter(|(_, conn)| admission.drains.get(conn).is_none_or(|drain| !drain.is_swamped(now)));
-        held.stage = Some(admission.stagings.begin(node.ledger.boot(), able.map(|(peer, conn)| (conn, peer)), now));
+        let clock = (node.ledger.boot(), node.log.stage.last_serial);
+        held.stage = Some(admission.stagings.begin(clock, able.map(|(peer, conn)| (conn, peer)), now));
         held.stage
     }
 }
