@@ -53,6 +53,7 @@ A `sync` that has paused the feed would wait for content that is erased meanwhil
 ## Left
 
 - A node keeps each purge in memory for good, also once a cutoff has overtaken it, and each new link goes through all of them. Millions have not been tried.
+  Each was in three lists, and took 400 bytes. With one list for each space and an index of eight bytes, a node grows by 141 for each, of which the list accounts for about 70. The rest has not been traced.
 - A purge expires with its period, so a node that has been refilled since, or has gained the space, cannot tell a returning device that its refused write is to an erased object.
   Purges could outlive cutoffs instead. That keeps 400 bytes for each for good, and packs, copies, the feed, `verify` and backups all take a dead type to be wholly dead. It was not built.
   Dropping every unsaved write to an expired object would lose work that the app can now rescue.

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 
 use instep_model::{Deletion, TreeId, TypeName};
 
+use crate::Purges;
+
 /// What decides whether a change is dead.
 #[derive(Debug, Clone, Copy)]
 pub struct Subject<'a> {
@@ -52,7 +54,7 @@ pub enum Cause {
 }
 
 /// Where a saved deletion is in a node's log and in its index.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Listing {
     /// Where its record starts.
     pub start: u64,
@@ -70,7 +72,7 @@ pub struct Deletions {
     space: BTreeMap<u64, Listing>,
     /// By the type's plain name, and then by time.
     cutoffs: BTreeMap<TypeName, BTreeMap<(u64, u64), Listing>>,
-    purges: BTreeMap<(TreeId, u64), Listing>,
+    purges: Purges,
     departures: BTreeMap<Departure, Listing>,
     last_purge_commit: Option<u64>,
 }
@@ -81,14 +83,14 @@ impl Deletions {
         match cause {
             Cause::Signed(Deletion::Purge(tree)) => {
                 self.last_purge_commit = self.last_purge_commit.max(Some(listing.commit));
-                self.purges.entry((tree, listing.end)).or_insert(listing)
+                self.purges.add(tree, listing);
             }
             Cause::Signed(Deletion::Cutoff { ty, end_ms }) => {
-                self.cutoffs.entry(ty).or_default().entry((end_ms, listing.end)).or_insert(listing)
+                self.cutoffs.entry(ty).or_default().entry((end_ms, listing.end)).or_insert(listing);
             }
-            Cause::Signed(Deletion::Space) => self.space.entry(listing.end).or_insert(listing),
-            Cause::Departure(departure) => self.departures.entry(departure).or_insert(listing),
-        };
+            Cause::Signed(Deletion::Space) => _ = self.space.entry(listing.end).or_insert(listing),
+            Cause::Departure(departure) => _ = self.departures.entry(departure).or_insert(listing),
+        }
     }
 
     /// The [`Listing::commit`] of the latest purge.
@@ -98,12 +100,17 @@ impl Deletions {
 
     /// Whether any is signed.
     pub fn has_signed(&self) -> bool {
-        !(self.space.is_empty() && self.purges.is_empty() && self.cutoffs.is_empty())
+        !(self.space.is_empty() && self.purges.count() == 0 && self.cutoffs.is_empty())
     }
 
     /// Whether one is the purge of this tree.
     pub fn has_purge(&self, tree: TreeId) -> bool {
-        self.purges.range((tree, 0)..=(tree, u64::MAX)).next().is_some()
+        self.purges.of(tree).next().is_some()
+    }
+
+    /// All purges, in the order in which they were added.
+    pub fn purges(&self) -> &Purges {
+        &self.purges
     }
 
     /// The last time that the space has moved away.
@@ -126,8 +133,8 @@ impl Deletions {
         let Subject { ty, tree, is_purge, end } = change;
         let cutoffs = self.cutoffs.get(&ty.plain()).map(|cutoffs| cutoffs.range((ty.period_end_ms(), 0)..));
         let cutoffs = cutoffs.into_iter().flatten().map(|(_, listing)| listing);
-        let purges = self.purges.range((tree, 0)..=(tree, u64::MAX)).filter(move |_| !is_purge);
-        let signed = self.space.values().chain(cutoffs).chain(purges.map(|(_, listing)| listing));
+        let purges = self.purges.of(tree).filter(move |_| !is_purge);
+        let signed = self.space.values().chain(cutoffs).chain(purges);
 
         let came_back_after = self.departures.keys().map(|it| it.offset).rfind(|offset| *offset < end);
         let is_deletable = !ty.is_members();

@@ -203,13 +203,13 @@ impl Copy {
         // The job may have been started before the slice was logged.
         means.jobs.extend(store.log_sync_job());
         let Some(slice) = self.slice.take_if(|_| store.log_synced() == store.log_end()) else { return Ok(false) };
-        let deletions = store.deletions().len();
+        let deletions = store.deletion_count();
         slice.index(&mut self.served, &mut means.recorder, &mut means.notices)?;
         let ended = self.copying.take_if(|(copying, _)| !copying.has_more());
         let is_at_cut = self.served.commit(ended.as_ref().map(|(copying, _)| &copying.cut), means.started + now)?;
-        for Listed { space, cause, .. } in &self.served.store.deletions()[deletions..] {
-            if let Cause::Signed(Deletion::Cutoff { ty, end_ms }) = cause.clone() {
-                means.notices.push(Notice::CutOff { space: *space, ty, end_ms });
+        for Listed { space, cause, .. } in self.served.store.deletions_from(deletions) {
+            if let Cause::Signed(Deletion::Cutoff { ty, end_ms }) = cause {
+                means.notices.push(Notice::CutOff { space, ty, end_ms });
             }
         }
         let Some((copying, searched)) = ended else { return Ok(false) };

@@ -13,7 +13,7 @@ use instep_model::{
     Body, Change, Deletion, Root, SpaceId, TreeId, TypeName,
     codec::{Malformed, Reader, put_varint},
 };
-use instep_rules::{Cause, Deletions, Departure, Listing, Reliance, Subject};
+use instep_rules::{Cause, Deletions, Departure, Listing, Purges, Reliance, Subject};
 
 use crate::{
     DurableLog, Entry, Error, Logged, Offset, Result, Store, Stub, Tip, erased,
@@ -112,15 +112,35 @@ impl Listed {
 
 type BySpace = HashMap<SpaceId, Deletions>;
 
+/// The order in which the deletions were listed.
+#[derive(Debug, Clone, Default)]
+struct Order {
+    /// Each with how many deletions come before it.
+    runs: Vec<(usize, Run)>,
+    count: usize,
+}
+
+#[derive(Debug, Clone)]
+enum Run {
+    /// Purges of one space, from this place in its own list.
+    Purges(SpaceId, usize),
+    Other(Box<Listed>),
+}
+
+impl Order {
+    fn push(&mut self, run: Run) {
+        let goes_on = matches!((self.runs.last(), &run), (Some((_, Run::Purges(last, _))), Run::Purges(space, _)) if last == space);
+        self.runs.extend((!goes_on).then_some((self.count, run)));
+        self.count += 1;
+    }
+}
+
 /// The list in memory.
 #[derive(Debug, Clone, Default)]
 pub struct DeletionList {
     /// `None` while there are none, so that most nodes take no lock.
     committed: Option<Arc<RwLock<BySpace>>>,
-    /// The same in the order in which they were listed.
-    in_order: Arc<Vec<Listed>>,
-    /// Each space's purges, in that order.
-    purged: Arc<HashMap<SpaceId, Vec<PurgedTree>>>,
+    order: Arc<Order>,
     /// The marks of their commits, and of those among them that have more than purges.
     marks: Arc<Vec<u64>>,
     marks_of_types: Arc<Vec<u64>>,
@@ -144,8 +164,10 @@ pub fn reach(index: &Index, reliance: Reliance) -> Result<bool> {
 
 impl DeletionList {
     pub fn load(index: &Index) -> Result<Self> {
-        let mut list = Self { uncommitted: read_list(index, 0).collect::<Result<_>>()?, ..Self::default() };
-        list.commit(index.commits.end());
+        let mut list = Self::default();
+        for listed in read_list(index, 0) {
+            list.add(listed?, index.commits.end());
+        }
         Ok(list)
     }
 
@@ -161,23 +183,29 @@ impl DeletionList {
 
     /// Takes note that a commit has succeeded, which is durable once the commits are up to `mark`.
     pub fn commit(&mut self, mark: u64) {
-        if !self.uncommitted.is_empty() {
-            let mut spaces = self.committed.get_or_insert_default().write().unwrap_or_else(PoisonError::into_inner);
-            for listed in &self.uncommitted {
-                listed.add_to(&mut spaces, mark);
-                if let Cause::Signed(Deletion::Purge(id)) = listed.cause {
-                    let purged = Arc::make_mut(&mut self.purged).entry(listed.space).or_default();
-                    let sum = purged.last().map_or(0, |last| last.sum).wrapping_add(id.prefix().0);
-                    purged.push(PurgedTree { id, sum });
-                }
-            }
-            if !self.uncommitted.iter().all(Listed::is_purge) {
-                Arc::make_mut(&mut self.marks_of_types).push(mark);
-            }
-            Arc::make_mut(&mut self.in_order).append(&mut self.uncommitted);
-            Arc::make_mut(&mut self.marks).push(mark);
+        for listed in std::mem::take(&mut self.uncommitted) {
+            self.add(listed, mark);
         }
         self.rollback();
+    }
+
+    fn add(&mut self, listed: Listed, mark: u64) {
+        let mut spaces = self.committed.get_or_insert_default().write().unwrap_or_else(PoisonError::into_inner);
+        let count = |spaces: &BySpace| spaces.get(&listed.space).map_or(0, |it| it.purges().count());
+        let before = count(&spaces);
+        listed.add_to(&mut spaces, mark);
+        let note = |marks: &mut Arc<Vec<u64>>| {
+            if marks.last() != Some(&mark) {
+                Arc::make_mut(marks).push(mark);
+            }
+        };
+        note(&mut self.marks);
+        if !listed.is_purge() {
+            note(&mut self.marks_of_types);
+            Arc::make_mut(&mut self.order).push(Run::Other(listed.into()));
+        } else if count(&spaces) > before {
+            Arc::make_mut(&mut self.order).push(Run::Purges(listed.space, before));
+        }
     }
 
     pub fn rollback(&mut self) {
@@ -191,15 +219,6 @@ impl DeletionList {
         self.committed.as_ref().is_some_and(|spaces| covers(&spaces.read().unwrap_or_else(PoisonError::into_inner)))
             || !self.uncommitted.is_empty() && covers(&self.uncommitted_by_space)
     }
-}
-
-/// A tree that a listed purge has erased.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct PurgedTree {
-    /// Its id.
-    pub id: TreeId,
-    /// The wrapping sum of its prefix and those of its space's earlier ones. It tells whether two lists agree so far.
-    pub sum: u64,
 }
 
 /// The deletions that were durably indexed at one moment, under which a reader omits records. Any thread may use it.
@@ -308,9 +327,9 @@ impl Store {
         self.omissions().ask(space, |deletions| deletions.has_purge(tree)).unwrap_or(false)
     }
 
-    /// All such trees, in the order of [`Store::deletions`].
-    pub fn purged_trees(&self, space: SpaceId) -> &[PurgedTree] {
-        self.side.deletions.purged.get(&space).map_or(&[], Vec::as_slice)
+    /// Looks at all such trees of a space, which are in the order of [`Store::deletions_from`].
+    pub fn with_purges<T>(&self, space: SpaceId, look: impl Fn(&Purges) -> T) -> T {
+        self.omissions().ask(space, |deletions| look(deletions.purges())).unwrap_or_else(|| look(&Purges::default()))
     }
 
     /// Whether the index has any signed one of a space.
@@ -334,10 +353,22 @@ impl Store {
         self.side.deletions.is_dead(logged.space, subject(logged))
     }
 
-    /// The deletions in the index. New ones come last, until it is built again. That need not be the log's order, since
+    /// How many deletions the index has.
+    pub fn deletion_count(&self) -> usize {
+        self.side.deletions.order.count
+    }
+
+    /// Those after the `first` so many. New ones come last, until it is built again. That need not be the log's order, since
     /// each space is saved at its own pace.
-    pub fn deletions(&self) -> &[Listed] {
-        &self.side.deletions.in_order
+    pub fn deletions_from(&self, first: usize) -> impl Iterator<Item = Listed> {
+        let Order { runs, count } = &*self.side.deletions.order;
+        (first..*count).filter_map(|at| match &runs[runs.partition_point(|(before, _)| *before <= at) - 1] {
+            (_, Run::Other(listed)) => Some(Listed::clone(listed)),
+            &(before, Run::Purges(space, place)) => {
+                let (tree, listing) = self.with_purges(space, |purges| purges.get(place + at - before).copied())?;
+                Some(Listed { space, cause: Cause::Signed(Deletion::Purge(tree)), record: listing.start..listing.end })
+            }
+        })
     }
 
     /// How many more the next commit will list.

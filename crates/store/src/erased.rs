@@ -169,7 +169,7 @@ impl Store {
     /// Takes in that a census has found [no file due](crate::Counted::has_due_files). It may make a commit.
     pub fn note_no_file_due(&mut self) -> Result<()> {
         let leads = &self.side.erased;
-        if self.deletions().is_empty() || leads.has_search() || !locked(&leads.0).walks.is_empty() {
+        if self.deletion_count() == 0 || leads.has_search() || !locked(&leads.0).walks.is_empty() {
             return Ok(());
         }
         let spaces = marked_spaces(&self.index)?;

@@ -53,7 +53,7 @@ pub use census::{Counted, Departed, Usage};
 pub use copy::{
     Baseline, Build, Built, Export, Import, Installed, Installing, Mark, Pace, Records, Shown, Taken, Tally,
 };
-pub use deletions::{Listed, PurgedTree};
+pub use deletions::Listed;
 pub use entries::Found;
 pub use error::{Damage, Error, Result};
 pub use folder::{Config, FORMAT_PATH, Layout, STORE_DIR, stored_layout};
@@ -63,6 +63,7 @@ pub use index::{
     Candidates, FSYNC_JOB, Foreseen, HeadsRun, HeadsWriter, LookAhead, NewTree, Prior, RootRange, RootSeeker, Shard,
     StubRange, Summary, TreesAhead, TreesWriter, is_of_commit_log, read_unchecked_meta,
 };
+pub use instep_rules::Purges;
 pub use lacking::Lacking;
 pub use log::Contents as PackContents;
 pub use node_log::{DurableLog, EmptyIndex, NodeLog, Store, WARMED_TREES};

@@ -1,7 +1,7 @@
 //! Look-ups: one tree as it is now, or the list of erased ones, for a device whose stream is behind.
 
 use instep_model::{Heads, Root, Since, SpaceId, TreeId, TypeName};
-use instep_store::{Lacking, PurgedTree, Result, Search, Store};
+use instep_store::{Lacking, Purges, Result, Search, Store};
 use instep_wire::{Finding, LookUp, PurgeCursor, Record, limits::LOOKED_UP_HEADS};
 
 /// A tree of unknown type is sought in at most this many types. That costs a quarter of the longest pull.
@@ -23,7 +23,7 @@ impl Sought {
             LookUp::Tree { tree, ty, since } => {
                 Self::find(store, space, *tree, ty.as_ref(), since).unwrap_or(Self::Settled(Finding::Unknown))
             }
-            LookUp::Purges(cursor) => Self::Settled(purges_after(store.purged_trees(space), *cursor)),
+            LookUp::Purges(cursor) => Self::Settled(store.with_purges(space, |purged| purges_after(purged, *cursor))),
         }
     }
 
@@ -63,17 +63,20 @@ impl Sought {
     }
 }
 
-fn purges_after(purged: &[PurgedTree], cursor: PurgeCursor) -> Finding {
-    let cursor_at = |count| PurgeCursor { count: count as u64, sum: purged[..count].last().map_or(0, |last| last.sum) };
-    let is_of_this_list = |count: &usize| *count <= purged.len() && cursor_at(*count) == cursor;
+fn purges_after(purged: &Purges, cursor: PurgeCursor) -> Finding {
+    let cursor_at = |count| PurgeCursor { count: count as u64, sum: purged.sum_of_first(count) };
+    let is_of_this_list = |count: &usize| *count <= purged.count() && cursor_at(*count) == cursor;
     let start = usize::try_from(cursor.count).ok().filter(is_of_this_list).unwrap_or(0);
-    let end = purged.len().min(start + LISTED_PURGES);
-    Finding::Purges { trees: purged[start..end].iter().map(|tree| tree.id).collect(), next: cursor_at(end) }
+    let end = purged.count().min(start + LISTED_PURGES);
+    Finding::Purges { trees: (start..end).filter_map(|at| Some(purged.get(at)?.0)).collect(), next: cursor_at(end) }
 }
 
 #[test]
 fn purges_come_in_pages_and_a_cursor_of_another_list_starts_again() {
-    let purged = Vec::from_iter((0..200).map(|at| PurgedTree { id: TreeId([at; 32]), sum: u64::from(at) + 1 }));
+    let mut purged = Purges::default();
+    for at in 0..200 {
+        purged.add(TreeId([at; 32]), Default::default());
+    }
     let page = |cursor| match purges_after(&purged, cursor) {
         Finding::Purges { trees, next } => (Vec::from_iter(trees.iter().map(|tree| tree.0[0])), next),
         other => panic!("{other:?}"),

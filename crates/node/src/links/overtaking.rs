@@ -43,9 +43,12 @@ impl Overtaking {
         conn: ConnId,
         acked: Offset,
     ) -> Result<bool> {
-        let (all, mut batches, mut reads) = (log.store.deletions(), Vec::new(), 0);
+        let (all, mut batches, mut reads) = (log.store.deletion_count(), Vec::new(), 0);
+        let mut left = log.store.deletions_from(self.passed);
         let mut with_members = BTreeSet::new();
-        while let Some(listed) = all.get(self.passed).filter(|_| reads < TURN_DELETIONS) {
+        while reads < TURN_DELETIONS
+            && let Some(listed) = left.next()
+        {
             self.passed += 1;
             if listed.record.end <= self.start.max(acked) || need.floor(ledger, listed.space).is_none() {
                 continue;
@@ -61,8 +64,8 @@ impl Overtaking {
         if !batches.is_empty() {
             ready.send(conn, &Message::Deletions(batches));
         }
-        ready.busy |= self.passed < all.len();
-        Ok(self.passed >= all.len())
+        ready.busy |= self.passed < all;
+        Ok(self.passed >= all)
     }
 
     /// The change at `start`, unless the follower has no need of it.

@@ -145,14 +145,14 @@ impl Saver {
     /// Tells the feed of the deletions in the index's list, from the `first` on.
     pub(super) fn tell_of_deletions(&mut self, first: usize) {
         let mut reset = BTreeSet::new();
-        for Listed { space, cause, .. } in &self.log.store.deletions()[first..] {
-            match cause.clone() {
+        for Listed { space, cause, .. } in self.log.store.deletions_from(first) {
+            match cause {
                 Cause::Signed(Deletion::Cutoff { ty, end_ms }) => {
-                    self.serving.tell(&self.ledger, Notice::CutOff { space: *space, ty, end_ms });
+                    self.serving.tell(&self.ledger, Notice::CutOff { space, ty, end_ms });
                 }
                 // It hears of that as of any change.
                 Cause::Signed(Deletion::Purge(_)) => {}
-                _ => _ = reset.insert(*space),
+                _ => _ = reset.insert(space),
             }
         }
         if !reset.is_empty() {

@@ -273,7 +273,7 @@ impl Saver {
             shown.insert(space);
             self.giving.note(changes);
         };
-        let deletions = log.store.deletions().len();
+        let deletions = log.store.deletion_count();
         let revealed = log.reveal(frontier, (end, 2 * allowance), announced, &mut self.serving.recorder);
         match revealed {
             Ok(Revealed { count, more }) => {

@@ -104,7 +104,7 @@ fn a_record_is_omitted_only_once_its_deletion_is_durably_indexed() {
 
     store.index_change(&purge).unwrap();
     store.rollback();
-    assert_eq!((state(&store), store.deletions().len()), ((false, 2), 0));
+    assert_eq!((state(&store), store.deletion_count()), ((false, 2), 0));
     index(&mut store, std::slice::from_ref(&purge));
     let earlier_reader = store.durable_log();
     assert_eq!(state(&store), (true, 2));
@@ -117,7 +117,7 @@ fn a_record_is_omitted_only_once_its_deletion_is_durably_indexed() {
     let store = node(&disk, 1 << 20);
     assert_eq!(state(&store), (true, 1));
     let (cause, record) = (Cause::Signed(Deletion::Purge(photo.id())), purge.tip.last.unwrap()..purge.end);
-    assert_eq!(store.deletions(), [Listed { space: SPACE, cause, record }]);
+    assert_eq!(Vec::from_iter(store.deletions_from(0)), [Listed { space: SPACE, cause, record }]);
 }
 
 #[test]
@@ -140,7 +140,12 @@ fn a_purge_becomes_all_of_its_history_and_a_late_change_stays_out() {
     }
     let [first, second] = photos.each_ref().map(Root::id);
     let sums = [(first, first.prefix().0), (second, first.prefix().0.wrapping_add(second.prefix().0))];
-    assert_eq!(Vec::from_iter(store.purged_trees(SPACE).iter().map(|tree| (tree.id, tree.sum))), sums);
+    assert_eq!(
+        store.with_purges(SPACE, |all| Vec::from_iter(
+            (0..all.count()).map(|at| (all.get(at).unwrap().0, all.sum_of_first(at + 1)))
+        )),
+        sums
+    );
     assert_eq!(live_batches(&store), photos.map(|photo| vec![photo.id()]));
     assert_sound(&disk);
 }
