@@ -79,7 +79,7 @@ At 20 Mbit/s the way down is unchanged, since a device that gets so much keeps i
 
 A queue of 30 ms drops packets before its delay shows, so nothing yields there, and a save that loses packets takes seconds. That needs the sockets' counts of lost packets.
 
-Nodes go on sending to a tablet that has left, until its credit is used or 15 s have passed. A credit of 2 s of the news would end most of that. But each tablet in step would then renew it twice a second, and a burst of writes would take a further round trip.
+Nodes went on sending to a tablet that had left, until its credit was used or 15 s had passed. They now pause after 4 s of silence; the gain at a site has not been measured. A credit of 2 s of the news would end most of that. But each tablet in step would then renew it twice a second, and a burst of writes would take a further round trip.
 
 ## Short pulls are not bulk
 
