@@ -99,6 +99,8 @@ pub struct Holdings {
     pub has_fetched: bool,
     /// The boxes that the members have named since this was last taken.
     pub new_sites: Vec<Site>,
+    /// How far its pull of the members has got.
+    members_heads: Heads,
 }
 
 impl Holdings {
@@ -128,6 +130,7 @@ impl Holdings {
             locating: 0,
             has_fetched: false,
             new_sites: Vec::new(),
+            members_heads: Heads::default(),
         }
     }
 
@@ -276,14 +279,28 @@ impl Holdings {
                 let made_at = self.chronicle.page_made_at(&batch, || self.date_page(kind, &range, &batch, now))?;
                 self.types[kind].pending.paged(&self.chronicle, kind, range, made_at);
             }
-            Some(Got::Pulled { ty, batch, trees, .. }) => {
-                let Some(kind) = self.plan.kind_of(&ty) else { return self.read_members(&batch) };
+            Some(Got::Pulled { ty, batch, trees, cut }) => {
+                let Some(kind) = self.plan.kind_of(&ty) else { return self.take_pulled_members(&batch, cut.is_some()) };
                 self.look_into(kind, &batch)?;
                 self.types[kind].pending.pulled(trees, batch.len());
             }
             Some(Got::Chunk(..)) | None => {}
         }
         Ok(())
+    }
+
+    /// Thousands of members take several answers, and the boxes may come last.
+    fn take_pulled_members(&mut self, batch: &Bytes, is_cut_short: bool) -> Result<()> {
+        let (ty, tree) = (TypeName::members(), Members::new(self.space, self.plan.admin.id()).tree());
+        for item in BatchReader::new(batch, self.space, &ty)? {
+            if let (Some(change), _) = item?.open(tree)? {
+                self.members_heads.advance(&change);
+            }
+        }
+        if is_cut_short {
+            self.downloads.pull(&ty, vec![(tree, Since::Heads(self.members_heads.clone()))]);
+        }
+        self.read_members(batch)
     }
 
     /// Takes in a batch of edits of the members.
@@ -449,5 +466,46 @@ impl Index for Stale {
             }
         });
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use instep_model::{Change, Kind, Payload};
+    use instep_wire::{BatchWriter, Fetch};
+
+    use super::*;
+    use crate::plan::workload::Workload;
+
+    #[test]
+    fn a_pull_of_the_members_goes_on_where_an_answer_was_cut_short() {
+        let text = r#"duration_s = 1
+            nodes = 3
+            type = [{ name = "note", bytes = [1, 1] }]
+            space = [{ name = "north" }]
+            site = [{ name = "depot", down_mbit_s = 1, up_mbit_s = 1, rtt_ms = 0, box = true }]
+            devices = [{ name = "crew", space = "north", site = "depot", light = 1, types = "all" }]"#;
+        let plan = Arc::new(Plan::new(Workload::parse(text, |_| unreachable!()).unwrap()).unwrap());
+        let mut holdings = Holdings::new(&plan, Arc::new(Chronicle::new(&plan, 0)), &plan.devices[0], false, 0);
+        let tree = Members::new(holdings.space, plan.admin.id()).tree();
+        let mut held = Heads::default();
+        for answered in [0, 0, 1] {
+            let Some(ToNode::Fetch { request, what: Fetch::Pull { trees, .. }, .. }) =
+                holdings.next_request(0).unwrap()
+            else {
+                panic!("it asks for nothing beyond {held:?}")
+            };
+            assert_eq!(trees, [(tree, Since::Heads(held.clone()))]);
+            let parents = if held.is_empty() { Heads::one(tree.as_change()) } else { held };
+            let payload = Payload::Inline(Bytes::new());
+            let change = Change::sign(&plan.admin, tree, parents, 0, Kind::Opaque, payload).unwrap();
+            held = Heads::one(change.id());
+            let mut batch = BatchWriter::default();
+            batch.change(&change, false);
+            let answer =
+                ToDevice::Pulled { request, batch: batch.finish(), answered, diverged: Vec::new(), rest: None };
+            holdings.answered(answer, Time::ZERO).unwrap();
+        }
+        assert!(holdings.next_request(0).unwrap().is_none());
     }
 }
