@@ -182,8 +182,9 @@ fn is_finished(file: &Path) -> bool {
         return name.starts_with("pack-") || name.starts_with("segment-") && is_closed();
     }
     if let Ok(segment) = name.parse::<u64>() {
-        let next = file.with_file_name(format!("{:0width$}", segment + 1, width = name.len()));
-        return next.exists() && !file.parent().is_some_and(|folder| folder.to_string_lossy().ends_with("commits"));
+        // Opening a store writes its last commits' content again, and that may begin in the last segment but one.
+        let later = file.with_file_name(format!("{:0width$}", segment + 2, width = name.len()));
+        return later.exists() && !file.parent().is_some_and(|folder| folder.to_string_lossy().ends_with("commits"));
     }
     let parts: Vec<_> = name.split('-').collect();
     parts.len() == 3 && parts[2].parse::<u64>().is_ok()
@@ -222,6 +223,7 @@ mod tests {
         let files = [
             ("store/content/1/00000000", true),
             ("store/content/1/00000001", false),
+            ("store/content/1/00000002", false),
             ("store/log/00000000", false),
             ("store/log/00000001", false),
             ("store/log/copy-0000000000000010-0000000000000020", false),
@@ -230,6 +232,7 @@ mod tests {
             ("store/log/segment-0000000000000040", false),
             ("store/index-1/commits/00000007", false),
             ("store/index-1/commits/00000008", false),
+            ("store/index-1/commits/00000009", false),
             ("store/index-1/stubs-1-4", true),
             ("store/index-1/checkpoint", false),
             ("payloads/ab/cd/0f-4e-2025664", true),

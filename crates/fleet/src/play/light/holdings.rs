@@ -496,7 +496,7 @@ mod tests {
                 panic!("it asks for nothing beyond {held:?}")
             };
             assert_eq!(trees, [(tree, Since::Heads(held.clone()))]);
-            let parents = if held.is_empty() { Heads::one(tree.as_change()) } else { held };
+            let parents = if held.is_empty() { Heads::one(ChangeId([1; 32])) } else { held };
             let payload = Payload::Inline(Bytes::new());
             let change = Change::sign(&plan.admin, tree, parents, 0, Kind::Opaque, payload).unwrap();
             held = Heads::one(change.id());
