@@ -52,7 +52,7 @@ pub trait Sql {
     /// Runs one statement that only reads. It sees all that the device had before the call, unsaved writes included.
     ///
     /// `params` fill its `?`s. An array or an object is passed as JSON text. A query fails with [`Error::Invalid`] after
-    /// [`QUERY_TIME`], and with [`Error::TooLarge`] beyond [`RESULT_BYTES`].
+    /// [`QUERY_TIME`], and with [`Error::TooLarge`] beyond [`RESULT_BYTES`], or if compiling it takes as much.
     fn query(&self, sql: &str, params: &[Value]) -> Result<Rows>;
 
     /// Waits until the query's result differs from the one whose [`Rows::next`] is `after`. After `timeout` it gives the same

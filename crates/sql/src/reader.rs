@@ -25,7 +25,7 @@ use serde_json::Value;
 use web_time::Instant;
 
 use crate::{
-    connection,
+    connection::{self, Budget, Exceeded},
     error::{Failure, Result},
     schema::quoted,
     state::Names,
@@ -36,6 +36,9 @@ use crate::{
 pub const QUERY_TIME: Duration = Duration::from_secs(10);
 /// The memory that one result may take: its text, and 32 bytes for each cell.
 pub const RESULT_BYTES: usize = 256 << 20;
+
+/// The memory that compiling one query may take. A list of 100,000 ids takes about a tenth of it.
+const COMPILING_BYTES: usize = 256 << 20;
 
 /// Enough for the deepest expression, subquery, JSON value and search that SQLite accepts.
 const LEAST_STACK_BYTES: usize = 4 << 20;
@@ -72,6 +75,8 @@ enum Source {
 pub(crate) struct Reader {
     connection: Connection,
     is_closed: Arc<AtomicBool>,
+    /// That of the query which it has begun last.
+    deadline: Instant,
 }
 
 impl Reader {
@@ -95,12 +100,13 @@ impl Reader {
             | AuthAction::Unknown { .. } => Authorization::Deny,
             _ => Authorization::Allow,
         }))?;
-        Ok(Self { connection, is_closed })
+        Ok(Self { connection, is_closed, deadline: Instant::now() })
     }
 
     /// Runs `read`, to which the database stays as it is now.
     pub fn on_snapshot<T>(&mut self, read: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
         let deadline = Instant::now() + QUERY_TIME;
+        self.deadline = deadline;
         let is_closed = self.is_closed.clone();
         let must_stop = move || is_closed.load(Relaxed) || Instant::now() > deadline;
         self.connection.progress_handler(STEPS_PER_LOOK, Some(must_stop))?;
@@ -119,7 +125,13 @@ impl Reader {
         if sql.contains('\0') {
             return Err(Error::Invalid("SQL cannot have a NUL character: pass such text as a parameter".into()).into());
         }
-        let statement = self.connection.prepare(sql).map_err(explain)?;
+        let budget = Budget { bytes: COMPILING_BYTES, deadline: self.deadline };
+        let (statement, exceeded) = budget.spend_on(|| self.connection.prepare(sql));
+        let statement = statement.map_err(|error| match exceeded {
+            Some(Exceeded::Memory) => too_large_to_compile(),
+            Some(Exceeded::Time) => stopped(),
+            None => explain(error),
+        })?;
         if !statement.readonly() || statement.column_count() == 0 { Err(not_a_read()) } else { Ok(statement) }
     }
 
@@ -199,14 +211,20 @@ fn not_a_read() -> Failure {
         .into()
 }
 
+fn stopped() -> Failure {
+    Error::Invalid(format!("the query was stopped after {QUERY_TIME:?}: it may never end, or lack an index")).into()
+}
+
+fn too_large_to_compile() -> Failure {
+    let (limit, advice) = (COMPILING_BYTES >> 20, "write its `WITH` tables `AS MATERIALIZED`, or pass long lists as JSON");
+    Error::TooLarge(format!("the query takes over {limit} MiB to compile: {advice}")).into()
+}
+
 fn explain(error: rusqlite::Error) -> Failure {
     match error.sqlite_error_code() {
         None if error == rusqlite::Error::Empty => not_a_read(),
         Some(ErrorCode::AuthorizationForStatementDenied | ErrorCode::ReadOnly) => not_a_read(),
-        Some(ErrorCode::OperationInterrupted) => {
-            Error::Invalid(format!("the query was stopped after {QUERY_TIME:?}: it may never end, or lack an index"))
-                .into()
-        }
+        Some(ErrorCode::OperationInterrupted) => stopped(),
         // A reader writes only what it sorts, so the database is not at fault.
         _ => match error.into() {
             Failure::NoRoom => Error::StorageFull.into(),

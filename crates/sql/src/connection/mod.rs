@@ -1,9 +1,10 @@
-//! Opens SQLite with what this crate adds to it: checked files, and a search for the words of any script.
+//! Opens SQLite with what this crate adds to it: checked files, a search for the words of any script, and a budget for compiling.
 //!
-//! SQLite takes both only as tables of C functions, which `rusqlite` does not wrap. So all of the crate's `unsafe` is here.
+//! SQLite takes these only as tables of C functions, which `rusqlite` does not wrap. So all of the crate's `unsafe` is here.
 
 #[cfg(target_family = "wasm")]
 mod browser;
+mod budget;
 mod checksums;
 mod searched;
 mod tokenizer;
@@ -15,9 +16,10 @@ use std::path::Path;
 
 use rusqlite::{Connection, FileControl, OpenFlags, Result};
 
-pub(crate) use self::{searched::FUNCTION as SEARCHED, tokenizer::NAME as TOKENIZER, workplace::working_in};
+pub(crate) use self::{budget::{Budget, Exceeded}, searched::FUNCTION as SEARCHED, tokenizer::NAME as TOKENIZER, workplace::working_in};
 
 pub(crate) fn open(file: &Path, flags: OpenFlags) -> Result<Connection> {
+    budget::install();
     let flags = flags | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     with_search(Connection::open_with_flags_and_vfs(file, flags, vfs::registered())?)
 }
