@@ -160,12 +160,11 @@ impl Reader {
     }
 
     /// The tables that a query reads. It goes by the program, since an authorizer is not told of one that is only joined by `USING` or `NATURAL`.
+    /// An `EXPLAIN` counts as reading all, so that it shows the indexes which its query would get.
     pub fn tables_read(&self, sql: &str) -> Result<Names> {
         let mut names = Names::new();
-        if self.prepare(sql)?.is_explain() != 0 {
-            return Ok(names);
-        }
-        let read = self.sources_of(sql.trim_start_matches([';', ' ', '\n']))?;
+        let is_explain = self.prepare(sql)?.is_explain() != 0;
+        let read = if is_explain { BTreeSet::new() } else { self.sources_of(sql.trim_start_matches([';', ' ', '\n']))? };
         let parts = "SELECT tbl_name, rootpage FROM sqlite_schema WHERE type IN ('table', 'index')";
         let mut parts = self.connection.prepare_cached(parts)?;
         let mut parts = parts.raw_query();
@@ -175,7 +174,7 @@ impl Reader {
                 0 => !self.sources_of(&format!("SELECT 1 FROM {}", quoted(&table)))?.is_disjoint(&read),
                 page => read.contains(&Source::Tree(page)),
             };
-            names.extend(is_read.then_some(table));
+            names.extend((is_read || is_explain).then_some(table));
         }
         Ok(names)
     }

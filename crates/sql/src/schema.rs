@@ -1,6 +1,6 @@
 //! The statements that make and drop a type's table. Names of types and fields enter SQL only through this file's quoting.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use instep_device::{Error, Result};
 use instep_model::TypeName;
@@ -40,10 +40,50 @@ fn path(field: &str) -> String {
 }
 
 /// The usual ways to name a field. SQLite uses an index only for the spelling that it was made with.
-fn spellings(field: &str) -> [String; 3] {
-    let path = path(field);
-    let short = if field.contains('.') || field.starts_with(['$', '[']) { path.clone() } else { literal(field) };
-    [format!("value->>{short}"), format!("value->>{path}"), format!("json_extract(value, {path})")]
+#[derive(Clone, Copy)]
+enum Spelling {
+    /// `value->>'due'`. A table has this from the start, and the others once a query has used them.
+    Short,
+    /// `value->>'$.due'`.
+    Path,
+    /// `json_extract(value, '$.due')`.
+    Extract,
+}
+
+fn has_short_spelling(field: &str) -> bool {
+    !field.contains('.') && !field.starts_with(['$', '['])
+}
+
+impl Spelling {
+    /// What an index on these fields covers.
+    fn of(self, fields: &[String]) -> String {
+        let spell = |field: &String| match self {
+            Self::Short if has_short_spelling(field) => format!("value->>{}", literal(field)),
+            Self::Short | Self::Path => format!("value->>{}", path(field)),
+            Self::Extract => format!("json_extract(value, {})", path(field)),
+        };
+        format!("({})", Vec::from_iter(fields.iter().map(spell)).join(", "))
+    }
+}
+
+/// What the further indexes cover that `sql` may need. It goes by the text, and so may name too many, but never too few.
+pub(crate) fn spellings_in(sql: &str, definition: &Table) -> BTreeSet<String> {
+    let mut spellings = BTreeSet::new();
+    let is_named = |field: &String| sql.contains(&path(field));
+    for fields in definition.indexes.iter().filter(|fields| sql.contains("'$") && is_named(&fields[0])) {
+        if sql.contains("->>") && fields.iter().any(|field| has_short_spelling(field) && is_named(field)) {
+            spellings.insert(Spelling::Path.of(fields));
+        }
+        if sql.to_ascii_lowercase().contains("json_extract") {
+            spellings.insert(Spelling::Extract.of(fields));
+        }
+    }
+    spellings
+}
+
+/// All that [`spellings_in`] can give.
+pub(crate) fn further_spellings(definition: &Table) -> BTreeSet<String> {
+    definition.indexes.iter().flat_map(|fields| [Spelling::Path, Spelling::Extract].map(|it| it.of(fields))).collect()
 }
 
 pub(crate) fn check(table: &Table) -> Result<()> {
@@ -72,18 +112,14 @@ pub(crate) fn create_table(ty: &TypeName) -> String {
 }
 
 /// The statement that makes each of a table's indexes, by its name. That follows from what it covers.
-pub(crate) fn indexes(ty: &TypeName, definition: &Table) -> BTreeMap<String, String> {
+pub(crate) fn indexes(ty: &TypeName, definition: &Table, spellings: &BTreeSet<String>) -> BTreeMap<String, String> {
     let mut indexes = vec![
         "(name) WHERE name IS NOT NULL".to_owned(),
         "(id) WHERE unsaved".to_owned(),
         "(id) WHERE conflicted".to_owned(),
     ];
-    for fields in &definition.indexes {
-        let fields = Vec::from_iter(fields.iter().map(|field| spellings(field)));
-        for way in 0..fields[0].len() {
-            indexes.push(format!("({})", Vec::from_iter(fields.iter().map(|it| it[way].as_str())).join(", ")));
-        }
-    }
+    indexes.extend(definition.indexes.iter().map(|fields| Spelling::Short.of(fields)));
+    indexes.extend(further_spellings(definition).intersection(spellings).cloned());
     let named = indexes.into_iter().map(|index| {
         // SQLite's names ignore case, and those of fields do not.
         let name = part_name(ty, &format!("index{}", &blake3::hash(index.as_bytes()).to_hex()[..16]));

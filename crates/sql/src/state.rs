@@ -18,6 +18,9 @@ pub(crate) const CREATE: &str = r#"CREATE TABLE IF NOT EXISTS "$state" (cursor T
 /// Names of tables in SQL, those for searching included.
 pub(crate) type Names = BTreeSet<String>;
 
+/// Spellings of indexes, by their tables.
+pub(crate) type Spellings = BTreeMap<TypeName, BTreeSet<String>>;
+
 #[derive(Debug, Clone, Default)]
 pub(crate) struct State {
     /// `None` if no row can be trusted.
@@ -32,6 +35,9 @@ pub(crate) struct Built {
     pub table: Table,
     #[serde(default)]
     pub stage: Stage,
+    /// The further spellings of its indexes that queries have used.
+    #[serde(default)]
+    pub spellings: BTreeSet<String>,
 }
 
 /// What comes next in the making of a table. The rows that it has are kept current at each stage.
@@ -81,6 +87,12 @@ impl State {
             Stage::Rows(_) | Stage::Search(_) => !names.contains(&schema::search_table(ty)),
             Stage::Indexes | Stage::Done => true,
         })
+    }
+
+    /// Those that `sql` may use, and that no query has before.
+    pub fn new_spellings_in(&self, sql: &str) -> Spellings {
+        let new = self.tables.iter().map(|(ty, built)| (ty, &schema::spellings_in(sql, &built.table) - &built.spellings));
+        new.filter(|(_, new)| !new.is_empty()).map(|(ty, new)| (ty.clone(), new)).collect()
     }
 
     pub fn is_done(&self, ty: &TypeName) -> bool {

@@ -270,6 +270,26 @@ fn each_usual_spelling_of_a_field_uses_its_index() {
 }
 
 #[test]
+fn a_further_spelling_is_indexed_once_a_query_of_its_table_has_used_it() {
+    let (_cluster, mut tablet) = start();
+    tablet.restart();
+    tablet.space.keep_table("note", &Table::default()).unwrap();
+    let indexes = |tablet: &Tablet| tablet.rows("SELECT count(*) FROM sqlite_schema WHERE sql LIKE '%INDEX%crew%'");
+    tablet.rows("SELECT id FROM 'order' WHERE value->>'crew' = 7 ORDER BY value->>'$.site.km'");
+    tablet.rows("SELECT id FROM note WHERE json_extract(value, '$.crew') = 7");
+    assert_eq!(indexes(&tablet), json!([[1]]));
+    let count = "SELECT count(*) FROM 'order' WHERE JSON_EXTRACT(value,'$.crew') = 7";
+    assert_eq!((tablet.rows(count), indexes(&tablet)), (json!([[0]]), json!([[2]])));
+
+    // So many new rows have the table made afresh.
+    tablet.restart();
+    tablet.space.batch((0..400).map(|n| Write::create("order".parse().unwrap(), order(n)))).unwrap();
+    assert_eq!((tablet.check().len(), indexes(&tablet), tablet.rows(count)), (400, json!([[2]]), json!([[400]])));
+    tablet.space.keep_table("order", &Table::default()).unwrap();
+    assert_eq!(indexes(&tablet), json!([[0]]));
+}
+
+#[test]
 fn what_is_no_plain_read_fails_by_name_and_changes_nothing() {
     let (_cluster, tablet) = start();
     tablet.space.create("order", order("clip")).unwrap();

@@ -14,7 +14,7 @@ use crate::{
     reader::{Reader, with_stack_for},
     rows::saved_since,
     shortage::Shortage,
-    state::State,
+    state::{Spellings, State},
     writer::{Edition, Editions, Writer},
 };
 
@@ -48,6 +48,8 @@ enum Outcome {
     Unchanged,
     /// The tables of these types have to be finished first.
     Needs(BTreeSet<TypeName>),
+    /// It is the first to use these spellings of its tables' indexes.
+    Spells(Spellings),
 }
 
 impl Database {
@@ -101,6 +103,15 @@ impl Database {
                 Outcome::Answer(rows, took, watch) => return Ok(Some((rows, took, watch))),
                 Outcome::Unchanged => return Ok(None),
                 Outcome::Needs(types) => needed.extend(types),
+                Outcome::Spells(spellings) => {
+                    let _defining = self.definers.clone();
+                    needed.extend(spellings.keys().cloned());
+                    self.write(|writer| {
+                        writer.add_spellings(&spellings);
+                        Ok(())
+                    })?;
+                    self.finish(question.space, &needed).await?;
+                }
             }
             self.finish(question.space, &needed).await?;
         }
@@ -148,7 +159,9 @@ impl Database {
     ) -> Result<Outcome> {
         let writer = guard.as_ref().expect("it has caught up");
         let state = writer.state();
-        if question.watch.is_none() && incomplete.is_empty() && state.tables.keys().all(|ty| state.is_done(ty)) {
+        let mut spellings = state.new_spellings_in(question.sql);
+        let is_ready = spellings.is_empty() && state.tables.keys().all(|ty| state.is_done(ty));
+        if question.watch.is_none() && incomplete.is_empty() && is_ready {
             drop(guard);
             return run(reader, question, true, None);
         }
@@ -159,6 +172,10 @@ impl Database {
         // It does without the indexes that another call is making.
         if !state.has_filled(&names) || !self.is_defining() && !types.iter().all(|ty| state.is_done(ty)) {
             return Ok(Outcome::Needs(types));
+        }
+        spellings.retain(|ty, _| types.contains(ty));
+        if !spellings.is_empty() && !self.is_defining() {
+            return Ok(Outcome::Spells(spellings));
         }
         let basis = Basis::of(&editions, types, incomplete);
         run(reader, question, basis.is_complete, Some(basis))

@@ -81,7 +81,7 @@ impl Writer {
                 (Outdated::Rows(ids), _) => ids.into_iter().try_for_each(|id| put_row(&transaction, space, &ty, id))?,
                 (Outdated::Most, built) => {
                     transaction.execute_batch(&schema::drop_table(&ty, &built.table).join(";"))?;
-                    *built = making::begin(&transaction, &ty, &built.table)?;
+                    built.stage = making::begin(&transaction, &ty, &built.table)?.stage;
                 }
             }
             self.editions.note_change(&ty);

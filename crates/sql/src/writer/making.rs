@@ -1,6 +1,6 @@
 //! Making and changing tables in short steps. Each is one commit, so other calls get their turns, and a kill loses little.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use instep_device::{Query, Space};
 use instep_model::TypeName;
@@ -12,7 +12,7 @@ use crate::{
     error::{Failure, Result},
     rows::put_row,
     schema::{self, quoted},
-    state::{Built, Stage},
+    state::{Built, Spellings, Stage},
 };
 
 /// The rows of one step.
@@ -29,6 +29,17 @@ impl Writer {
     pub(super) fn finish(&mut self, space: &Space, types: &BTreeSet<TypeName>) -> Result<()> {
         while self.step(space, types)? {}
         Ok(())
+    }
+
+    /// Has the next steps of their tables make indexes in these `spellings`.
+    pub fn add_spellings(&mut self, spellings: &Spellings) {
+        for (ty, spellings) in spellings {
+            let Some(built) = self.state.tables.get_mut(ty) else { continue };
+            built.spellings.extend(spellings.iter().cloned());
+            if built.stage == Stage::Done {
+                built.stage = Stage::Indexes;
+            }
+        }
     }
 
     /// Gives the database exactly the tables that are wanted. New ones are empty, and changed ones keep their rows.
@@ -62,7 +73,7 @@ impl Writer {
 
     fn advance(&mut self, space: &Space, ty: &TypeName) -> Result<()> {
         let (transaction, mut state) = (self.connection.transaction()?, self.state.clone());
-        let Built { table, stage } = state.tables.get_mut(ty).expect("it is not done");
+        let Built { table, stage, spellings } = state.tables.get_mut(ty).expect("it is not done");
         *stage = match *stage {
             Stage::Rows(after) => {
                 let page = space.list(&Query { ty: Some(ty.clone()), after, limit: ROWS, ..Query::default() })?;
@@ -72,7 +83,7 @@ impl Writer {
                 if page.next.is_some() { Stage::Rows(page.next) } else { Stage::Search(0) }
             }
             Stage::Search(after) => fill_search(&transaction, ty, table, after)?,
-            Stage::Indexes | Stage::Done => change_an_index(&transaction, ty, table)?,
+            Stage::Indexes | Stage::Done => change_an_index(&transaction, ty, schema::indexes(ty, table, spellings))?,
         };
         state.commit(transaction, space)?;
         self.state = state;
@@ -84,7 +95,7 @@ impl Writer {
 pub(super) fn begin(connection: &Connection, ty: &TypeName, table: &Table) -> Result<Built> {
     let statements = [schema::create_table(ty)].into_iter().chain(schema::create_search(ty, table));
     connection.execute_batch(&Vec::from_iter(statements).join(";"))?;
-    Ok(Built { table: table.clone(), stage: Stage::Rows(None) })
+    Ok(Built { table: table.clone(), stage: Stage::Rows(None), spellings: BTreeSet::new() })
 }
 
 fn redefine(connection: &Connection, ty: &TypeName, built: &mut Built, table: &Table) -> Result<()> {
@@ -100,6 +111,7 @@ fn redefine(connection: &Connection, ty: &TypeName, built: &mut Built, table: &T
         Stage::Indexes | Stage::Done => Stage::Indexes,
     };
     built.table = table.clone();
+    built.spellings = &built.spellings & &schema::further_spellings(table);
     Ok(())
 }
 
@@ -118,11 +130,10 @@ fn fill_search(connection: &Connection, ty: &TypeName, table: &Table, after: i64
 }
 
 /// Indexing a table that is already filled is several times quicker than filling an indexed one.
-fn change_an_index(connection: &Connection, ty: &TypeName, table: &Table) -> Result<Stage> {
+fn change_an_index(connection: &Connection, ty: &TypeName, wanted: BTreeMap<String, String>) -> Result<Stage> {
     let made = "SELECT name FROM sqlite_schema WHERE type = 'index' AND tbl_name = ? AND sql IS NOT NULL";
     let made: BTreeSet<String> =
         connection.prepare(made)?.query_map([ty.as_str()], |row| row.get(0))?.collect::<rusqlite::Result<_>>()?;
-    let wanted = schema::indexes(ty, table);
     let drop = made.iter().find(|name| !wanted.contains_key(*name)).map(|name| format!("DROP INDEX {}", quoted(name)));
     match drop.or_else(|| wanted.into_iter().find_map(|(name, create)| (!made.contains(&name)).then_some(create))) {
         Some(statement) => Ok(connection.execute_batch(&statement).map(|()| Stage::Indexes)?),

@@ -148,7 +148,7 @@ fn rehearse(tables: &Definitions) -> Result<()> {
         empty.execute_batch(&schema::create_table(ty))?;
     }
     for (ty, table) in tables {
-        let indexes = schema::indexes(ty, table).into_values();
+        let indexes = schema::indexes(ty, table, &schema::further_spellings(table)).into_values();
         let search = schema::create_search(ty, table).into_iter().chain(schema::create_triggers(ty, table));
         empty.execute_batch(&Vec::from_iter(indexes.chain(search)).join(";"))?;
     }
