@@ -95,6 +95,21 @@ pub struct Object {
     pub unchecked: bool,
 }
 
+/// What an object holds now, of both kinds of content. A deleted one has neither.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Gist {
+    /// Its heads and state.
+    pub entry: Entry,
+    /// Its name, if it is a named object whose content is here.
+    pub name: Option<String>,
+    /// Whether the held history has a tombstone.
+    pub deleted: bool,
+    /// Its patches merged. An only patch is as it was written, since merging would drop its nulls and reorder its fields.
+    pub json: Option<String>,
+    /// Its last opaque change, and the size of that payload.
+    pub opaque: Option<(ChangeId, u64)>,
+}
+
 /// A field that concurrent changes have written differently. It stays until a change that follows them all writes it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Conflict {

@@ -1,7 +1,7 @@
 //! Reading one object.
 
 use instep_model::{ChangeId, Heads, TreeId};
-use instep_replica::{ChangeInfo, Entry, Object, Page, PayloadReader, Replica};
+use instep_replica::{ChangeInfo, Entry, Gist, Object, Page, PayloadReader, Replica};
 
 use super::{Space, check_limit};
 use crate::{Device, Host, Result};
@@ -10,6 +10,13 @@ impl<H: Host> Space<'_, H> {
     /// An object, its value and its conflicts.
     pub async fn get(self, object: TreeId) -> Result<Object> {
         let found = self.host.lend(|lend| Replica::object_on_loan(lend, self.id, object))?;
+        self.host.make_lasting(self.id, &[object]).await?;
+        Ok(found)
+    }
+
+    /// An object's content in short. It costs no more than [`Space::get`].
+    pub async fn gist(self, object: TreeId) -> Result<Gist> {
+        let found = self.host.lend(|lend| Replica::gist(lend, self.id, object))?;
         self.host.make_lasting(self.id, &[object]).await?;
         Ok(found)
     }

@@ -52,6 +52,27 @@ fn an_object_is_written_merged_listed_and_deleted() {
 }
 
 #[test]
+fn contents_are_the_same_for_an_app_and_for_an_export() {
+    let cluster = Cluster::start();
+    let api = cluster.device("tablet", "order").serve();
+    let only = r#"{"z": null, "a": 1.50}"#;
+    let [_, edited, deleted, with_bytes, with_large] = [(); 5].map(|()| api.patch("/objects?type=order", only).0);
+    for count in 0..300 {
+        api.patch(&format!("/objects/{edited}/changes"), &format!(r#"{{"count": {count}}}"#));
+    }
+    for (id, size) in [(&deleted, 5), (&with_bytes, 7), (&with_bytes, 9), (&with_large, 100_000)] {
+        api.send(&format!("POST /objects/{id}/changes"), &[], noise_bytes("scan", size)).json(200);
+    }
+    api.call(&format!("DELETE /objects/{deleted}")).json(200);
+    api.send("PUT /named/order/first", JSON, only).json(200);
+
+    let page = |headers| String::from_utf8(api.send("GET /contents", headers, ()).bytes(200)).unwrap();
+    let for_app = page(&[]);
+    assert_eq!(for_app, page(&[(instep_api::MOMENT_HEADER, "1")]));
+    assert_eq!([only, r#""count":299"#, r#""size":"#].map(|part| for_app.matches(part).count()), [4, 1, 2], "{for_app}");
+}
+
+#[test]
 fn fetch_and_pin_ask_the_cluster_about_a_photo_that_was_saved_a_moment_ago() {
     let cluster = Cluster::start();
     let (office, tablet) = (cluster.device("office", "photo").serve(), cluster.device("tablet", "order"));

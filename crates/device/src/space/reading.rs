@@ -20,6 +20,12 @@ impl Space {
         block_on(self.calls().get(object))
     }
 
+    /// For the HTTP API's lists of contents.
+    #[doc(hidden)]
+    pub fn gist(&self, object: TreeId) -> Result<instep_replica::Gist> {
+        block_on(self.calls().gist(object))
+    }
+
     /// An object's type, state and heads, without reading its content.
     pub fn entry(&self, object: TreeId) -> Result<Entry> {
         block_on(self.calls().entry(object))

@@ -11,7 +11,7 @@ use std::{
 use foldhash::{HashMap, HashSet};
 use instep_model::{ChangeId, Name, Operations, TreeId};
 
-use super::{Item, Merged};
+use super::{Item, Merged, Patches};
 use crate::{Error, Result};
 
 /// Concurrent edits reorder the last few changes, so the newest checkpoint lies this far before the end: 32 changes, or
@@ -153,7 +153,8 @@ struct Checkpoint {
     prefix: Prefix,
     text: Arc<str>,
     deleted: bool,
-    opaque: Option<ChangeId>,
+    opaque: Option<(ChangeId, u64)>,
+    patches: Patches,
     name: Option<Name>,
 }
 
@@ -161,6 +162,7 @@ impl Checkpoint {
     fn bytes(&self) -> usize {
         size_of::<Self>()
             + self.text.len()
+            + if let Patches::Only { bytes, .. } = &self.patches { bytes.len() } else { 0 }
             + 64 * (self.prefix.later.len() + self.prefix.ready.len() + self.prefix.twins.len())
     }
 }
@@ -180,7 +182,7 @@ impl Kept {
     }
 
     pub fn newest_value(&self) -> Result<Merged> {
-        let Some(Checkpoint { text, deleted, opaque, name, .. }) = self.checkpoints.last().map(Arc::as_ref) else {
+        let Some(Checkpoint { text, deleted, opaque, patches, name, .. }) = self.checkpoints.last().map(Arc::as_ref) else {
             return Ok(Merged::default());
         };
         Ok(Merged {
@@ -188,6 +190,7 @@ impl Kept {
             value: text.parse().map_err(|_| Error::Damaged)?,
             deleted: *deleted,
             opaque: *opaque,
+            patches: patches.clone(),
             name: name.clone(),
         })
     }
@@ -209,14 +212,14 @@ impl Kept {
 
     /// Adds a checkpoint unless replaying from the last is cheaper than that one's text. So writing them all costs no
     /// more than a few times the replay, however the value grows.
-    pub fn add_if_worth_it(&mut self, prefix: Prefix, Merged { value, deleted, opaque, name, .. }: &Merged) {
+    pub fn add_if_worth_it(&mut self, prefix: Prefix, Merged { value, deleted, opaque, patches, name, .. }: &Merged) {
         let saves = |last: &Checkpoint| prefix.amount.cost_bytes() - last.prefix.amount.cost_bytes();
         if self.checkpoints.last().is_some_and(|last| 2 * saves(last) < last.text.len() as u64) {
             return;
         }
         let (end, text) = (prefix.amount.distance() + UNSETTLED, value.to_string().into());
-        self.checkpoints
-            .push(Checkpoint { prefix, text, deleted: *deleted, opaque: *opaque, name: name.clone() }.into());
+        let (patches, name) = (patches.clone(), name.clone());
+        self.checkpoints.push(Checkpoint { prefix, text, deleted: *deleted, opaque: *opaque, patches, name }.into());
         // One goes if its neighbours are close enough together.
         for at in (1..self.checkpoints.len() - 1).rev() {
             let age = |at: usize| end - self.checkpoints[at].prefix.amount.distance();

@@ -70,7 +70,7 @@ enum Source {
 /// What a change does to a value.
 pub(super) enum Step {
     Patch { bytes: Bytes, author: DeviceId, time_ms: u64, call: Call },
-    Opaque,
+    Opaque { size: u64 },
     Tombstone,
 }
 
@@ -238,7 +238,7 @@ impl<'a> History<'a> {
         Ok(match (change.kind, &change.payload) {
             _ if change.id() != item.id => return Err(Error::Damaged),
             (Kind::Tombstone, _) => Step::Tombstone,
-            (Kind::Opaque | Kind::Extension, _) => Step::Opaque,
+            (Kind::Opaque | Kind::Extension, payload) => Step::Opaque { size: payload.len() },
             (Kind::Patch, _) if is_void => patch(Bytes::new()),
             (Kind::Patch, Payload::Inline(bytes)) => patch(bytes.clone()),
             (Kind::Patch, Payload::Large { .. }) => {

@@ -13,9 +13,11 @@ mod history;
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use checkpoints::Checkpoints;
 use checkpoints::{Amount, Kept, Prefix};
 use conflicts::Waists;
+use fields::Call;
 use foldhash::HashSet;
 use history::{AT_HAND_BYTES, History, Item, Step};
 pub(crate) use history::{Lend, Lender, Memos};
@@ -23,7 +25,7 @@ use instep_model::{
     ChangeId, Json, Name, OperationId, Operations, SpaceId, TreeId, merge_patch, parse_patch, replay_order,
 };
 
-use crate::{Entry, Object, Result};
+use crate::{Entry, Gist, Object, Result, row_of_first_put};
 
 /// How many new changes are put in order at a time, unless forks reach further back.
 pub(crate) const STAGE_CHANGES: u64 = 2048;
@@ -33,11 +35,24 @@ pub(crate) const STAGE_CHANGES: u64 = 2048;
 pub(crate) struct Merged {
     pub value: Json,
     pub deleted: bool,
-    /// The last opaque change.
-    pub opaque: Option<ChangeId>,
+    /// The last opaque change, and its size.
+    pub opaque: Option<(ChangeId, u64)>,
+    patches: Patches,
     pub name: Option<Name>,
     /// Those that the changes have made.
     pub operations: Operations,
+}
+
+/// The patches that have made a value. An empty one only joins heads, and does not count.
+#[derive(Debug, Clone, Default)]
+enum Patches {
+    #[default]
+    None,
+    Only {
+        bytes: Bytes,
+        is_first_put: bool,
+    },
+    Several,
 }
 
 /// A tree's entry, and its value at that entry's held heads.
@@ -56,6 +71,22 @@ pub(crate) fn read_object(lend: Lend<'_>, space: SpaceId, tree: TreeId) -> Resul
     })?;
     let name = merged.name.map(|name| name.as_str().to_owned());
     Ok(Object { entry, name, deleted: merged.deleted, value: merged.value, conflicts, unchecked: false })
+}
+
+/// [`read`], as a list of contents shows it.
+pub(crate) fn read_gist(lend: Lend<'_>, space: SpaceId, tree: TreeId) -> Result<Gist> {
+    let (entry, Merged { value, deleted, opaque, name, patches, .. }) = read(lend, space, tree)?;
+    let json = match patches {
+        _ if deleted => None,
+        Patches::None => None,
+        Patches::Only { bytes, is_first_put } => {
+            let given = if is_first_put { row_of_first_put(&bytes) } else { bytes.into() };
+            String::from_utf8(given).ok().filter(|text| text.parse::<Json>().is_ok())
+        }
+        Patches::Several => Some(value.to_string()),
+    };
+    let name = name.map(|name| name.as_str().to_owned());
+    Ok(Gist { entry, name, deleted, json, opaque: opaque.filter(|_| !deleted) })
 }
 
 /// The time of a held change with this `operation`, if there is one. Only then is the whole history read.
@@ -223,12 +254,17 @@ impl Merge<'_> {
                     merged.value = Json::Null;
                     merged.deleted = true;
                 }
-                Step::Opaque if is_repeat => {}
-                Step::Opaque => merged.opaque = Some(item.id),
-                Step::Patch { bytes, .. } => {
+                Step::Opaque { .. } if is_repeat => {}
+                Step::Opaque { size } => merged.opaque = Some((item.id, size)),
+                Step::Patch { bytes, .. } if bytes.is_empty() => {}
+                Step::Patch { bytes, call, .. } => {
                     if let Ok(it) = parse_patch(&bytes) {
                         merge_patch(&mut merged.value, it);
                     }
+                    merged.patches = match merged.patches {
+                        Patches::None => Patches::Only { bytes, is_first_put: matches!(call, Call::FirstPut) },
+                        _ => Patches::Several,
+                    };
                 }
             }
             if let Some((_, prefix)) = prefixes.next_if(|(place, _)| *place == done) {

@@ -66,6 +66,34 @@ fn a_document_that_was_saved_often_is_merged_once_and_without_the_replica() {
 }
 
 #[test]
+fn the_gist_of_a_long_history_is_read_as_cheaply_as_its_value() {
+    let mut depot = Depot::new(0);
+    let Depot { crew, office, space, .. } = depot;
+    let bytes = depot.world.try_create(office, "order", Some(10)).unwrap();
+    let object = bytes.object;
+    let gist = |depot: &Depot| {
+        let before = depot.world.disk(crew).reads();
+        let gist = Replica::gist(&|read| read(depot.world.replica(crew)), space, object).unwrap();
+        (gist.json.unwrap(), depot.world.disk(crew).reads() - before)
+    };
+    let only = r#"{"z": null, "a": 1}"#;
+    depot.world.patch(office, object, None, only.into());
+    for (patch, expected) in [(None, only), (Some(r#"{"a": 2}"#), r#"{"a":2}"#)] {
+        for _ in 0..1000 {
+            match patch {
+                Some(patch) => depot.world.patch(office, object, None, patch.into()),
+                None => depot.world.repeat(office, &bytes),
+            };
+        }
+        depot.world.sync(office);
+        depot.world.sync(crew);
+        let ((first, _), (again, reads)) = (gist(&depot), gist(&depot));
+        assert_eq!([first, again], [expected; 2]);
+        assert!(reads <= depot.read_value(object).1 && reads < 300, "{reads} reads");
+    }
+}
+
+#[test]
 fn a_read_gives_the_value_of_its_own_heads_whatever_is_written_meanwhile() {
     let mut alone = Alone::new(0);
     let first = alone.write_patch(note(), json!({})).unwrap();
