@@ -143,6 +143,59 @@ fn a_join_writes_its_trees_as_runs_and_a_crash_anywhere_in_it_leaves_none_half()
 }
 
 #[test]
+fn power_cuts_all_through_a_join_leave_whole_histories_and_the_tablets_own_writes() {
+    let Story { mut world, writer, .. } = Story::new(4);
+    world.select(writer, &["photo", "order"]);
+    let orders = fill(&mut world, writer, "order", 150, None);
+    for order in orders.iter().cycle().take(3 * orders.len()) {
+        _ = world.edit(writer, *order);
+    }
+    world.sync(writer);
+    let mut seen_midway = BTreeSet::new();
+    for (gap, how) in [(11, Crash::PowerLoss), (17, Crash::WorstPowerLoss), (29, Crash::PowerLoss)] {
+        let tablet = world.join(writer.space, &["order", "note"]);
+        world.isolate(tablet);
+        world.set_link(tablet, link(5.0, 20));
+        let mut notes = Vec::new();
+        // Each life is a little longer, so the join ends.
+        for writes in (gap..).step_by(gap as usize) {
+            notes.push(world.create(tablet, "note"));
+            world.run_for(secs(2));
+            world.reconnect(tablet);
+            world.crash_after_writes(tablet, writes, how, secs(3600));
+            let has_ended = |world: &mut World| !world.is_up(tablet) || world.status(tablet).in_step;
+            world.wait_until("the power fails or the join ends", secs(60), has_ended);
+            let has_joined = world.is_up(tablet);
+            world.crash(tablet, how);
+            assert_eq!(world.verify_disk(tablet), [""; 0]);
+
+            world.isolate(tablet);
+            world.start(tablet);
+            assert!(notes.iter().all(|note| world.heads(tablet, note.object).has(&note.change)));
+            let entries = world.list(tablet).unwrap();
+            for entry in entries.iter().filter(|entry| !entry.held_heads.is_empty()) {
+                let history = world.replica(tablet).history(tablet.space, entry.id, None, 10).unwrap().items;
+                assert!(history.is_sorted_by(|parent, child| child.parents.has(&parent.id)));
+                assert!(history[0].id == entry.id.as_change() && entry.held_heads.has(&history[history.len() - 1].id));
+            }
+            for (ty, all) in [("order", orders.len()), ("photo", PHOTOS)] {
+                let count = entries.iter().filter(|entry| entry.ty.as_str() == ty).count();
+                seen_midway.extend((1..all).contains(&count).then_some(ty));
+            }
+            if has_joined {
+                break;
+            }
+        }
+        world.reconnect(tablet);
+        world.sync(tablet);
+        world.sync(writer);
+        assert_eq!(world.status(tablet).digest, world.status(writer).digest);
+    }
+    assert_eq!(seen_midway.len(), 2, "a cut has come amid each kind of type");
+    world.settle();
+}
+
+#[test]
 fn a_run_of_heads_is_not_installed_beneath_a_newer_entry() {
     let mut story = Story::new(2);
     // The first frame has the least ids.
