@@ -60,7 +60,13 @@ struct Arguments {
     /// How often to repeat each catch-up.
     #[arg(long, default_value_t = 3)]
     runs: usize,
-    /// A command to run each stage under, such as "perf record -g".
+    /// How long the stages `away` and `away-many` last.
+    #[arg(long, default_value_t = 1)]
+    minutes: usize,
+    /// Take the tablet's files out of the system's cache before each stage.
+    #[arg(long)]
+    cold: bool,
+    /// A command to run each stage under, such as "perf record -g", or "taskset -c 0-3" for four cores.
     #[arg(long, value_name = "COMMAND")]
     under: Option<String>,
     /// Be the tablet in this folder, for one stage.
@@ -77,6 +83,8 @@ struct Arguments {
 enum Stage {
     /// An empty tablet joins.
     Join,
+    /// The same at 200 Mbit/s and 60 ms.
+    Join200,
     /// The tablet gets in step, and then misses 60 s of changes by 32 authors.
     Away,
     /// The same with 2,000 authors.
@@ -91,7 +99,9 @@ enum Stage {
     Compare,
     /// It catches up at 20 Mbit/s and 60 ms.
     Link20,
-    /// The same on a quarter of one core.
+    /// The same at 200 Mbit/s.
+    Link200,
+    /// It catches up at 20 Mbit/s on a quarter of one core.
     Slow20,
     /// The same at 200 Mbit/s.
     Slow200,
@@ -156,8 +166,10 @@ impl Bench<'_> {
         match stage {
             Stage::Away | Stage::AwayMany => {
                 let authors = if stage == Stage::Away { FEW_AUTHORS } else { MANY_AUTHORS };
-                println!("away for {} s, while {authors} authors write", AWAY.as_secs());
-                site.writer(authors)?.write(AWAY)
+                let minutes = self.arguments.minutes;
+                println!("away for {minutes} min, while {authors} authors write");
+                let mut writer = site.writer(authors)?;
+                (0..minutes).try_for_each(|_| writer.write(AWAY))
             }
             Stage::AwayLong | Stage::AwayShift => {
                 let aways = if stage == Stage::AwayLong { LONG_AWAYS } else { SHIFT_AWAYS };
@@ -167,7 +179,7 @@ impl Bench<'_> {
             }
             Stage::CatchUp | Stage::Compare => repeat(None),
             Stage::Link20 | Stage::Slow20 => repeat(Some(20.0)),
-            Stage::Slow200 => repeat(Some(200.0)),
+            Stage::Join200 | Stage::Link200 | Stage::Slow200 => repeat(Some(200.0)),
             Stage::Depot | Stage::SlowDepot | Stage::JoinDepot => {
                 let depot = self.depot.as_ref().context("there is no box")?;
                 depot.await_ready()?;
@@ -192,10 +204,10 @@ impl Bench<'_> {
     fn measure(&self, stage: Stage, routes: &[String]) -> Result<()> {
         remove_folder(&self.copy)?;
         match stage {
-            Stage::Join | Stage::JoinDepot | Stage::Idle | Stage::Writers | Stage::Batch => {
+            Stage::Join | Stage::Join200 | Stage::JoinDepot | Stage::Idle | Stage::Writers | Stage::Batch => {
                 self.site.new_tablet(&self.copy)?
             }
-            _ => self.site.copy_tablet(&self.copy)?,
+            _ => self.site.copy_tablet(&self.copy, self.arguments.cold)?,
         }
         let mut command = self.command(stage, &self.copy)?;
         command.args(routes.iter().flat_map(|route| ["--route", route]));

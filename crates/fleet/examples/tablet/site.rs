@@ -105,7 +105,7 @@ impl Site {
     }
 
     /// Copies the tablet durably, so that no write of the copy counts as the copy's own.
-    pub fn copy_tablet(&self, to: &Path) -> Result<()> {
+    pub fn copy_tablet(&self, to: &Path, is_cold: bool) -> Result<()> {
         for entry in walkdir::WalkDir::new(&self.tablet) {
             let entry = entry?;
             let copy = to.join(entry.path().strip_prefix(&self.tablet)?);
@@ -113,7 +113,11 @@ impl Site {
                 fs::create_dir_all(copy)?;
             } else {
                 fs::copy(entry.path(), &copy)?;
-                fs::File::open(copy)?.sync_all()?;
+                let copy = fs::File::open(copy)?;
+                copy.sync_all()?;
+                if is_cold {
+                    rustix::fs::fadvise(copy, 0, None, rustix::fs::Advice::DontNeed)?;
+                }
             }
         }
         Ok(())
