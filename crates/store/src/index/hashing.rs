@@ -71,7 +71,11 @@ impl LazyHash {
             self.loose.reserve(self.lots.last().map_or(0, |last| 2 * last.terms.len()));
         }
         self.note(old, new, |hash, stub, enters| {
-            hash.loose.push(Term { tree: stub.id, heads: stub.known.clone(), enters });
+            // A history comes change by change, and each takes out the heads that the last has brought.
+            let undoes = |last: &mut Term| last.enters != enters && last.tree == stub.id && last.heads == stub.known;
+            if hash.loose.pop_if(undoes).is_none() {
+                hash.loose.push(Term { tree: stub.id, heads: stub.known.clone(), enters });
+            }
         });
     }
 
