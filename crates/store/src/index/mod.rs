@@ -356,7 +356,7 @@ impl Index {
         self.uncommitted.must_settle = true;
     }
 
-    /// A number that grows with every write.
+    /// A number that grows with every write, unless that sets the same stub as the one before.
     pub fn position(&self) -> u64 {
         self.commits.end() + self.draft.bytes.len() as u64
     }

@@ -33,11 +33,24 @@ pub enum Operation<'a> {
 pub struct Draft {
     pub bytes: Vec<u8>,
     last_key: Vec<u8>,
+    /// If the last operation sets a stub, where its value begins, and how long that is.
+    last_stub: Option<(usize, usize)>,
 }
 
 impl Draft {
+    /// A history sets its stub once for each change. Only the last counts, so it takes the others' place. The draft never shrinks.
     pub fn push(&mut self, operation: Operation<'_>) {
-        let out = &mut self.bytes;
+        let (out, last_stub) = (&mut self.bytes, self.last_stub.take());
+        let is_stub = matches!(operation, Operation::Put(TableId::Stubs, _, Some(_)));
+        let replaced = |key, value: &[u8]| last_stub.filter(|(_, len)| key == self.last_key && value.len() >= *len);
+        if let Operation::Put(TableId::Stubs, key, Some(value)) = operation
+            && let Some((start, _)) = replaced(key, value)
+        {
+            out.truncate(start);
+            put_counted(out, value);
+            self.last_stub = Some((start, value.len()));
+            return;
+        }
         let mut put_key = |code: u8, key: &[u8]| {
             let shared = shared_len(&self.last_key, key);
             out.push(code);
@@ -65,19 +78,23 @@ impl Draft {
                 Some(slab)
             }
         };
+        self.last_stub = bytes.filter(|_| is_stub).map(|value| (out.len(), value.len()));
         bytes.inspect(|bytes| put_counted(out, bytes));
     }
 
     /// Takes over the operations of another, whose first key depends on none before it.
     pub fn append(&mut self, other: &mut Self) {
         self.bytes.append(&mut other.bytes);
+        other.last_stub = None;
         self.last_key.clear();
+        self.last_stub = None;
     }
 
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.bytes.shrink_to(256 << 10);
         self.last_key.clear();
+        self.last_stub = None;
     }
 }
 
@@ -119,4 +136,24 @@ pub fn for_each(body: &[u8], mut each: impl FnMut(Operation<'_>) -> crate::Resul
         each(Operation::Put(table, &key, (code % 2 == 0).then(|| counted(input)).transpose()?))?;
     }
     Ok(())
+}
+
+#[test]
+fn a_stub_that_is_set_again_at_once_is_logged_once() {
+    use TableId::{Roots, Stubs};
+    let long = "x".repeat(200);
+    let first = [(Stubs, "a", "1"), (Stubs, "a", "2"), (Stubs, "a", &long)];
+    let rest = [(Stubs, "a", "shorter"), (Roots, "a", "another table"), (Stubs, "a", "after that"), (Stubs, "ab", &long)];
+    let (mut draft, mut logged) = (Draft::default(), Vec::new());
+    for (table, key, value) in first.into_iter().chain(rest) {
+        draft.push(Operation::Put(table, key.as_bytes(), Some(value.as_bytes())));
+    }
+    let note = |operation: Operation<'_>| {
+        let Operation::Put(table, key, Some(value)) = operation else { unreachable!() };
+        logged.push((table, key.to_vec(), value.to_vec()));
+        Ok(())
+    };
+    for_each(&[&[0], &draft.bytes[..]].concat(), note).unwrap();
+    let expected = [first[2]].into_iter().chain(rest).map(|(table, key, value)| (table, key.into(), value.into()));
+    assert_eq!(logged, Vec::from_iter(expected));
 }

@@ -75,11 +75,13 @@ pub struct Overlay {
     /// The rank of each page's first key.
     firsts: Vec<u128>,
     hints: Hints,
+    /// Where the last key went. It may have moved since.
+    last: Place,
     /// Has the rank of every slot.
     sieve: Sieve,
-    /// Only grows, so an old slot is all it takes to undo a write.
+    /// What is committed stays, so an old slot is all it takes to undo a write.
     arena: Vec<u8>,
-    /// For each uncommitted write: a slot that has its key, and the slot that the key had before.
+    /// For each uncommitted write: a slot that has its key, though perhaps not its value, and the slot that the key had before.
     undo: Vec<(Slot, Option<Slot>)>,
     committed_bytes: usize,
 }
@@ -90,10 +92,16 @@ impl Overlay {
         self.pages.len() * PAGE_SLOTS * size_of::<Slot>() + self.arena.len()
     }
 
+    /// A slot's key, and the rest of the arena.
+    #[inline]
+    fn split(&self, slot: &Slot) -> (&[u8], &[u8]) {
+        let bytes = &self.arena[slot.start as usize..];
+        bytes[2..].split_at(u16::from_le_bytes([bytes[0], bytes[1]]).into())
+    }
+
     #[inline]
     fn read(&self, slot: &Slot) -> (&[u8], Option<&[u8]>) {
-        let bytes = &self.arena[slot.start as usize..];
-        let (key, rest) = bytes[2..].split_at(u16::from_le_bytes([bytes[0], bytes[1]]).into());
+        let (key, rest) = self.split(slot);
         (key, (slot.value_len != REMOVED).then(|| &rest[..slot.value_len as usize]))
     }
 
@@ -244,6 +252,12 @@ impl Overlay {
     /// Sets a key, or notes its removal.
     pub fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
         let (own, value_len) = (rank(key), value.map_or(REMOVED, |value| value.len() as u32));
+        if self.has(self.last, key) && self.is_newest(&self.pages[self.last.0][self.last.1]) {
+            let slot = &mut self.pages[self.last.0][self.last.1];
+            slot.value_len = value_len;
+            self.arena.truncate(slot.start as usize + 2 + key.len());
+            return self.arena.extend_from_slice(value.unwrap_or_default());
+        }
         let slot = Slot { rank: [(own >> 64) as u64, own as u64], start: self.arena.len() as u32, value_len };
         if self.arena.len() > ARENA_BYTES[0] && self.arena.capacity() < ARENA_BYTES[1] {
             // Where address space is short, it goes on doubling.
@@ -256,6 +270,21 @@ impl Overlay {
         self.undo.push((slot, before));
     }
 
+    /// Whether a slot's entry is uncommitted and ends the arena, so that another value can take its place.
+    fn is_newest(&self, slot: &Slot) -> bool {
+        let (key, value) = self.read(slot);
+        let end = slot.start as usize + 2 + key.len() + value.map_or(0, <[u8]>::len);
+        slot.start as usize >= self.committed_bytes && end == self.arena.len()
+    }
+
+    /// [`Self::seek`], if the key belongs just after the last one. A join's keys come in order.
+    fn seek_next(&self, key: &[u8]) -> Option<Place> {
+        let ((page, slot), own) = (self.last, rank(key));
+        let [last, later @ ..] = self.pages.get(page)?.get(slot..)? else { return None };
+        let next = later.first().map(Slot::rank).or_else(|| self.firsts.get(page + 1).copied());
+        (last.rank() < own && next.is_none_or(|next| own < next)).then_some((page, slot + 1))
+    }
+
     /// Forgets a key, leaving no note of it.
     pub fn erase(&mut self, key: &[u8]) {
         let before = self.set(key, None);
@@ -264,7 +293,8 @@ impl Overlay {
 
     /// Gives `key` a slot or none, and returns the one it had.
     fn set(&mut self, key: &[u8], new: Option<Slot>) -> Option<Slot> {
-        let (page, slot) = self.seek(key);
+        let (page, slot) = self.seek_next(key).unwrap_or_else(|| self.seek(key));
+        self.last = (page, slot);
         if !self.has((page, slot), key) {
             self.insert((page, slot), new?);
             return None;
@@ -303,6 +333,7 @@ impl Overlay {
             }
         }
         self.pages[page].insert(slot, new);
+        self.last = (page, slot);
         if slot == 0 {
             self.firsts[page] = new.rank();
         }
@@ -324,7 +355,7 @@ impl Overlay {
 
     pub fn rollback(&mut self) {
         while let Some((slot, before)) = self.undo.pop() {
-            let key = self.read(&slot).0.to_vec();
+            let key = self.split(&slot).0.to_vec();
             self.set(&key, before);
         }
         self.arena.truncate(self.committed_bytes);
@@ -351,15 +382,20 @@ mod tests {
         let (mut overlay, mut model) = (Overlay::default(), BTreeMap::new());
         for step in 0..100_u8 {
             let before = model.clone();
-            let keys: Vec<_> = (0..WARMED_KEYS).map(|_| key(random.random_range(0..8000))).collect();
+            let mut keys: Vec<_> = (0..WARMED_KEYS).map(|_| key(random.random_range(0..8000))).collect();
             overlay.warm(&keys.iter().map(|key| rank(key)).collect::<Vec<_>>(), step % 2 == 0);
-            for key in keys {
+            // As in a join, keys also come in order, and each several times.
+            if step % 3 == 0 {
+                keys.sort();
+            }
+            for key in keys.into_iter().flat_map(|key| std::iter::repeat_n(key, 1 + usize::from(step % 4))) {
                 if random.random_ratio(1, 5) {
                     overlay.erase(&key);
                     model.remove(&key);
                 } else {
-                    overlay.put(&key, Some(&[step]));
-                    model.insert(key, [step]);
+                    let value = vec![step; random.random_range(0..4)];
+                    overlay.put(&key, Some(&value));
+                    model.insert(key, value);
                 }
             }
             if step % 7 == 6 {
