@@ -54,6 +54,7 @@ pub use copy::{
     Baseline, Build, Built, Export, Import, Installed, Installing, Mark, Pace, Records, Shown, Taken, Tally,
 };
 pub use deletions::Listed;
+pub use content::{Blocks, Compressor};
 pub use entries::Found;
 pub use error::{Damage, Error, Result};
 pub use folder::{Config, FORMAT_PATH, Layout, STORE_DIR, stored_layout};

@@ -159,11 +159,14 @@ fn apply(
     let Some(ty) = following.type_of(message).filter(|ty| !local.trees().has_expired(ty)).cloned() else {
         return Ok(Applied::All);
     };
-    let Ready { steps, foreseen, run, cover, .. } = match steps {
+    let Ready { steps, foreseen, blocks, run, cover, .. } = match steps {
         Steps::Ready(ready) => ready,
         Steps::Bad(why) => return Ok(Applied::Bad(why)),
         _ => return Ok(Applied::Some),
     };
+    if let Some(blocks) = blocks.take() {
+        core.store.prime_blocks(blocks);
+    }
     let source = match message {
         ToDevice::Feed { .. } => Source::Feed,
         ToDevice::Compared { .. } => Source::Comparison,

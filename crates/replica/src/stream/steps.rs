@@ -6,7 +6,7 @@ use bytes::Bytes;
 use instep_compare::{Awaited, Error as CompareError, Repairs, Sequel, StoredRange};
 use instep_disk::Ticket;
 use instep_model::{Change, Prefix, Root, SpaceId, TreeId, TypeName, verify_changes};
-use instep_store::{Foreseen, HeadsRun, LookAhead};
+use instep_store::{Blocks, Compressor, Foreseen, HeadsRun, LookAhead};
 use instep_wire::{BatchReader, BriefStubs, Codebook, Item, Malformed, Told, TreeRef};
 
 use super::{
@@ -14,7 +14,7 @@ use super::{
     cover::Cover,
     new_trees::lists_trees,
     resolve::RecentIds,
-    signatures::Share,
+    signatures::{FEW_CHANGES, Share},
     site::ProvenBatch,
 };
 
@@ -94,12 +94,15 @@ pub(super) struct Read {
     pub is_signed: bool,
     /// What the disk has for each step. It is larger than a step, so it stays where the look-up left it.
     pub foreseen: Vec<Option<Foreseen>>,
+    compressor: Option<Compressor>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Ready {
     pub steps: vec::IntoIter<Step>,
     pub foreseen: vec::IntoIter<Option<Foreseen>>,
+    /// The changes' payloads, as the store will want them.
+    pub blocks: Option<Blocks>,
     /// Heads that are on the disk already, and are installed after the steps.
     pub run: Option<Box<HeadsRun>>,
     /// Heads that are only to be proven.
@@ -110,7 +113,7 @@ pub(super) struct Ready {
 
 impl Read {
     fn new(ty: TypeName, steps: Vec<Step>) -> Self {
-        Self { ty, steps, next: 0, brief: None, share: None, is_signed: false, foreseen: Vec::new() }
+        Self { ty, steps, next: 0, brief: None, share: None, is_signed: false, foreseen: Vec::new(), compressor: None }
     }
 
     /// Checks the signatures, and finds the trees of any stubs with brief names.
@@ -126,9 +129,11 @@ impl Read {
                 return Steps::Bad("a change has a wrong signature");
             }
         }
+        let changes = || self.steps.iter().filter_map(Step::change);
+        let blocks = self.compressor.filter(|_| changes().nth(FEW_CHANGES).is_some()).map(|it| it.compress(changes()));
         Steps::Ready(match self.brief.zip(search) {
             Some((brief, search)) => search.run(&brief, self.steps),
-            None => Ready { steps: self.steps.into_iter(), foreseen: self.foreseen.into_iter(), ..Ready::default() },
+            None => Ready { steps: self.steps.into_iter(), foreseen: self.foreseen.into_iter(), blocks, ..Ready::default() },
         })
     }
 }
@@ -185,6 +190,7 @@ impl Steps {
         // The search for brief names finds the other stubs too.
         if let Some(index) = index.filter(|_| read.brief.is_none()) {
             read.foreseen = index.find(read.steps.iter().map_while(Step::prefix));
+            read.compressor = index.compressor;
             let mut recent = RecentIds::default();
             for (step, found) in read.steps.iter_mut().zip(&read.foreseen) {
                 recent.resolve(step, found.as_ref().and_then(Foreseen::stub));

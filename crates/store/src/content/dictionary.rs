@@ -14,11 +14,12 @@ use std::{
 
 use instep_disk::{Job, Ticket};
 use instep_model::{
-    TreeId,
+    Change, TreeId,
     codec::{Reader, put_varint},
 };
 use zstd::zstd_safe::{self, CCtx, CDict, DCtx, DDict};
 
+use super::{Blocks, Compressor};
 use crate::{
     Error, Offset, Result,
     index::{Index, Section, TableId, counted, last_number, put_counted},
@@ -52,7 +53,7 @@ fn tag_of(tree: TreeId) -> TreeTag {
     tree.0.as_chunks().0[0]
 }
 
-struct Dictionary {
+pub(super) struct Dictionary {
     /// It serves the records from here on.
     start: Offset,
     sampled: Vec<TreeTag>,
@@ -75,7 +76,7 @@ impl Dictionary {
     }
 
     /// The block for a payload, in `frame`, if that is shorter.
-    fn compress<'a>(&self, context: &mut CCtx<'_>, payload: &[u8], frame: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    pub(super) fn compress<'a>(&self, context: &mut CCtx<'_>, payload: &[u8], frame: &'a mut Vec<u8>) -> Option<&'a [u8]> {
         let prepared = self.for_writing.get_or_init(|| CDict::try_create(&self.bytes, LEVEL)).as_ref()?;
         frame.clear();
         frame.reserve(zstd_safe::compress_bound(payload.len()));
@@ -129,6 +130,7 @@ pub struct Dictionaries {
     compressor: Option<CCtx<'static>>,
     decompressor: Mutex<Option<DCtx<'static>>>,
     frame: Vec<u8>,
+    pub(super) primed: Option<Blocks>,
 }
 
 impl fmt::Debug for Dictionaries {
@@ -141,6 +143,12 @@ impl Dictionaries {
     /// Follows a rollback or damage.
     pub fn forget(&mut self) {
         locked(&self.cached).clear();
+        self.primed = None;
+    }
+
+    /// One for the type with this `number`, if its dictionary is in memory.
+    pub fn compressor(&self, number: u64) -> Option<Compressor> {
+        locked(&self.cached).get(&Section::Dictionary.key(number)).cloned().map(Compressor)
     }
 
     pub fn next_job(&mut self) -> Option<Job> {
@@ -204,7 +212,7 @@ impl Index {
     /// The block for the payload of a record at `offset`, if its type has a dictionary and that pays.
     pub(super) fn compress(
         &mut self,
-        (number, tree): (u64, TreeId),
+        (number, change): (u64, &Change),
         offset: Offset,
         payload: &[u8],
     ) -> Result<Option<&[u8]>> {
@@ -214,7 +222,7 @@ impl Index {
             return Ok(None);
         }
         let Some(dictionary) = self.dictionary(Section::Dictionary, number)? else {
-            if let Some(learnt) = self.dictionaries.learn((number, tree), payload, sample_bytes) {
+            if let Some(learnt) = self.dictionaries.learn((number, change.tree()), payload, sample_bytes) {
                 // The sample's offsets may lie beyond this, in a commit that has failed.
                 let mut value = Vec::new();
                 put_varint(&mut value, offset);
@@ -223,8 +231,9 @@ impl Index {
             }
             return Ok(None);
         };
-        let Dictionaries { compressor, frame, .. } = &mut self.dictionaries;
-        Ok(dictionary.compress(compressor.get_or_insert_with(CCtx::create), payload, frame))
+        let Dictionaries { compressor, frame, primed, .. } = &mut self.dictionaries;
+        let primed = primed.as_ref().and_then(|blocks| blocks.of(change.id(), &dictionary));
+        Ok(primed.unwrap_or_else(|| dictionary.compress(compressor.get_or_insert_with(CCtx::create), payload, frame)))
     }
 
     /// The payload of `len` bytes that the block of a record at `offset` stands for.

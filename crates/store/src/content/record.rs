@@ -67,7 +67,7 @@ pub fn put(
     }
     change.encode_tail(out);
     if let Payload::Inline(payload) = &change.payload
-        && let Some(block) = index.compress((number, change.tree()), offset, payload)?
+        && let Some(block) = index.compress((number, change), offset, payload)?
     {
         flags |= COMPRESSED;
         out.truncate(out.len() - payload.len());

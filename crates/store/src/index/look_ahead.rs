@@ -6,7 +6,7 @@ use instep_model::{Heads, Prefix, SpaceId, TreeId, TypeName};
 
 use super::{Index, TableId, crowded::Crowded, prior::AtHand};
 use crate::{
-    Offset, Result, Side, Store, StoreOf, Stub, Tip,
+    Compressor, Offset, Result, Side, Store, StoreOf, Stub, Tip,
     stub::{prefix_key, tree_of},
     table::{Excerpt, Gathered, Snapshot},
 };
@@ -21,6 +21,8 @@ pub struct LookAhead {
     era: u64,
     number: u64,
     content_start: Offset,
+    /// Set if the type's payloads are being compressed.
+    pub compressor: Option<Compressor>,
 }
 
 /// What a [`LookAhead`] found for one prefix. It may be out of date, which [`Store::prime`] can tell.
@@ -248,7 +250,8 @@ impl<S: Side> StoreOf<S> {
     pub fn look_ahead(&self, space: SpaceId, ty: &TypeName) -> Option<LookAhead> {
         let (number, state) = self.index.catalog.find(space, ty).filter(|(_, state)| !state.has_twins)?;
         let runs = self.index.table(TableId::Stubs).snapshot();
-        Some(LookAhead { runs, era: self.index.era, number, content_start: state.content.start })
+        let compressor = self.index.dictionaries.compressor(number);
+        Some(LookAhead { runs, era: self.index.era, number, content_start: state.content.start, compressor })
     }
 
     /// [`Store::look_ahead`] for trees of any types, with [`Store::prior`] to use what it finds.
