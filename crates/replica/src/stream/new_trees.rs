@@ -27,18 +27,18 @@ fn named(step: &Step) -> Option<(TreeId, &Root, ChangeId)> {
     }
 }
 
-/// Whether a batch is mostly of such trees, and has no changes or brief names.
-pub(super) fn lists_trees(read: &Read) -> bool {
-    let is_heads = |step: &Step| matches!(step, Step::Ready { change: None, .. });
-    read.brief.is_none()
-        && read.steps.iter().all(is_heads)
-        && 2 * read.steps.iter().filter_map(named).count() > read.steps.len()
+/// Whether steps are mostly of such trees, and have no changes.
+pub(super) fn lists_trees(steps: &[Step]) -> bool {
+    let count = |count, step: &Step| {
+        matches!(step, Step::Ready { change: None, .. }).then(|| count + usize::from(named(step).is_some()))
+    };
+    steps.iter().try_fold(0, count).is_some_and(|named| 2 * named > steps.len())
 }
 
 impl NewTrees {
     /// `None` unless the batch is worth it, and the store can take a run now.
     pub fn of(core: &mut Core, space: SpaceId, read: &Read) -> Option<Self> {
-        let writer = lists_trees(read).then(|| core.store.trees_writer(read.steps.len()))??;
+        let writer = read.lists_trees.then(|| core.store.trees_writer(read.steps.len()))??;
         Some(Self { writer, index: core.store.look_ahead(space, &read.ty)?, own: core.config.key.id() })
     }
 

@@ -88,6 +88,8 @@ pub(super) struct Read {
     pub next: usize,
     /// Stubs whose trees are still to be found.
     pub brief: Option<BriefStubs>,
+    /// Whether it has no brief names, and [`lists_trees`].
+    pub lists_trees: bool,
     /// Set if its signatures are checked together with other frames'.
     pub share: Option<Share>,
     /// Whether they have been checked before.
@@ -112,8 +114,9 @@ pub(super) struct Ready {
 }
 
 impl Read {
-    fn new(ty: TypeName, steps: Vec<Step>) -> Self {
-        Self { ty, steps, next: 0, brief: None, share: None, is_signed: false, foreseen: Vec::new(), compressor: None }
+    fn new(ty: TypeName, steps: Vec<Step>, brief: Option<BriefStubs>) -> Self {
+        let lists_trees = brief.is_none() && lists_trees(&steps);
+        Self { ty, steps, next: 0, brief, lists_trees, share: None, is_signed: false, foreseen: Vec::new(), compressor: None }
     }
 
     /// Checks the signatures, and finds the trees of any stubs with brief names.
@@ -158,7 +161,7 @@ impl Steps {
             Ok((steps, items.brief))
         });
         match read {
-            Ok((steps, brief)) => Self::Read(Read { brief, ..Read::new(ty, steps) }),
+            Ok((steps, brief)) => Self::Read(Read::new(ty, steps, brief)),
             Err(Malformed(why)) => Self::Bad(why),
         }
     }
@@ -180,7 +183,7 @@ impl Steps {
             }
         }
         steps.push(Step::GoOn(Box::new(sequel)));
-        Self::Read(Read::new(ty, steps))
+        Self::Read(Read::new(ty, steps, None))
     }
 
     /// Fetches the steps' stubs from the disk, and hashes the changes that those suffice for. It goes on to check their
@@ -201,7 +204,7 @@ impl Steps {
         }
         let is_open = |step: &Step| matches!(step, Step::Unresolved(_)) || is_feed && step.change().is_some();
         let is_open = |step| !read.is_signed && is_open(step);
-        if read.brief.is_some() || read.steps.iter().any(is_open) || lists_trees(&read) {
+        if read.brief.is_some() || read.steps.iter().any(is_open) || read.lists_trees {
             Self::Read(read)
         } else {
             read.checked(None)
