@@ -11,7 +11,7 @@ from datetime import timedelta
 from decimal import Decimal
 from typing import TYPE_CHECKING, Any
 
-from . import _mending
+from . import _crossing, _mending
 from ._native import instep as _native
 from ._native.instep import (
     ChangedObject,
@@ -56,8 +56,8 @@ if TYPE_CHECKING:
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_native.close_inherited_locks)
 
+_crossing.install()
 _mending.check_arguments()
-_mending.read_quickly()
 _mending.show_and_compare_records()
 
 
@@ -95,9 +95,13 @@ def query(space: Space, sql: str, *params: Any, after: str | None = None, timeou
     return Rows(result.columns, json.loads(result.rows), result.complete, result.next)
 
 
+# `json.dumps` would make an encoder for each value.
+_encode = json.JSONEncoder(ensure_ascii=False, separators=(",", ":")).encode
+
+
 def _as_json(value: Any) -> str:
     try:
-        return json.dumps(value, ensure_ascii=False, separators=(",", ":"))
+        return _encode(value)
     except TypeError:
         # `json` cannot write a Decimal, so what holds one is written part by part.
         if isinstance(value, Decimal):

@@ -1,4 +1,4 @@
-"""What the generated module lacks: checks on arguments, quick reading of lists, and records that act as values."""
+"""What the generated module lacks: checks on arguments, and records that act as values."""
 
 from collections.abc import Collection, Mapping
 from dataclasses import is_dataclass
@@ -67,26 +67,6 @@ def check_arguments() -> None:
     _require(_native._UniffiFfiConverterTypePace, Pace, "a Pace, such as Pace.LIVE")
     _require(_native._UniffiFfiConverterMapStringTypeContent, Mapping, "a dict of names and their Content")
     _require(_native._UniffiFfiConverterTypeTimeSpan, timedelta, "a timedelta")
-
-
-def _read_text(stream: Any) -> str:
-    start = stream.offset + 4
-    stream.offset = end = start + int.from_bytes(stream.data[start - 4 : start], "big")
-    text: str = stream.data[start:end].decode()
-    return text
-
-
-def _read_i32(stream: Any) -> int:
-    stream.offset = end = stream.offset + 4
-    return int.from_bytes(stream.data[end - 4 : end], "big", signed=True)
-
-
-def read_quickly() -> None:
-    """A page is mostly ids, and the generated code takes four nested calls to read one."""
-    text: Any = _native._UniffiFfiConverterString
-    stream: Any = _native._UniffiRustBufferStream
-    text.read = staticmethod(_read_text)
-    stream.read_i32 = _read_i32
 
 
 def _show(record: object) -> str:

@@ -1,5 +1,6 @@
 """The package takes and gives what a Python programmer expects."""
 
+from datetime import timedelta
 from pathlib import Path
 
 import pytest
@@ -37,3 +38,18 @@ def test_values_show_their_fields_and_compare_with_anything(site: Site) -> None:
     assert "tablet" in repr(site.devices[0])
     assert space.entry(written.id) in [None, written, space.entry(written.id)]
     assert written != space.create("note", instep.patch({}))
+
+
+def test_a_list_has_the_same_entries_as_single_reads(site: Site) -> None:
+    space = site.join(site.enrol("tablet"), None)
+    types = ["note", "Prüfung", "drawing", "x" * 64, "a @b"] * 3
+    written = space.batch([instep.Write.CREATE(name, instep.patch({})) for name in types])
+    for side in ("left", "right"):
+        space.change(written[0].id, instep.patch({"side": side}), [written[0].change])
+    space.sync(timedelta(minutes=2))
+    space.pin(written[2].id)
+    space.select([name for name in types if name != "drawing"])
+    listed = space.list_objects().items
+    assert [repr(entry) for entry in listed] == [repr(space.entry(entry.id)) for entry in listed]
+    shapes = {(len(entry.heads), len(entry.held_heads), entry.pinned) for entry in listed}
+    assert (len(listed), shapes) == (15, {(1, 1, False), (2, 2, False), (1, 0, False), (1, 1, True)})
