@@ -277,14 +277,6 @@ impl Overlay {
         slot.start as usize >= self.committed_bytes && end == self.arena.len()
     }
 
-    /// [`Self::seek`], if the key belongs just after the last one. A join's keys come in order.
-    fn seek_next(&self, key: &[u8]) -> Option<Place> {
-        let ((page, slot), own) = (self.last, rank(key));
-        let [last, later @ ..] = self.pages.get(page)?.get(slot..)? else { return None };
-        let next = later.first().map(Slot::rank).or_else(|| self.firsts.get(page + 1).copied());
-        (last.rank() < own && next.is_none_or(|next| own < next)).then_some((page, slot + 1))
-    }
-
     /// Forgets a key, leaving no note of it.
     pub fn erase(&mut self, key: &[u8]) {
         let before = self.set(key, None);
@@ -293,7 +285,7 @@ impl Overlay {
 
     /// Gives `key` a slot or none, and returns the one it had.
     fn set(&mut self, key: &[u8], new: Option<Slot>) -> Option<Slot> {
-        let (page, slot) = self.seek_next(key).unwrap_or_else(|| self.seek(key));
+        let (page, slot) = self.seek(key);
         self.last = (page, slot);
         if !self.has((page, slot), key) {
             self.insert((page, slot), new?);
@@ -382,12 +374,9 @@ mod tests {
         let (mut overlay, mut model) = (Overlay::default(), BTreeMap::new());
         for step in 0..100_u8 {
             let before = model.clone();
-            let mut keys: Vec<_> = (0..WARMED_KEYS).map(|_| key(random.random_range(0..8000))).collect();
+            let keys: Vec<_> = (0..WARMED_KEYS).map(|_| key(random.random_range(0..8000))).collect();
             overlay.warm(&keys.iter().map(|key| rank(key)).collect::<Vec<_>>(), step % 2 == 0);
-            // As in a join, keys also come in order, and each several times.
-            if step % 3 == 0 {
-                keys.sort();
-            }
+            // As in a join, a key also comes several times in a row.
             for key in keys.into_iter().flat_map(|key| std::iter::repeat_n(key, 1 + usize::from(step % 4))) {
                 if random.random_ratio(1, 5) {
                     overlay.erase(&key);
