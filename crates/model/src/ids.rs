@@ -16,6 +16,13 @@ fn words(bytes: &[u8; 32]) -> (u64, u64, u64, u64) {
     (word(0), word(1), word(2), word(3))
 }
 
+/// Lists are mostly ids, and `hex::encode` takes several times as long.
+fn pad_hex(id: &[u8; 32], f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    let mut digits = [0; 64];
+    hex::encode_to_slice(id, &mut digits).map_err(|_| fmt::Error)?;
+    f.pad(str::from_utf8(&digits).map_err(|_| fmt::Error)?)
+}
+
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident, $what:literal) => {
         $(#[$doc])*
@@ -38,7 +45,7 @@ macro_rules! id {
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.pad(&hex::encode(self.0))
+                pad_hex(&self.0, f)
             }
         }
 
