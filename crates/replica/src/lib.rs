@@ -76,6 +76,6 @@ pub use syncs::{Barrier, Passage};
 pub use trees::Unrelayed;
 pub use verify::verify;
 pub use view::{
-    ChangeInfo, Conflict, Counts, Entry, Filter, Gist, Link, Object, Page, Progress, Refused, SaveState, Side, SiteStatus,
-    State, Status, Unsaved,
+    ChangeInfo, Conflict, Counts, Entry, Filter, Gist, Link, Object, Page, Progress, Refused, SaveState, Side,
+    SiteStatus, State, Status, Unsaved,
 };

@@ -11,7 +11,8 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use instep_device::{
-    ChangeId, ChangedQuery, Content, Device, Heads, Options, Pace, Query, Space, SpaceId, TreeId, TypeName, Write, types,
+    ChangeId, ChangedQuery, Content, Device, Heads, Options, Pace, Query, Space, SpaceId, TreeId, TypeName, Write,
+    types,
 };
 use instep_sql::{Sql, Table};
 use serde_json::{Value, json};
@@ -131,7 +132,8 @@ fn call(name: &str, device: &Device, space: &Space, scene: &Scene) -> Result<usi
 
 fn feed(device: &Device) -> Result<usize> {
     let ty = "work_order".parse().ok();
-    let (mut query, mut ids) = (ChangedQuery { ty, with_values: true, limit: PAGE, ..Default::default() }, HashSet::new());
+    let (mut query, mut ids) =
+        (ChangedQuery { ty, with_values: true, limit: PAGE, ..Default::default() }, HashSet::new());
     loop {
         let page = device.changed(&query)?;
         ids.extend(page.objects.iter().map(|(changed, _)| changed.id));

@@ -164,7 +164,8 @@ impl Reader {
     pub fn tables_read(&self, sql: &str) -> Result<Names> {
         let mut names = Names::new();
         let is_explain = self.prepare(sql)?.is_explain() != 0;
-        let read = if is_explain { BTreeSet::new() } else { self.sources_of(sql.trim_start_matches([';', ' ', '\n']))? };
+        let read =
+            if is_explain { BTreeSet::new() } else { self.sources_of(sql.trim_start_matches([';', ' ', '\n']))? };
         let parts = "SELECT tbl_name, rootpage FROM sqlite_schema WHERE type IN ('table', 'index')";
         let mut parts = self.connection.prepare_cached(parts)?;
         let mut parts = parts.raw_query();
@@ -215,7 +216,8 @@ fn stopped() -> Failure {
 }
 
 fn too_large_to_compile() -> Failure {
-    let (limit, advice) = (COMPILING_BYTES >> 20, "write its `WITH` tables `AS MATERIALIZED`, or pass long lists as JSON");
+    let (limit, advice) =
+        (COMPILING_BYTES >> 20, "write its `WITH` tables `AS MATERIALIZED`, or pass long lists as JSON");
     Error::TooLarge(format!("the query takes over {limit} MiB to compile: {advice}")).into()
 }
 

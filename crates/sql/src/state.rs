@@ -91,7 +91,8 @@ impl State {
 
     /// Those that `sql` may use, and that no query has before.
     pub fn new_spellings_in(&self, sql: &str) -> Spellings {
-        let new = self.tables.iter().map(|(ty, built)| (ty, &schema::spellings_in(sql, &built.table) - &built.spellings));
+        let new =
+            self.tables.iter().map(|(ty, built)| (ty, &schema::spellings_in(sql, &built.table) - &built.spellings));
         new.filter(|(_, new)| !new.is_empty()).map(|(ty, new)| (ty.clone(), new)).collect()
     }
 

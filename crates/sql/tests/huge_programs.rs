@@ -6,7 +6,8 @@ use instep_sql::Sql;
 
 /// Each table uses the last one's column twice.
 fn doubling(tables: usize, how: &str) -> String {
-    let steps = String::from_iter((0..tables).map(|at| format!(", c{} AS {how} (SELECT x + x AS x FROM c{at})", at + 1)));
+    let steps =
+        String::from_iter((0..tables).map(|at| format!(", c{} AS {how} (SELECT x + x AS x FROM c{at})", at + 1)));
     format!("WITH c0 AS (SELECT 1 AS x){steps} SELECT x FROM c{tables}")
 }
 

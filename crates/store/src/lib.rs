@@ -50,11 +50,11 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use by_offset::{Bounds, BoundsReader};
 pub use census::{Counted, Departed, Usage};
+pub use content::{Blocks, Compressor};
 pub use copy::{
     Baseline, Build, Built, Export, Import, Installed, Installing, Mark, Pace, Records, Shown, Taken, Tally,
 };
 pub use deletions::Listed;
-pub use content::{Blocks, Compressor};
 pub use entries::Found;
 pub use error::{Damage, Error, Result};
 pub use folder::{Config, FORMAT_PATH, Layout, STORE_DIR, stored_layout};

@@ -69,7 +69,11 @@ fn contents_are_the_same_for_an_app_and_for_an_export() {
     let page = |headers| String::from_utf8(api.send("GET /contents", headers, ()).bytes(200)).unwrap();
     let for_app = page(&[]);
     assert_eq!(for_app, page(&[(instep_api::MOMENT_HEADER, "1")]));
-    assert_eq!([only, r#""count":299"#, r#""size":"#].map(|part| for_app.matches(part).count()), [4, 1, 2], "{for_app}");
+    assert_eq!(
+        [only, r#""count":299"#, r#""size":"#].map(|part| for_app.matches(part).count()),
+        [4, 1, 2],
+        "{for_app}"
+    );
 }
 
 #[test]

@@ -53,7 +53,9 @@ pub fn run(stage: Stage, folder: &Path, routes: &[String]) -> Result<()> {
         Stage::InStep => in_step(&device, &busy()?, folder)?,
         Stage::Cycle => cycle(&busy()?, folder)?,
         Stage::CatchUp | Stage::Compare => catch_up_and_read(stage, &busy()?, opened)?,
-        Stage::Link20 | Stage::Link200 | Stage::Slow20 | Stage::Slow200 | Stage::Depot | Stage::SlowDepot => catch_up(stage, &busy()?)?,
+        Stage::Link20 | Stage::Link200 | Stage::Slow20 | Stage::Slow200 | Stage::Depot | Stage::SlowDepot => {
+            catch_up(stage, &busy()?)?
+        }
         Stage::Widen => widen(&device, &busy()?, folder)?,
         Stage::Disk => {
             busy()?.sync(PATIENCE)?;

@@ -7,8 +7,8 @@ use instep_wire::Now;
 
 use super::Replica;
 use crate::{
-    ChangeInfo, Changed, ChangedCursor, Entry, Filter, Gist, Object, Page, Passed, PayloadReader, Refused, Result, Snapshot,
-    Status, Unsaved,
+    ChangeInfo, Changed, ChangedCursor, Entry, Filter, Gist, Object, Page, Passed, PayloadReader, Refused, Result,
+    Snapshot, Status, Unsaved,
     core::Core,
     meta::Table,
     outbox::Local,
@@ -100,7 +100,11 @@ impl Replica {
     /// An object's last opaque change in replay order, if it has one and is not deleted. See [`Replica::object_on_loan`].
     pub fn last_opaque(lend: Lend<'_>, space: SpaceId, object: TreeId) -> Result<Option<ChangeId>> {
         let (entry, merged) = value::read(&|read| lend(&mut |replica| read(replica)), space, object)?;
-        if entry.held_heads.is_empty() { Err(NO_CONTENT) } else { Ok(merged.opaque.filter(|_| !merged.deleted).map(|(change, _)| change)) }
+        if entry.held_heads.is_empty() {
+            Err(NO_CONTENT)
+        } else {
+            Ok(merged.opaque.filter(|_| !merged.deleted).map(|(change, _)| change))
+        }
     }
 
     /// An object's content in short. See [`Replica::object_on_loan`].

@@ -116,7 +116,17 @@ pub(super) struct Ready {
 impl Read {
     fn new(ty: TypeName, steps: Vec<Step>, brief: Option<BriefStubs>) -> Self {
         let lists_trees = brief.is_none() && lists_trees(&steps);
-        Self { ty, steps, next: 0, brief, lists_trees, share: None, is_signed: false, foreseen: Vec::new(), compressor: None }
+        Self {
+            ty,
+            steps,
+            next: 0,
+            brief,
+            lists_trees,
+            share: None,
+            is_signed: false,
+            foreseen: Vec::new(),
+            compressor: None,
+        }
     }
 
     /// Checks the signatures, and finds the trees of any stubs with brief names.
@@ -136,7 +146,9 @@ impl Read {
         let blocks = self.compressor.filter(|_| changes().nth(FEW_CHANGES).is_some()).map(|it| it.compress(changes()));
         Steps::Ready(match self.brief.zip(search) {
             Some((brief, search)) => search.run(&brief, self.steps),
-            None => Ready { steps: self.steps.into_iter(), foreseen: self.foreseen.into_iter(), blocks, ..Ready::default() },
+            None => {
+                Ready { steps: self.steps.into_iter(), foreseen: self.foreseen.into_iter(), blocks, ..Ready::default() }
+            }
         })
     }
 }

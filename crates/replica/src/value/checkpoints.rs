@@ -182,7 +182,8 @@ impl Kept {
     }
 
     pub fn newest_value(&self) -> Result<Merged> {
-        let Some(Checkpoint { text, deleted, opaque, patches, name, .. }) = self.checkpoints.last().map(Arc::as_ref) else {
+        let Some(Checkpoint { text, deleted, opaque, patches, name, .. }) = self.checkpoints.last().map(Arc::as_ref)
+        else {
             return Ok(Merged::default());
         };
         Ok(Merged {

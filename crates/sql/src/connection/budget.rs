@@ -81,7 +81,8 @@ pub(super) fn install() {
         ffi::sqlite3_config(ffi::SQLITE_CONFIG_GETMALLOC, &raw mut methods);
         if let (Some(allocate), Some(resize), Some(size_of)) = (methods.xMalloc, methods.xRealloc, methods.xSize) {
             SYSTEM.get_or_init(|| System { allocate, resize, size_of });
-            let ours = sqlite3_mem_methods { xMalloc: Some(counted_allocate), xRealloc: Some(counted_resize), ..methods };
+            let ours =
+                sqlite3_mem_methods { xMalloc: Some(counted_allocate), xRealloc: Some(counted_resize), ..methods };
             ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const ours);
         }
     });

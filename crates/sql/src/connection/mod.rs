@@ -16,7 +16,12 @@ use std::path::Path;
 
 use rusqlite::{Connection, FileControl, OpenFlags, Result};
 
-pub(crate) use self::{budget::{Budget, Exceeded}, searched::FUNCTION as SEARCHED, tokenizer::NAME as TOKENIZER, workplace::working_in};
+pub(crate) use self::{
+    budget::{Budget, Exceeded},
+    searched::FUNCTION as SEARCHED,
+    tokenizer::NAME as TOKENIZER,
+    workplace::working_in,
+};
 
 pub(crate) fn open(file: &Path, flags: OpenFlags) -> Result<Connection> {
     budget::install();

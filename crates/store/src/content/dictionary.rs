@@ -76,7 +76,12 @@ impl Dictionary {
     }
 
     /// The block for a payload, in `frame`, if that is shorter.
-    pub(super) fn compress<'a>(&self, context: &mut CCtx<'_>, payload: &[u8], frame: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    pub(super) fn compress<'a>(
+        &self,
+        context: &mut CCtx<'_>,
+        payload: &[u8],
+        frame: &'a mut Vec<u8>,
+    ) -> Option<&'a [u8]> {
         let prepared = self.for_writing.get_or_init(|| CDict::try_create(&self.bytes, LEVEL)).as_ref()?;
         frame.clear();
         frame.reserve(zstd_safe::compress_bound(payload.len()));

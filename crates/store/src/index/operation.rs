@@ -143,7 +143,8 @@ fn a_stub_that_is_set_again_at_once_is_logged_once() {
     use TableId::{Roots, Stubs};
     let long = "x".repeat(200);
     let first = [(Stubs, "a", "1"), (Stubs, "a", "2"), (Stubs, "a", &long)];
-    let rest = [(Stubs, "a", "shorter"), (Roots, "a", "another table"), (Stubs, "a", "after that"), (Stubs, "ab", &long)];
+    let rest =
+        [(Stubs, "a", "shorter"), (Roots, "a", "another table"), (Stubs, "a", "after that"), (Stubs, "ab", &long)];
     let (mut draft, mut logged) = (Draft::default(), Vec::new());
     for (table, key, value) in first.into_iter().chain(rest) {
         draft.push(Operation::Put(table, key.as_bytes(), Some(value.as_bytes())));

@@ -74,8 +74,7 @@ fn content_of(
     let descent = history
         .iter()
         .find_map(|change| Some(Descent { origin: Origin::in_mark(change.mark.as_ref()?)?, time_ms: change.time_ms }));
-    let mut content =
-        Content { name, deleted, descent, ..without_content(id, ty, state) };
+    let mut content = Content { name, deleted, descent, ..without_content(id, ty, state) };
     if deleted {
         return Ok(content);
     }
