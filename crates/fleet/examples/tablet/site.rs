@@ -40,12 +40,12 @@ pub struct Site {
 
 impl Site {
     /// Runs the nodes with the `instep` program that was built with the example, and fills them unless they are.
-    pub fn start(folder: &Path, objects: Option<u64>) -> Result<Self> {
+    pub fn start(folder: &Path, objects: Option<u64>, changes_per_s: Option<f64>) -> Result<Self> {
         let workload = Path::new(env!("CARGO_MANIFEST_DIR")).join("examples/tablet/space.toml");
         let mut workload = Workload::read(&workload)?;
-        if let Some(objects) = objects {
-            workload.spaces[0].objects = objects;
-        }
+        let space = &mut workload.spaces[0];
+        space.objects = objects.unwrap_or(space.objects);
+        space.changes_per_s = changes_per_s.unwrap_or(space.changes_per_s);
         let plan = Plan::new(workload)?;
         let program = env::current_exe()?.ancestors().nth(2).context("no target folder")?.join("instep");
         let mut placement = Placement::local(&plan, program)?;
