@@ -47,8 +47,8 @@ const DEEPEST: usize = 1_000_000;
 /// A level of that walk takes at least one byte of the statement.
 const STACK_BYTES_PER_LEVEL: usize = 256;
 
-/// The pragmas that only describe. Full-text search uses the first itself.
-const PRAGMAS: [&str; 5] = ["data_version", "table_info", "table_xinfo", "table_list", "index_list"];
+/// The pragmas that only describe. Full-text search uses the first itself, and reading the database's state the second.
+const PRAGMAS: [&str; 6] = ["data_version", "user_version", "table_info", "table_xinfo", "table_list", "index_list"];
 
 /// A query's result.
 #[derive(Debug, Clone, PartialEq, Serialize)]

@@ -300,6 +300,7 @@ fn what_is_no_plain_read_fails_by_name_and_changes_nothing() {
         ("CREATE TEMP TABLE t (a)", "only reads"),
         ("BEGIN", "only reads"),
         ("PRAGMA query_only = 0", "only reads"),
+        ("PRAGMA user_version = 1", "only reads"),
         ("", "only reads"),
         (&format!("ATTACH '{}' AS other", other.display()), "only reads"),
         (&format!("VACUUM INTO '{}'", other.display()), "only reads"),

@@ -228,3 +228,34 @@ fn run(
     let rows = with_stack_for(sql, || reader.query(sql, params, is_complete))?;
     Ok(Outcome::Answer(rows, began.elapsed(), Watch(basis)))
 }
+
+#[test]
+fn a_query_waits_for_the_making_of_an_index_only_if_its_own_tables_have_changed() {
+    use instep_device::{Content, Device, Options, Selection, SpaceId};
+
+    use crate::Sql;
+    let (cluster, folder) = (instep_server::testing::TestCluster::start(3), tempfile::tempdir().unwrap());
+    Device::init(&folder, cluster.folder().cluster_file()).unwrap();
+    let device = Device::open_with(&folder, Options { offline: true, ..Options::default() }).unwrap();
+    let space = device.join(SpaceId([1; 32]), Selection::All).unwrap();
+    let create = |ty| space.create(ty, Content::json(&serde_json::json!({}))).unwrap();
+    for ty in ["note", "order"] {
+        create(ty);
+        space.keep_table(ty, &crate::Table::default()).unwrap();
+    }
+    let count = |ty: &str| space.query(&format!("SELECT count(*) FROM '{ty}'"), &[]).unwrap().rows[0][0].clone();
+    count("note");
+    create("order");
+
+    let database = space.derived(Database::new).unwrap();
+    let (_defining, connections) = (database.definers.clone(), database.connections.read().unwrap());
+    let (tell, told) = std::sync::mpsc::channel();
+    std::thread::scope(|scope| {
+        let making = connections.writer.lock();
+        scope.spawn(|| ["note", "order"].map(|ty| tell.send(count(ty))));
+        assert_eq!(told.recv_timeout(Duration::from_secs(120)), Ok(1.into()));
+        assert!(told.recv_timeout(Duration::from_millis(200)).is_err(), "the last commit lacks an order");
+        drop(making);
+        assert_eq!(told.recv(), Ok(2.into()));
+    });
+}
