@@ -69,6 +69,15 @@ def _read_i32(stream: Any) -> int:
     return value
 
 
+def _read_u8(stream: Any) -> int:
+    stream.offset += 1
+    return ord(stream.data[stream.offset - 1])
+
+
+def _read_bool(stream: Any) -> bool:
+    return _read_u8(stream) != 0
+
+
 def _read_entries(stream: Any) -> list[Entry]:
     """One match reads all of a usual entry, where the generated code makes twenty calls."""
     entries, count, match, new = [], stream.read_i32(), _USUAL_ENTRY.match, Entry.__new__
@@ -94,5 +103,7 @@ def _read_entries(stream: Any) -> list[Entry]:
 def install() -> None:
     _generated._UniffiRustBufferBuilder = _Builder
     _generated._UniffiRustBufferStream.read_i32 = _read_i32
+    _generated._UniffiRustBufferStream.read_u8 = _read_u8
+    _generated._UniffiFfiConverterBoolean.read = staticmethod(_read_bool)
     _generated._UniffiFfiConverterString.read = staticmethod(_read_text)
     _generated._UniffiFfiConverterSequenceTypeEntry.read = staticmethod(_read_entries)

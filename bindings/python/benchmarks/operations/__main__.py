@@ -1,16 +1,19 @@
-"""Times each call of the library through Rust, Python, HTTP and the command line, beside SQLite, and checks the answers.
+"""Times each call through Rust, Python, HTTP and the command line, beside SQLite, and checks the answers.
 
     cargo build --release -p instep -p instep-sql --bin instep --example calls
-    PATH=$PWD/target/release:$PWD/target/release/examples:$PATH python bindings/python/benchmarks/operations [OBJECTS]...
+    PATH=$PWD/target/release:$PWD/target/release/examples:$PATH python bindings/python/benchmarks/operations
 
 It needs the Python package, and runs three node processes. HTTP and the command include Python's parsing of their JSON.
+Without the program `calls` there is no column for Rust.
 """
 
+import argparse
 import json
 import os
+import re
+import shutil
 import statistics
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -25,6 +28,11 @@ import served
 from scene import PER_CREW, WAIT, Calls, Scene, fill, import_orders, make_device, pages_of_orders, run, started
 
 import instep
+
+PARSER = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+PARSER.add_argument("objects", type=int, nargs="*", default=[1000, 300_000], help="how many orders each space has")
+PARSER.add_argument("--only", type=re.compile, default="", help="a pattern for the names of the calls to time")
+OPTIONS = PARSER.parse_args()
 
 IMPORT, OPEN = "import all, until saved", "open, get and close"
 
@@ -51,7 +59,9 @@ def median(name: str, trial: Trial, objects: int) -> float:
 
 
 def column(calls: Calls, objects: int) -> Column:
-    return {name: median(name, partial(timed, call), objects) for name, call in calls.items()}
+    return {
+        name: median(name, partial(timed, call), objects) for name, call in calls.items() if OPTIONS.only.search(name)
+    }
 
 
 def empty_device(name: str) -> str:
@@ -77,8 +87,12 @@ def rust_program(folder: str, scene: Scene) -> Iterator[Callable[[str], tuple[fl
 
 
 def from_rust(scene: Scene, names: list[str]) -> Column:
+    if not shutil.which("calls"):
+        return {}
     with rust_program("tablet", scene) as trial:
         found = {name: median(name, partial(trial, name), scene.objects) for name in names if name != IMPORT}
+    if IMPORT not in names:
+        return found
     with rust_program("rust", Scene(**{**asdict(scene), "space": empty_device("rust")})) as trial:
         return {**found, IMPORT: median(IMPORT, partial(trial, IMPORT), scene.objects)}
 
@@ -132,7 +146,7 @@ def by_command(scene: Scene) -> Column:
 def measure(objects: int) -> None:
     scene = fill(objects)
     python = from_python(scene)
-    sqlite = column({IMPORT: partial(plain.load, objects)}, objects) | column(plain.calls(), objects)
+    sqlite = {IMPORT: timed(plain.loader(objects))[0]} | column(plain.calls(), objects)
     columns = [from_rust(scene, list(python)), python, over_http(scene), by_command(scene), sqlite]
     print(f"\n| ms, with {objects:,} orders | Rust | Python | HTTP | command | SQLite |\n|---{'|---:' * len(columns)}|")
     for name in python | columns[2]:
@@ -141,7 +155,7 @@ def measure(objects: int) -> None:
 
 
 def main() -> None:
-    for objects in map(int, sys.argv[1:] or ["1000", "300000"]):
+    for objects in OPTIONS.objects:
         with tempfile.TemporaryDirectory() as folder:
             os.chdir(folder)
             with started("ready", "cluster", "up", "cluster"):

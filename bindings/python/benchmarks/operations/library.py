@@ -1,5 +1,8 @@
 """The calls from Python."""
 
+# `one` takes the results of calls that have none.
+# mypy: disable-error-code="func-returns-value"
+
 from datetime import timedelta
 
 from scene import INDEX, MINE, PAGE, PHOTO, SEARCH, TYPES, WAIT, Calls, Scene, new_name, one, order

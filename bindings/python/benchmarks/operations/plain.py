@@ -1,12 +1,13 @@
-"""The like calls on Python's own SQLite, with a log and an fsync for each commit. It neither signs nor keeps history."""
+"""The like calls on plain SQLite, with a log and an fsync for each commit. It neither signs nor keeps history."""
 
 import json
 import os
 import sqlite3
+from collections.abc import Callable
 from contextlib import closing
 from typing import Any
 
-from scene import MINE, PHOTO, SEARCH, Calls, new_name, one, order, pages_of_orders
+from scene import MINE, PHOTO, SEARCH, Calls, new_name, one, order
 
 INDEXES = """
     CREATE INDEX mine ON work_order (value->>'assignee', value->>'due');
@@ -28,10 +29,15 @@ def insert(connection: sqlite3.Connection, table: str, values: list[dict[str, An
         return connection.executemany(f"INSERT INTO {table} VALUES (?, ?)", rows).rowcount
 
 
-def load(objects: int) -> int:
-    """In one transaction."""
-    with closing(connect("plain.sqlite")) as connection:
-        return insert(connection, "work_order", [it for page in pages_of_orders(objects) for it in page])
+def loader(objects: int) -> Callable[[], int]:
+    """It has the rows ready, and loads them in one transaction."""
+    rows = [(os.urandom(32).hex(), json.dumps(order(at))) for at in range(objects)]
+
+    def load() -> int:
+        with closing(connect("plain.sqlite")) as connection, connection:
+            return connection.executemany("INSERT INTO work_order VALUES (?, ?)", rows).rowcount
+
+    return load
 
 
 def calls() -> Calls:
