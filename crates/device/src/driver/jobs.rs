@@ -30,9 +30,9 @@ pub(super) struct Jobs {
 }
 
 impl Jobs {
-    pub(super) fn new(signal: Arc<Signal>) -> Self {
+    pub(super) fn new(signal: Arc<Signal>, preparing_threads: usize) -> Self {
         let pool = |most_threads| Arc::new(Pool::new(most_threads, signal.clone()));
-        Self { disk: pool(DISK_THREADS), preparing: pool(preparing_threads()) }
+        Self { disk: pool(DISK_THREADS), preparing: pool(preparing_threads) }
     }
 
     pub(super) fn spawn(&self, job: Job) {
@@ -123,7 +123,7 @@ impl Pool {
 
 #[test]
 fn a_job_for_which_no_thread_can_be_had_runs_once_one_can() {
-    let (jobs, (tell, told)) = (Jobs::new(Arc::default()), std::sync::mpsc::channel());
+    let (jobs, (tell, told)) = (Jobs::new(Arc::default(), 1), std::sync::mpsc::channel());
     locked(&jobs.disk.state).is_at_limit = true;
     jobs.spawn(Job::new("merge", move || tell.send(())).0);
     assert!(!jobs.staff() && told.try_recv().is_err());

@@ -178,7 +178,8 @@ impl Driver {
         let signal = Arc::new(Signal { waiting, derivations: derivations.clone(), ..Signal::default() });
         let audience = Audience { observer: options.observer, log: events.clone(), signal: signal.clone() };
         let waiters = Waiters::new(Box::new(audience));
-        let mut core = Core::new(replica, links, cluster_file, waiters, Jobs::new(signal.clone()));
+        let jobs = Jobs::new(signal.clone(), replica.preparing_threads());
+        let mut core = Core::new(replica, links, cluster_file, waiters, jobs);
         core.site_news = options.site_news;
         let (core, (calls, is_overflowing, app_jobs)) = (FairLock::new(Some(core)), Default::default());
         let shared = Arc::new(Shared { core, signal, calls, is_overflowing, app_jobs });

@@ -44,6 +44,11 @@ impl Replica {
         self.core.config.key.id()
     }
 
+    /// [`Config::preparing_threads`](crate::Config::preparing_threads).
+    pub fn preparing_threads(&self) -> usize {
+        self.core.config.preparing_threads
+    }
+
     /// The joined spaces, in order.
     pub fn spaces(&self) -> Vec<SpaceId> {
         self.spaces.keys().copied().collect()
