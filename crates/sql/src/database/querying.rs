@@ -110,7 +110,7 @@ impl Database {
                         writer.add_spellings(&spellings);
                         Ok(())
                     })?;
-                    self.finish(question.space, &needed)?;
+                    self.finish(question.space, &needed).await?;
                 }
             }
             self.finish(question.space, &needed).await?;
