@@ -4,7 +4,7 @@
 
 ## Figures
 
-`cargo bench -p instep-sql` gives the Rust column, and `bindings/python/benchmarks/operations.py` the others. Each is one run of a release build, on a machine with more busy threads than cores.
+`cargo bench -p instep-sql` gives the Rust column, and a script in Python the others. Each is one run of a release build, on a machine with more busy threads than cores.
 A second run of the large space, under more load, took up to 2.7 times as long to read, and 30 times as long for one write. So only large differences mean anything. Each cell is in ms, with 1,000 orders and then 300,000.
 
 | operation | Rust | Python | HTTP | command |
@@ -32,6 +32,67 @@ One later run at 300,000 gave these for Python, HTTP and the command: a query 0.
 
 A stored list of conflicts would make that listing independent of the space's size. Every path that stores, drops or restores a history would have to keep it right, while the bit travels with the stub.
 
+## Every call, beside SQLite
+
+`bindings/python/benchmarks/operations` now has them all. This is one run on a machine with more busy threads than cores, so a column can be off by a factor of two, and by more where it waits for fsyncs.
+It has the changes to contents and indexes below, and not the other two. With 1,000 orders, only the calls that go through all of them differ.
+
+| ms, with 300,000 orders | Rust | Python | HTTP | command | SQLite |
+|---|---:|---:|---:|---:|---:|
+| get | 0.021 | 0.104 | 0.521 | 14.617 | 0.006 |
+| get by name | 0.008 | 0.087 | 0.452 |  |  |
+| get, of 5,000 changes | 0.125 | 0.181 | 0.601 | 20.454 |  |
+| entry | 0.002 | 0.036 |  |  |  |
+| history, 1,000 changes | 3.266 | 13.113 | 8.384 |  |  |
+| changes since | 0.014 | 0.080 | 0.428 | 20.650 |  |
+| read a photo of 1 MB | 0.240 | 3.358 | 0.923 | 24.163 | 0.080 |
+| list 1,000 | 0.490 | 12.409 | 3.536 |  | 0.385 |
+| list all | 226 | 4,073 | 1,734 | 3,770 | 193 |
+| list conflicts | 132 | 128 | 136 | 281 |  |
+| changed, 1,000 | 0.988 | 10.912 | 6.326 |  |  |
+| feed of all, with values | 5,222 | 8,995 | 7,870 | 15,618 | 390 |
+| status | 0.006 | 0.035 | 0.128 | 24.955 |  |
+| unsaved | 0.001 | 0.022 | 0.107 | 22.506 |  |
+| refused | 0.001 | 0.022 | 0.102 | 20.099 |  |
+| events | 0.001 | 0.036 |  |  |  |
+| indexed query | 0.060 | 0.269 | 1.034 | 21.420 | 0.041 |
+| search | 0.046 | 0.185 | 0.538 | 22.130 | 0.019 |
+| keep the same table | 0.004 | 0.065 | 0.260 | 24.424 |  |
+| add and drop an index | 518 | 477 | 404 | 922 | 387 |
+| make the table | 9,326 | 11,539 |  |  | 2,476 |
+| create | 1.031 | 3.804 | 7.024 | 34.258 | 0.232 |
+| create with a key | 1.397 | 4.183 | 9.667 | 35.423 |  |
+| put by name | 1.280 | 3.325 | 5.288 | 43.888 |  |
+| create and delete | 1.950 | 12.878 | 7.632 | 76.565 |  |
+| edit | 1.188 | 2.771 | 3.145 | 35.916 | 0.352 |
+| edit, until saved | 5.253 | 13.041 | 12.003 | 50.143 |  |
+| sync | 0.955 | 1.753 | 2.624 | 35.212 |  |
+| fetch | 2.094 | 1.704 | 3.105 |  |  |
+| pin and unpin | 2.935 | 10.342 | 15.215 | 53.837 |  |
+| select | 0.707 | 1.446 | 6.001 | 28.129 |  |
+| pause and go on | 1.061 | 4.729 | 58.929 | 59.074 |  |
+| retry the refused | 0.019 | 0.012 | 1.203 | 24.611 |  |
+| take a photo of 1 MB | 6.270 | 20.692 | 50.325 | 65.830 | 6.698 |
+| batch of 1,000 | 38.707 | 76.266 | 92.928 |  | 20.103 |
+| open, get and close | 200 | 51.761 |  | 279 | 0.144 |
+| import all, until saved | 20,756 | 21,058 | 42,084 | 39,899 | 5,227 |
+| contents, of 5,000 changes |  |  | 0.656 |  |  |
+| list 1,000, with values |  |  | 16.913 |  | 3.964 |
+
+SQLite's import includes making the rows here. The tool has since left that out.
+
+| gap | cause | now |
+|---|---|---|
+| Contents of long histories took 20 times as long as `get` | [It read them whole](bugs/contents-reread-whole-histories.md) | the same as `get` |
+| Adding an index took 3 times as long as in SQLite | [It made three](sql-tables.md#one-spelling-at-first) | 1.3 times |
+| Listing 1,000 from Python took 6.0 ms, and from Rust 0.4 | The generated code makes twenty calls for an entry | One regular expression reads a usual entry: 3.0 ms |
+| A quarter of `ls` went into spelling ids | `hex::encode` builds its text letter by letter | It is spelt in place, for every interface |
+
+Python's arguments are now also gathered in one buffer, where each number took a call through `ctypes`.
+
 ## Left
 
-Most of the time of listing all goes into making each entry's record or JSON. The first query after a large catch-up still takes seconds.
+- Reading all values takes 15 µs an object, which is 13 times SQLite's, and is most of making a table. Its profile is flat: finding the stub, one read, checking the hash, parsing and writing the JSON.
+- An import takes about 110 µs of CPU time an object, of which 42 are on the driver. That profile is flat too.
+- Opening a device is mostly fsyncs of its folders.
+- The first query after a large catch-up still takes seconds.

@@ -8,7 +8,7 @@
 |---|---|---|
 | Who updates the tables? | Each query, before it runs | A thread that follows events. Queries would still have to wait for it to see their own writes. It would write flash all day for tables that nobody reads, and a page that changes a hundred times between two queries is now written once. The price is a slow first query after a long absence, and rows of gone objects that stay on the disk until then. [Erasure](erasure.md) does not wait for that |
 | What is durable? | The definitions, in a small file. The database is a cache with `synchronous = NORMAL` | One durable database. Damage would then lose the definitions, and every catch-up would cost a second fsync |
-| How does a query name a field? | Any of three usual spellings, with an index for each | One index. SQLite matches expressions by their form, so `json_extract(value, '$.a')` would scan the table beside an index on `value->>'a'`, with no sign of why. Generated columns would change `SELECT *`. Rewriting the query needs a parser |
+| How does a query name a field? | Any of three usual spellings, with an index for each [that is used](#one-spelling-at-first) | One index. SQLite matches expressions by their form, so `json_extract(value, '$.a')` would scan the table beside an index on `value->>'a'`, with no sign of why. Generated columns would change `SELECT *`. Rewriting the query needs a parser |
 | What is `next`? | A hash of the result | A cursor of changes. It would wake a list for changes that its query does not show, and would not survive a rebuilt table |
 | How is a write kept out? | A read-only connection, SQLite's own word that the statement only reads, and an authorizer | Any one alone. SQLite counts `ATTACH`, `BEGIN` and most pragmas as reading |
 
@@ -58,4 +58,25 @@ One run of `cargo bench -p instep-sql` on an idle machine, with 300,000 orders:
 | one index on a like table in plain SQLite 3.40 | 0.42 |
 | the slowest count of another table meanwhile; the same with a write before each | 0.40; 0.53 |
 
-So adding an index takes three times as long as in SQLite, since each field has three spellings. The slowest count waited for about one index even with no write of its own, which we had not expected and have not traced.
+So adding an index takes three times as long as in SQLite, since each field has three spellings. The slowest count waited for about one index even with no write of its own, which we had not expected.
+
+That was a bug. Reading the last commit begins with a pragma that the readers' authorizer refused, and any failure there falls back to waiting for the writer. So it had never worked, and the test passed because its steps are short.
+A test now holds the writer while it asks.
+
+## One spelling at first
+
+| way to one index, not three | result |
+|---|---|
+| rewrite the query to one spelling | it changes columns' names, and `json_extract` marks its result as JSON where `->>` does not. Not built |
+| make the other two when a query first uses them | chosen. It goes by the query's text, which must have the same path for SQLite to match it. That query waits for one index |
+
+Adding and dropping an index among 300,000 orders then took 0.48 to 0.52 s, beside 0.39 s in plain SQLite, in one run on a busy machine. Each changed row also has a third as many entries to update.
+
+A query whose own tables have changed still waits for the index that is being made, as a write to plain SQLite would.
+
+| way past that | why not |
+|---|---|
+| fill a `WITHOUT ROWID` table in steps, and then rename it to an index in the schema | its key cannot be null, and a missing field is |
+| the same through SQLite's imposter tables | they are an interface for testing, and a mistake gives wrong results |
+| make the index in a copy of the database | the copy takes as long again, and as much room |
+| let the query interrupt the making | beside a busy app the index would never be made |
