@@ -85,8 +85,8 @@ SQLite's import includes making the rows here. The tool has since left that out.
 |---|---|---|
 | Contents of long histories took 20 times as long as `get` | [It read them whole](bugs/contents-reread-whole-histories.md) | the same as `get` |
 | Adding an index took 3 times as long as in SQLite | [It made three](sql-tables.md#one-spelling-at-first) | 1.3 times |
-| Listing 1,000 from Python took 6.0 ms, and from Rust 0.4 | The generated code makes twenty calls for an entry | One regular expression reads a usual entry: 3.0 ms |
-| A quarter of `ls` went into spelling ids | `hex::encode` builds its text letter by letter | It is spelt in place, for every interface |
+| Listing 1,000 from Python took 6.0 ms, and from Rust 0.4 | The generated code makes twenty calls for an entry | One regular expression reads a usual entry |
+| A quarter of `ls` went into spelling ids | `hex::encode` builds its text letter by letter | They are spelt in place, for every interface |
 
 Python's arguments are now also gathered in one buffer, where each number took a call through `ctypes`.
 

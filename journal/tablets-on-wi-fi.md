@@ -31,16 +31,16 @@ A return's CPU was 1.9 to 2.2 s in 0.10.0, and is 2.0 to 2.5 s, with or without 
 
 ## The join's first half
 
-A profile by the second showed two parts. The selected types come first: 72 MB, which the link could bring in 2.9 s, and which take about 20 core-seconds. The skipped types' 133 MB then run at the link's rate, in 5.3 s, on under two cores.
+A profile by the second showed two parts. The selected types come first: about 70 MB, which the link could bring in 3 s, and which take 20 core-seconds. The skipped types then run at the link's rate, in 5.3 s, on under two cores.
 So only the first part can gain. There the driver was the limit, with a third of the CPU time.
 
 The machine was too busy for wall times: the same build took 13 to 21 s. So these are shares of the whole join's CPU time in one profile of each build, and bytes.
 
 | change | before | after |
 |---|---|---|
-| The job that checks a frame also compresses its payloads | 4.9% on the driver | 0.8% there, and the same sum in all |
-| A stub that is set again at once replaces its last value, in the commit and in the overlay | 661 MB of flash; 2.4% in searching the overlay | 643 MB; 1.8% |
-| Heads that the next change replaces get no terms of the digest | 640,000 of them, and 270,000 taken out again | one for each of the 372,000 trees, if its changes come together |
+| The job that checks a frame also compresses its payloads | 4.0% on the driver | 0.8% there, and the same sum in all |
+| A stub that is set again at once replaces its last value, in the commit and in the overlay | 662 MB of flash | 643 MB |
+| Heads that the next change replaces get no terms of the digest | 4.9% in the jobs for those terms | 3.6% |
 | All three | 29% on the driver; 30.5 core-seconds | 26%; 28.7 |
 
 A wrong guess: that a join's keys come in order, so that the overlay could look just after the last one. They come in the order of the node's log. That code went again.
@@ -49,7 +49,7 @@ The first version of replacing a value broke rollbacks, which read the old lengt
 
 ## What limits it now
 
-Signatures have 27% of the CPU time, the digest's terms 20% and decoding 10%. With the two parts one after the other, four cores need a quarter of the first part's CPU time and then 5.3 s. That is about 9.7 s on the machine of the first table, or 0.57 of 0.10.0.
+Signatures have 27% of the CPU time, the digest's terms 14% and decoding 10%. With the two parts one after the other, four cores need a quarter of the first part's CPU time and then 5.3 s. That is about 9.7 s on the machine of the first table, or 0.57 of 0.10.0.
 
-- **Half needs the two parts side by side.** The link's 8.2 s would then be the limit. But the selected objects, which are what a crew waits for, would be whole after 9 s and not after 5. Not built.
+- **Half needs the two parts side by side.** The link's 8.2 s would then be the limit. But the selected objects, which are what a crew waits for, would be whole only at the end. Not built.
 - **Keeping authors' keys decompressed** needs a batch check of our own, since the library's takes only bytes. It spares one decompression for each author in a frame: nothing with few authors, and by an earlier prototype about 5% of a return's CPU time with 2,000. Not built.
