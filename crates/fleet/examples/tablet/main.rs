@@ -145,7 +145,8 @@ fn main() -> Result<()> {
     }
     let (scratch, own) = (TempDir::new()?, env::current_exe()?);
     let copies = TempDir::new_in(arguments.disk.as_deref().or(own.parent()).context("no folder for the copies")?)?;
-    let site = Site::start(arguments.keep.as_deref().unwrap_or(scratch.path()), arguments.objects, arguments.changes_per_s)?;
+    let site =
+        Site::start(arguments.keep.as_deref().unwrap_or(scratch.path()), arguments.objects, arguments.changes_per_s)?;
     let stages = if arguments.stages.is_empty() { ALL } else { &arguments.stages };
     let needs_box = stages.iter().any(|stage| matches!(stage, Stage::Depot | Stage::SlowDepot | Stage::JoinDepot));
     let depot = needs_box.then(|| Depot::start(&site)).transpose()?;
