@@ -20,6 +20,7 @@ from ._native.instep import (
     ChangePage,
     Conflict,
     Content,
+    Denial,
     Entry,
     EntryPage,
     Event,
@@ -37,6 +38,7 @@ from ._native.instep import (
     QueryResult,
     RefusedChange,
     RefusedPage,
+    Roster,
     Side,
     Space,
     State,
@@ -46,6 +48,7 @@ from ._native.instep import (
     UnsavedPage,
     Write,
     Written,
+    generate_key,
     init_device,
     verify_device,
 )
@@ -143,6 +146,8 @@ TypeNotSelected = _error("TypeNotSelected")
 Unconfirmed = _error("Unconfirmed")
 UnsavedWrites = _error("UnsavedWrites")
 
+AccessEndedEvent = _native.UniffiEnumVariantEventAccessEnded
+AccessRestoredEvent = _native.UniffiEnumVariantEventAccessRestored
 ChangedEvent = _native.UniffiEnumVariantEventChanged
 ConnectedEvent = _native.UniffiEnumVariantEventConnected
 DroppedEvent = _native.UniffiEnumVariantEventDropped
@@ -152,6 +157,8 @@ RefusedEvent = _native.UniffiEnumVariantEventRefused
 SavedEvent = _native.UniffiEnumVariantEventSaved
 
 __all__ = [
+    "AccessEndedEvent",
+    "AccessRestoredEvent",
     "ChangeInfo",
     "ChangePage",
     "ChangedEvent",
@@ -163,6 +170,7 @@ __all__ = [
     "Content",
     "CursorExpired",
     "Deleted",
+    "Denial",
     "Device",
     "DroppedEvent",
     "Entry",
@@ -195,6 +203,7 @@ __all__ = [
     "RefusedChange",
     "RefusedEvent",
     "RefusedPage",
+    "Roster",
     "Rows",
     "SavedEvent",
     "Side",
@@ -212,6 +221,7 @@ __all__ = [
     "UnsavedWrites",
     "Write",
     "Written",
+    "generate_key",
     "init_device",
     "patch",
     "query",

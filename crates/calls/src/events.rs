@@ -60,6 +60,14 @@ pub enum Event {
         /// Its new value.
         in_step: bool,
     },
+    /// The cluster no longer lets this device in. Lock the app, but wipe nothing: a restore or a slip can cause it too.
+    /// It comes again after each opening, once a node is reached.
+    AccessEnded {
+        /// Why.
+        cause: Denial,
+    },
+    /// The cluster lets it in again.
+    AccessRestored,
     /// A sync is half done: the selected types are current, and earlier local writes are saved.
     SelectedSynced {
         /// The sync.
@@ -77,6 +85,16 @@ pub enum Event {
         /// Why.
         reason: String,
     },
+}
+
+/// Why a device that was a member of a space is shut out.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Denial {
+    /// It has been revoked, or has lapsed.
+    Revoked,
+    /// The space has been deleted.
+    SpaceDeleted,
 }
 
 impl Event {

@@ -35,7 +35,7 @@ pub use changed::{ChangedPage, ChangedQuery, HeldValue, changed_in_all_spaces};
 pub use device::{DISK_PAUSE, Device};
 pub use error::{Error, Result};
 pub use event_log::{EventCursor, EventLog};
-pub use events::{Event, Progress, SyncId};
+pub use events::{Denial, Event, Progress, SyncId};
 pub use fetch::Inquiry;
 pub use host::{Access, Clock, Host};
 pub use named::{Edits, PutRow};

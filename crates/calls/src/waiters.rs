@@ -6,7 +6,7 @@ use instep_model::SpaceId;
 use instep_replica::{Commit, Event as Told, Link, Now, Replica};
 
 use crate::{
-    Error, Event, Progress, SyncId, Topic,
+    Denial, Error, Event, Progress, SyncId, Topic,
     commits::{Commits, Effect, Ended, OnDurable, Setback},
     waits::{Wait, Waits},
 };
@@ -31,6 +31,7 @@ pub trait Listener: Send {
 struct Reported {
     connected: bool,
     in_step: bool,
+    denial: Option<Denial>,
     progress: Option<Progress>,
 }
 
@@ -178,7 +179,17 @@ impl Waiters {
     fn report_status(&mut self, space: SpaceId, status: &instep_replica::Status) {
         let (connected, in_step) = (matches!(status.link, Link::Connected(_)), status.in_step);
         let progress = (status.counts.pending > 0).then(|| Progress::of(status));
-        let before = self.reported.insert(space, Reported { connected, in_step, progress }).unwrap_or_default();
+        let denial = match status.link {
+            Link::Connected(_) => None,
+            _ if status.deleted => Some(Denial::SpaceDeleted),
+            // Only a member can have been given the space's name.
+            Link::Denied(_) if status.name.is_some() => Some(Denial::Revoked),
+            _ => self.reported.get(&space).and_then(|before| before.denial),
+        };
+        let before = self.reported.insert(space, Reported { connected, in_step, denial, progress }).unwrap_or_default();
+        if denial != before.denial {
+            self.listener.publish(space, denial.map_or(Event::AccessRestored, |cause| Event::AccessEnded { cause }));
+        }
         if connected != before.connected {
             self.listener.publish(space, Event::Connected { connected });
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use instep_disk::{Disk, ImpatientDisk};
-use instep_model::{ClusterMap, DeviceId, SecretKey, SpaceId};
+use instep_model::{ClusterMap, DeviceId, Enrolment, SecretKey, SpaceId};
 use instep_net::{Dialer, Endpoint, NetworkSettings, TcpDialer};
 use instep_replica::{Config, Now, Replica};
 
@@ -15,7 +15,7 @@ use crate::{
     Error, Event, Result, Verified,
     derived::Derivations,
     driver::{ClusterFile, Driver, Handle},
-    folder,
+    folder::{self, NewKey},
 };
 
 /// An opening goes on without an fsync that takes this long.
@@ -39,6 +39,8 @@ pub struct Options {
     pub observer: Option<Observer>,
     /// How often the heads of skipped types are brought up to date. The default is one second.
     pub beat: Option<Duration>,
+    /// The device's key, if the app keeps it. If the folder still has that key, it is taken out.
+    pub key: Option<SecretKey>,
     /// Do not connect before [`Device::go_online`].
     pub offline: bool,
     /// Never connect, and leave the folder as it is, so that it need not be writable. Calls that write or wait for the
@@ -61,6 +63,7 @@ pub struct Device {
     pub(crate) driver: Handle,
     pub(crate) id: DeviceId,
     pub(crate) admin: DeviceId,
+    key: SecretKey,
     /// Until the whole folder has been synced.
     unsynced: Arc<Mutex<Option<Arc<dyn Disk>>>>,
 }
@@ -79,13 +82,25 @@ impl Device {
     ) -> Result<DeviceId> {
         let cluster = instep_net::read_cluster(cluster_file.as_ref()).map_err(folder::file_error)?;
         let key = instep_net::generate_key();
-        folder::create(dir.as_ref(), &cluster, &key, network)?;
+        folder::create(dir.as_ref(), &cluster, NewKey::Stored(&key), network)?;
+        Ok(key.id())
+    }
+
+    /// [`Device::init_for_network`] for a `key` that the app keeps, and gives at [each opening](Options::key).
+    pub fn init_for_key(
+        dir: impl AsRef<Path>,
+        cluster_file: impl AsRef<Path>,
+        network: &NetworkSettings,
+        key: &SecretKey,
+    ) -> Result<DeviceId> {
+        let cluster = instep_net::read_cluster(cluster_file.as_ref()).map_err(folder::file_error)?;
+        folder::create(dir.as_ref(), &cluster, NewKey::OfApp(key.id()), network)?;
         Ok(key.id())
     }
 
     /// Makes a device folder with the given key.
     pub fn init_with(dir: impl AsRef<Path>, cluster: &ClusterMap, key: &SecretKey) -> Result<DeviceId> {
-        folder::create(dir.as_ref(), cluster, key, &NetworkSettings::default())?;
+        folder::create(dir.as_ref(), cluster, NewKey::Stored(key), &NetworkSettings::default())?;
         Ok(key.id())
     }
 
@@ -114,10 +129,13 @@ impl Device {
     pub fn open_with(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
         let waiting = Arc::default();
         let options = Options { offline: options.offline || options.read_only, ..options };
-        let (opened, key) = folder::open(dir.as_ref(), options.read_only, |disk, key, cluster| {
+        let custody = folder::custody(dir.as_ref(), options.key.as_ref())?;
+        let no_key = || format!("{} opens only with the key that its app keeps", dir.as_ref().display());
+        let key = custody.key().ok_or_else(|| Error::Invalid(no_key()))?.clone();
+        let opened = folder::open(dir.as_ref(), options.read_only, |disk, cluster| {
             let endpoint = Endpoint::new(&key);
             let cluster_file = ClusterFile::new(dir.as_ref().join(folder::CLUSTER_FILE), cluster.clone());
-            let mut config = Config::new(key, cluster);
+            let mut config = Config::new(key.clone(), cluster);
             config.beat = options.beat.unwrap_or(config.beat);
             let copes = options.dialer.as_deref().unwrap_or(&TcpDialer).copes_with_loss();
             config.upload_lanes = if copes { 0 } else { UPLOAD_LANES };
@@ -136,7 +154,7 @@ impl Device {
         let network = instep_net::read_network(&dir.as_ref().join(folder::NETWORK_FILE)).map_err(folder::file_error)?;
         let dialer = network.dialer_over(options.dialer.unwrap_or_else(|| Arc::new(TcpDialer)));
         let options = Options { dialer: Some(dialer), ..options };
-        (!options.read_only).then(|| key.mend());
+        (!options.read_only).then(|| custody.mend(dir.as_ref()));
         let unsynced = Arc::new(Mutex::new(Some(Arc::new(disk.clone()) as Arc<dyn Disk>)));
         if !options.puts_off_sync {
             folder::sync_once(&unsynced)?;
@@ -150,7 +168,17 @@ impl Device {
         }
         let driver = Handle::new(Driver::start(replica, endpoint, cluster_file, waiting, derivations, options)?);
         driver.derivations.belong_to(&driver);
-        Ok(Self { driver, id, admin, unsynced })
+        Ok(Self { driver, id, admin, key, unsynced })
+    }
+
+    /// A new nonce for the user's sign-in with OpenID Connect, whose ID token then admits this device alone.
+    pub fn sign_in_nonce(&self) -> String {
+        Enrolment::nonce(self.admin, self.id, instep_net::fresh_random())
+    }
+
+    /// The JSON to post to the enrolment service, for the ID token of that sign-in.
+    pub fn enrolment_request(&self, id_token: &str) -> String {
+        serde_json::json!(Enrolment::sign(self.admin, &self.key, id_token)).to_string()
     }
 
     /// See [`Options::puts_off_sync`].
@@ -191,10 +219,11 @@ pub fn repair(dir: impl AsRef<Path>) -> Result<Verified> {
 }
 
 fn check(dir: &Path, read_only: bool) -> Result<Verified> {
-    let (mut report, key) = folder::open(dir, read_only, |disk, _, _| instep_replica::verify(disk))?;
+    let key = folder::custody(dir, None)?;
+    let mut report = folder::open(dir, read_only, |disk, _| instep_replica::verify(disk))?;
     if let Some(problem) = key.problem() {
         report.add(problem);
-        (!read_only).then(|| key.mend());
+        (!read_only).then(|| key.mend(dir));
     }
     if folder::lacks_token(dir) {
         report.add("token is damaged or missing; a repair makes a new one".into());

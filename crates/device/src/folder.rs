@@ -7,13 +7,13 @@ use std::{
 };
 
 use instep_disk::{Disk, LOCK_FILE, RealDisk, ShadowDisk, durable};
-use instep_model::{ClusterMap, SecretKey};
+use instep_model::{ClusterMap, DeviceId, SecretKey};
 use instep_net::{FileError, NetworkSettings, read_cluster, write_cluster, write_key, write_network, write_token};
 
 use crate::{
     Error, Result,
     driver::locked,
-    key::{self, KEY_FILE, SPARE_KEY_FILE, StoredKey},
+    key::{self, Custody, KEY_FILE, SPARE_KEY_FILE},
 };
 
 pub(crate) const CLUSTER_FILE: &str = "cluster.toml";
@@ -25,15 +25,22 @@ const OWN_FILES: [&str; 4] = [KEY_FILE, SPARE_KEY_FILE, TOKEN_FILE, NETWORK_FILE
 /// The cluster file's name until all else is there. It is written first, so it marks the files of a call that was killed.
 const UNFINISHED_FILE: &str = "unfinished-cluster.toml";
 
+/// The key of a new folder.
+#[derive(Clone, Copy)]
+pub(crate) enum NewKey<'a> {
+    Stored(&'a SecretKey),
+    OfApp(DeviceId),
+}
+
 /// Fills a new, empty or unfinished folder, or leaves nothing.
-pub(crate) fn create(dir: &Path, cluster: &ClusterMap, key: &SecretKey, network: &NetworkSettings) -> Result<()> {
+pub(crate) fn create(dir: &Path, cluster: &ClusterMap, key: NewKey<'_>, network: &NetworkSettings) -> Result<()> {
     let absent = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
     let folders: Vec<_> = dir.ancestors().take_while(absent).collect();
     take_and_fill(dir, cluster, key, network)
         .inspect_err(|_| folders.iter().for_each(|folder| drop(fs::remove_dir(folder))))
 }
 
-fn take_and_fill(dir: &Path, cluster: &ClusterMap, key: &SecretKey, network: &NetworkSettings) -> Result<()> {
+fn take_and_fill(dir: &Path, cluster: &ClusterMap, key: NewKey<'_>, network: &NetworkSettings) -> Result<()> {
     let disk = RealDisk::open(dir).map_err(cannot_make(dir))?;
     // Looked at twice, so that a folder which is somebody else's gets no lock file.
     ensure_unused(dir)?;
@@ -62,12 +69,17 @@ fn ensure_unused(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-fn fill(disk: &RealDisk, cluster: &ClusterMap, key: &SecretKey, network: &NetworkSettings) -> Result<()> {
+fn fill(disk: &RealDisk, cluster: &ClusterMap, key: NewKey<'_>, network: &NetworkSettings) -> Result<()> {
     let dir = disk.root();
     write_cluster(&dir.join(UNFINISHED_FILE), cluster).map_err(file_error)?;
     OWN_FILES.iter().try_for_each(|name| disk.remove(name)).map_err(cannot_make(dir))?;
-    write_key(&dir.join(KEY_FILE), key).map_err(file_error)?;
-    key::write(dir, SPARE_KEY_FILE, key).map_err(cannot_make(dir))?;
+    match key {
+        NewKey::Stored(key) => {
+            write_key(&dir.join(KEY_FILE), key).map_err(file_error)?;
+            key::write(dir, SPARE_KEY_FILE, key).map_err(cannot_make(dir))?;
+        }
+        NewKey::OfApp(id) => key::write_note(dir, id).map_err(cannot_make(dir))?,
+    }
     write_token(&dir.join(TOKEN_FILE)).map_err(file_error)?;
     if *network != NetworkSettings::default() {
         write_network(&dir.join(NETWORK_FILE), network).map_err(file_error)?;
@@ -113,23 +125,24 @@ pub(crate) fn sync_once(unsynced: &Mutex<Option<Arc<dyn Disk>>>) -> Result<()> {
     Ok(())
 }
 
-/// Reads the folder's key and cluster, and lets `open` take its disk.
+/// Finds out who has the key. The app may have `given` it.
+pub(crate) fn custody(dir: &Path, given: Option<&SecretKey>) -> Result<Custody> {
+    if is_unfinished(dir) { Err(Error::NotADevice(dir.into())) } else { Custody::read(dir, given) }
+}
+
+/// Reads the folder's cluster, and lets `open` take its disk.
 pub(crate) fn open<T>(
     dir: &Path,
     read_only: bool,
-    open: impl FnOnce(Arc<dyn Disk>, SecretKey, ClusterMap) -> instep_replica::Result<T>,
-) -> Result<(T, StoredKey)> {
-    if is_unfinished(dir) {
-        return Err(Error::NotADevice(dir.into()));
-    }
-    let (stored, cluster) = (StoredKey::read(dir)?, read_cluster(&dir.join(CLUSTER_FILE)).map_err(file_error)?);
+    open: impl FnOnce(Arc<dyn Disk>, ClusterMap) -> instep_replica::Result<T>,
+) -> Result<T> {
+    let cluster = read_cluster(&dir.join(CLUSTER_FILE)).map_err(file_error)?;
     let disk: Arc<dyn Disk> = if read_only {
         Arc::new(ShadowDisk::over(dir)?)
     } else {
         Arc::new(RealDisk::open(dir)?.also_locking(KEY_FILE))
     };
-    let opened = open(disk, stored.key.clone(), cluster);
-    opened.map(|opened| (opened, stored)).map_err(|error| match error {
+    open(disk, cluster).map_err(|error| match error {
         instep_replica::Error::Locked => Error::Locked(dir.into()),
         error => error.into(),
     })

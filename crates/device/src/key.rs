@@ -1,6 +1,8 @@
 //! A device's key, which is kept twice: without it, nobody can offer the folder's unsaved writes.
 //!
 //! Most damage to a key file leaves another valid key. So the spare also has the key's id, which shows whether it is sound.
+//!
+//! An app may keep the key itself. The key file then has only a note with the id, and there is no spare.
 
 use std::{
     fs,
@@ -12,10 +14,79 @@ use instep_disk::durable;
 use instep_model::{DeviceId, SecretKey};
 use instep_net::read_key;
 
-use crate::{Error, Result, folder::file_error};
+use crate::{
+    Error, Result,
+    folder::{CLUSTER_FILE, file_error},
+};
 
 pub(crate) const KEY_FILE: &str = "device.key";
 pub(crate) const SPARE_KEY_FILE: &str = "spare-device.key";
+const NOTE: &str = "The app keeps the key of this device: ";
+
+/// Who has the key of a folder that is being opened.
+pub(crate) enum Custody {
+    Folder(StoredKey),
+    /// With the key, if the app has given it.
+    App(Option<SecretKey>),
+}
+
+impl Custody {
+    pub(crate) fn read(dir: &Path, given: Option<&SecretKey>) -> Result<Self> {
+        let owner = match (noted_id(dir), given) {
+            (None, None) => return StoredKey::read(dir).map(Self::Folder),
+            (None, Some(_)) => match StoredKey::read(dir) {
+                Err(Error::NotADevice(_)) if !dir.join(CLUSTER_FILE).exists() => {
+                    return Err(Error::NotADevice(dir.into()));
+                }
+                // The note may be damaged. The store knows whose it is.
+                stored => stored.ok().map(|stored| stored.key.id()),
+            },
+            (noted, _) => noted,
+        };
+        match owner.zip(given).filter(|(owner, given)| *owner != given.id()) {
+            Some((owner, _)) => {
+                Err(Error::Invalid(format!("that is not the key of the device {owner} in {}", dir.display())))
+            }
+            None => Ok(Self::App(given.cloned())),
+        }
+    }
+
+    pub(crate) fn key(&self) -> Option<&SecretKey> {
+        match self {
+            Self::Folder(stored) => Some(&stored.key),
+            Self::App(key) => key.as_ref(),
+        }
+    }
+
+    pub(crate) fn problem(&self) -> Option<String> {
+        if let Self::Folder(stored) = self { stored.problem() } else { None }
+    }
+
+    /// Writes a copy that the folder lacks, or takes out a key that the app keeps.
+    pub(crate) fn mend(&self, dir: &Path) {
+        match self {
+            Self::Folder(stored) => stored.mend(),
+            Self::App(Some(key)) if noted_id(dir).is_none() || dir.join(SPARE_KEY_FILE).exists() => {
+                write_note(dir, key.id())
+                    .unwrap_or_else(|error| tracing::warn!(%error, "the key is still in the folder"));
+            }
+            Self::App(_) => {}
+        }
+    }
+}
+
+fn noted_id(dir: &Path) -> Option<DeviceId> {
+    fs::read_to_string(dir.join(KEY_FILE)).ok()?.strip_prefix(NOTE)?.trim().parse().ok()
+}
+
+/// Durably puts the note in place of both files.
+pub(crate) fn write_note(dir: &Path, id: DeviceId) -> io::Result<()> {
+    fs::remove_file(dir.join(SPARE_KEY_FILE)).or_else(|error| if is_absence(&error) { Ok(()) } else { Err(error) })?;
+    let path = dir.join(KEY_FILE);
+    let mut draft = durable::draft_of_secret(&path)?;
+    writeln!(draft, "{NOTE}{id}")?;
+    durable::keep(draft, &path)
+}
 
 /// A folder's key, and the state of its two files.
 pub(crate) struct StoredKey {

@@ -47,6 +47,8 @@ mod moments;
 #[cfg(not(target_family = "wasm"))]
 #[doc(hidden)]
 pub mod output_file;
+#[cfg(not(target_family = "wasm"))]
+mod roster;
 mod space;
 mod spaces;
 mod views;
@@ -63,8 +65,8 @@ pub use driver::{block_on, fair_lock::FairLock};
 #[doc(hidden)]
 pub use instep_calls::Identity;
 pub use instep_calls::{
-    ChangedPage, ChangedQuery, Content, Edits, Error, Event, EventCursor, HeldValue, Progress, PutRow, Result, SyncId,
-    Upload, Write, Written,
+    ChangedPage, ChangedQuery, Content, Denial, Edits, Error, Event, EventCursor, HeldValue, Progress, PutRow, Result,
+    SyncId, Upload, Write, Written,
 };
 #[cfg(not(target_family = "wasm"))]
 pub use instep_disk::close_inherited_locks;
@@ -73,7 +75,9 @@ pub use instep_model::{
     TreeId, TypeName,
 };
 #[cfg(not(target_family = "wasm"))]
-pub use instep_net::{Approach, Dialer, Dialing, Gateway, NameForServers, NetworkSettings, Stream, TcpDialer, Way};
+pub use instep_net::{
+    Approach, Dialer, Dialing, Gateway, NameForServers, NetworkSettings, Stream, TcpDialer, Way, generate_key,
+};
 #[doc(hidden)]
 pub use instep_replica::row_of_first_put;
 pub use instep_replica::{
@@ -82,6 +86,8 @@ pub use instep_replica::{
 };
 #[doc(hidden)]
 pub use moments::Moment;
+#[cfg(not(target_family = "wasm"))]
+pub use roster::Roster;
 #[doc(hidden)]
 pub use space::Inquiry;
 pub use space::{Space, Synced, types};

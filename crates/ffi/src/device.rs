@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use instep_device::{NetworkSettings, Options, Pace};
+use instep_device::{NetworkSettings, Options, Pace, SecretKey};
 
 use crate::{
     Space, TimeSpan,
@@ -19,15 +19,34 @@ use crate::{
 ///
 /// The other two are for networks that allow only HTTPS. The device falls back to WebSockets through the URL `gateway`, and
 /// names `server_name` in TLS, in which `{host}` stands for each node's own host.
-#[uniffi::export(default(gateway = None, server_name = None))]
+///
+/// With a `key` from `generate_key`, the folder has none. The app keeps it in its keystore, and gives it at each opening.
+#[uniffi::export(default(gateway = None, server_name = None, key = None))]
 pub fn init_device(
     folder: FilePath,
     cluster_file: FilePath,
     gateway: Option<String>,
     server_name: Option<String>,
+    key: Option<String>,
 ) -> Result<String> {
     let network = NetworkSettings { gateway: parsed(gateway)?, server_name: parsed(server_name)? };
-    Ok(instep_device::Device::init_for_network(folder, cluster_file, &network)?.to_string())
+    let id = match secret(key)? {
+        Some(key) => instep_device::Device::init_for_key(folder, cluster_file, &network, &key),
+        None => instep_device::Device::init_for_network(folder, cluster_file, &network),
+    };
+    Ok(id?.to_string())
+}
+
+/// A new secret key for a device, as text.
+#[uniffi::export]
+pub fn generate_key() -> String {
+    instep_device::generate_key().reveal()
+}
+
+/// Its error does not quote the text.
+fn secret(text: Option<String>) -> Result<Option<SecretKey>> {
+    text.map(|text| text.trim().parse().map_err(|_| InstepError::Invalid("that is not a device's key".into())))
+        .transpose()
 }
 
 fn parsed<T: FromStr<Err: fmt::Display>>(text: Option<String>) -> Result<Option<T>> {
@@ -72,17 +91,28 @@ impl fmt::Debug for Device {
 
 #[uniffi::export]
 impl Device {
-    /// Opens a device folder. `beat` is how often the heads of skipped types are brought up to date.
-    #[uniffi::constructor(default(offline = false, beat = None))]
-    pub fn new(folder: FilePath, offline: bool, beat: Option<TimeSpan>) -> Result<Self> {
-        let beat = beat.map(|beat| beat.0);
-        let device = instep_device::Device::open_with(&folder, Options { offline, beat, ..Options::default() })?;
+    /// Opens a device folder. `beat` is how often the heads of skipped types are brought up to date. `key` is for an app
+    /// that keeps the device's key. If the folder still has that key, it is taken out.
+    #[uniffi::constructor(default(offline = false, beat = None, key = None))]
+    pub fn new(folder: FilePath, offline: bool, beat: Option<TimeSpan>, key: Option<String>) -> Result<Self> {
+        let (beat, key) = (beat.map(|beat| beat.0), secret(key)?);
+        let device = instep_device::Device::open_with(&folder, Options { offline, beat, key, ..Options::default() })?;
         Ok(Self(device, Arc::new(Opening { folder: fs::canonicalize(folder)?, shut_down: OnceLock::new() })))
     }
 
     /// The public key, which a space's admin grants access to.
     pub fn id(&self) -> String {
         self.0.id().to_string()
+    }
+
+    /// A new nonce for the user's sign-in with OpenID Connect, whose ID token then admits this device alone.
+    pub fn sign_in_nonce(&self) -> String {
+        self.0.sign_in_nonce()
+    }
+
+    /// The JSON to post to the enrolment service, for the ID token of that sign-in.
+    pub fn enrolment_request(&self, id_token: &str) -> String {
+        self.0.enrolment_request(id_token)
     }
 
     /// The id of the space with this name in the device's cluster.

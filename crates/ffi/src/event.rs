@@ -1,6 +1,6 @@
 //! What a device tells its app.
 
-use instep_device as device;
+use instep_device::{self as device, Denial};
 
 use crate::{Progress, records::texts};
 
@@ -54,6 +54,22 @@ pub enum Event {
         /// Whether it is in step now.
         in_step: bool,
     },
+    /// The cluster no longer lets this device in. Lock the app, but wipe nothing: a restore or a slip can cause it too.
+    AccessEnded {
+        /// Why.
+        cause: Denial,
+    },
+    /// The cluster lets it in again.
+    AccessRestored,
+}
+
+/// Why a device that was a member of a space is shut out.
+#[uniffi::remote(Enum)]
+pub enum Denial {
+    /// It has been revoked, or has lapsed.
+    Revoked,
+    /// The space has been deleted.
+    SpaceDeleted,
 }
 
 impl Event {
@@ -73,6 +89,8 @@ impl Event {
             device::Event::Progress(progress) => Self::Fetching { progress: progress.into() },
             device::Event::Connected { connected } => Self::Connected { connected },
             device::Event::InStep { in_step } => Self::InStep { in_step },
+            device::Event::AccessEnded { cause } => Self::AccessEnded { cause },
+            device::Event::AccessRestored => Self::AccessRestored,
             _ => return None,
         })
     }

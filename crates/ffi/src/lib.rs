@@ -8,6 +8,7 @@ mod device;
 mod error;
 mod event;
 mod records;
+mod roster;
 mod space;
 mod tables;
 
@@ -16,6 +17,7 @@ pub use device::{Device, close_inherited_locks, init_device, verify_device};
 pub use error::InstepError;
 pub use event::{Event, EventPage};
 pub use records::*;
+pub use roster::Roster;
 pub use space::{PayloadReader, Space};
 pub use tables::QueryResult;
 

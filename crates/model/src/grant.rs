@@ -208,6 +208,20 @@ impl Grant {
         if rights.fits() { Ok(Self::Types(rights)) } else { Err(InvalidGrant::TooLong) }
     }
 
+    /// What either this or the `other` allows.
+    pub fn beside(&self, other: &Self) -> Self {
+        match (self, other) {
+            (Self::Types(own), Self::Types(other)) => {
+                let types = &own.types | &other.types;
+                let create_only = &(&own.create_only | &other.create_only) - &types;
+                let read = &(&(&own.read | &other.read) - &types) - &create_only;
+                Self::Types(TypeRights { types, create_only, read })
+            }
+            _ if self.covers(other) => self.clone(),
+            _ => other.clone(),
+        }
+    }
+
     /// Its role.
     pub fn role(&self) -> Role {
         match self {

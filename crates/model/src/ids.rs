@@ -174,6 +174,7 @@ pub(crate) enum Domain {
     Cut = 51,
     Challenges = 52,
     Answer = 53,
+    Enrolment = 55,
 }
 
 impl Domain {

@@ -8,6 +8,7 @@ mod cluster;
 pub mod codec;
 mod deletion;
 mod digest;
+mod enrolment;
 mod extension;
 mod grant;
 mod heads;
@@ -34,6 +35,7 @@ pub use cluster::{
 };
 pub use deletion::Deletion;
 pub use digest::{DigestSum, SetHash, space_digest};
+pub use enrolment::Enrolment;
 pub use extension::{Extension, UnknownExtension};
 pub use grant::{Grant, InvalidGrant, NeededRights, Right, Role, TypeRights};
 pub use heads::{Guess, Heads, Since};

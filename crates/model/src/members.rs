@@ -7,6 +7,7 @@ mod bans;
 mod copies;
 mod permit;
 mod repeats;
+mod shares;
 mod sites;
 
 use std::{
@@ -25,6 +26,7 @@ use crate::{
     Root, SpaceId, TreeId, TypeName, TypeRights, codec::Reader, limits::INLINE_PAYLOAD_BYTES,
 };
 
+const VERSION: &str = env!("CARGO_PKG_VERSION");
 /// The room for an edit's groups, so that it stays inline.
 const GROUPS_BYTES: usize = INLINE_PAYLOAD_BYTES - 16;
 /// The most edits that are replaced at once for a device. Only edits that did not see each other add up.
@@ -335,6 +337,18 @@ impl Members {
         edits.map(|groups| Extension::Grant { rights: rights.clone(), groups }).collect()
     }
 
+    /// Either of those, as the kind and the payloads of changes.
+    pub fn payloads(&self, devices: &[DeviceId], grant: Option<&Grant>) -> (Kind, Vec<Payload>) {
+        match grant.and_then(Grant::types) {
+            Some(rights) => {
+                (Kind::Extension, self.edits_by_type(devices, rights).iter().map(Extension::payload).collect())
+            }
+            None => {
+                (Kind::Opaque, self.edits(devices, grant.map(Grant::role)).iter().map(MemberEdit::payload).collect())
+            }
+        }
+    }
+
     /// The groups of as many edits as it takes, with at most so many `bytes` in each.
     fn groups(&self, devices: &[DeviceId], bytes: usize) -> Vec<Vec<(Seen, Vec<DeviceId>)>> {
         let seen = |member: &Member| (member.standing.iter().map(|(tag, _)| *tag).take(REPLACED).collect(), member.set);
@@ -355,6 +369,20 @@ impl Members {
         let type_rights = tags.into_iter().filter_map(|tag| Some((*tag, self.type_rights.get(tag)?.clone()))).collect();
         let (name, retention) = (self.name.clone(), self.retention.clone());
         Self { name, created_ms: self.created_ms, members, type_rights, retention, ..Self::new(self.space, self.admin) }
+    }
+
+    /// The whole state, for the same version to read again.
+    pub fn snapshot(&self) -> Vec<u8> {
+        let Self { copies, repeats, sites, .. } = self;
+        postcard::to_stdvec(&(VERSION, self, copies, repeats, sites))
+            .expect("members have no part that fails to encode")
+    }
+
+    /// Reads that. Another version may make more or less of the same edits.
+    pub fn from_snapshot(bytes: &[u8]) -> Option<Self> {
+        let (_, rest) = postcard::take_from_bytes::<&str>(bytes).ok().filter(|(version, _)| *version == VERSION)?;
+        let (members, copies, repeats, sites): (Self, _, _, _) = postcard::from_bytes(rest).ok()?;
+        Some(Self { copies, repeats, sites, ..members })
     }
 
     /// Adds an excerpt that is no older than this state.

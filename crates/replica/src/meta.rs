@@ -104,6 +104,8 @@ pub(crate) enum Table {
     LostObjects = b'H',
     /// A tree and a head of it that was replaced after a restore; its type, and whether the cluster is known to lack that head.
     OldHeads = b'I',
+    /// No name; the members as they were after the first so many held edits. It only saves replaying those.
+    MembersSnapshot = b'R',
     /// No name. Only 0.8.0 has written it, and it is only ever removed.
     Born = b'y',
 }
@@ -124,7 +126,7 @@ impl Joined {
 
 impl Table {
     /// All that a joined space has records in.
-    pub const OF_A_SPACE: [Self; 37] = [
+    pub const OF_A_SPACE: [Self; 38] = [
         Self::Spaces,
         Self::Cursors,
         Self::BeyondCursors,
@@ -161,6 +163,7 @@ impl Table {
         Self::Alibis,
         Self::LostObjects,
         Self::OldHeads,
+        Self::MembersSnapshot,
         Self::Born,
     ];
 

@@ -247,3 +247,9 @@ pub async fn rosters_of(client: &Client, node: NodeInfo, spaces: Vec<SpaceId>) -
     }
     whole
 }
+
+/// What the nodes that have answered a `survey` have last seen of each device in a `space`.
+pub async fn seen_in(client: &Client, survey: &Survey, space: SpaceId) -> BTreeMap<DeviceId, Seen> {
+    let all = Sightings::gather(client, survey).await.latest.into_iter();
+    all.filter(|((of, _), _)| *of == space).map(|((_, device), seen)| (device, seen.into())).collect()
+}

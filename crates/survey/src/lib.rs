@@ -16,7 +16,7 @@ mod survey;
 pub use asking::{ask, ask_each, tell};
 pub use clock::{ClockError, ClusterClock};
 pub use condition::condition;
-pub use devices::{DeviceSummary, Devices, Membership, Reported, Seen, Types, rosters_of};
+pub use devices::{DeviceSummary, Devices, Membership, Reported, Seen, Types, rosters_of, seen_in};
 pub use health::{Health, NodeRow, ZoneRow};
 pub use losses::ReportedLoss;
 pub use sites::SiteRow;

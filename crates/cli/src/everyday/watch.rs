@@ -66,6 +66,8 @@ fn describe(name: &str, event: &Value) -> String {
         "connected" => "not connected".into(),
         "in_step" if event["in_step"] == true => "in step".into(),
         "in_step" => "not in step".into(),
+        "access_ended" => format!("shut out  {}", text(&event["cause"])),
+        "access_restored" => "let in again".into(),
         "missed" => "missed    some events, perhaps; `instep ls` shows the current state".into(),
         _ => event.to_string(),
     }

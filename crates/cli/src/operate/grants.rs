@@ -1,6 +1,7 @@
 //! `instep space grant`, `revoke` and `label`.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
@@ -10,6 +11,7 @@ use instep_model::{ChangeId, DeviceId, Grant, Members, Role, SECRET_MARK, SpaceI
 use instep_net::{Client, ClientError, Consent, Edited, clock_ms};
 
 use super::device_list::{self, DeviceList, Devices, name_some};
+use super::draining::Draining;
 use super::former_admins;
 use super::journal::JournalFolder;
 use super::space::{Access, in_space, parse_name, space_id};
@@ -198,7 +200,7 @@ impl Request<'_> {
     }
 }
 
-pub async fn revoke(access: &Access, whom: Whom) -> Result<()> {
+pub async fn revoke(access: &Access, whom: Whom, when_drained: Option<Duration>) -> Result<()> {
     let client = &access.client()?;
     let devices = &whom.devices.read(&client.map())?.devices;
     let space = space_id(client, &whom.space);
@@ -217,13 +219,29 @@ pub async fn revoke(access: &Access, whom: Whom) -> Result<()> {
     device_list::ensure_public(devices, &client.map(), &members)?;
     let folder = access.journal(client);
     ensure_known(client, &folder, space, devices, &members).await?;
-    prepare_to_resign(client, &folder, space, &members, devices).await;
-    let Edited { before, changes } = client.set_grant(space, devices, None).await.map_err(in_space(&whom.space))?;
-    let (name, intent) = (before.name().unwrap_or_default(), Intent::limit(devices.clone(), None));
+    let Some(patience) = when_drained else { return take_out(client, &folder, &whom.space, &members, devices).await };
+    let mut draining = Draining::begin(client, space, &members, devices, patience)?;
+    while let Some(drained) = draining.next().await? {
+        take_out(client, &folder, &whom.space, &members, &drained).await?;
+    }
+    Ok(())
+}
+
+async fn take_out(
+    client: &Client,
+    folder: &JournalFolder,
+    given: &str,
+    members: &Members,
+    devices: &[DeviceId],
+) -> Result<()> {
+    let space = space_id(client, given);
+    prepare_to_resign(client, folder, space, members, devices).await;
+    let Edited { before, changes } = client.set_grant(space, devices, None).await.map_err(in_space(given))?;
+    let (name, intent) = (before.name().unwrap_or_default(), Intent::limit(devices.to_vec(), None));
     folder.record_all(&[Entry::new(space, name, clock_ms(), intent, changes).saved_under(&client.map())])?;
     let admins = former_admins::among(&before, devices);
     if !admins.is_empty() {
-        former_admins::settle(client, &folder, space, &admins).await?;
+        former_admins::settle(client, folder, space, &admins).await?;
     }
     let unchanged = those(devices, |device| before.role(device).is_none()).len();
     note(format_args!("revoked: {}; were not members: {unchanged}", devices.len() - unchanged));

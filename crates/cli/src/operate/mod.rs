@@ -1,13 +1,16 @@
-//! The operator's commands: `cluster`, `node`, `site`, `space` and `demo`.
+//! The operator's commands: `cluster`, `node`, `site`, `space`, `enrol` and `demo`.
 
 mod bans;
 mod cluster;
 mod connections;
 mod demo;
 mod device_list;
+mod draining;
+mod enrol;
 mod erase;
 mod former_admins;
 mod grants;
+mod history;
 mod journal;
 mod memory_limit;
 mod node;
@@ -37,6 +40,9 @@ pub enum Command {
     /// Create spaces, and decide which devices may use them
     #[command(subcommand)]
     Space(space::Command),
+    /// Admit devices when their users sign in
+    #[command(subcommand)]
+    Enrol(enrol::Command),
 }
 
 /// Runs one operator's command.
@@ -51,6 +57,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             Command::Node(command) => node::run(command).await,
             Command::Site(command) => site::run(command).await,
             Command::Space(command) => space::run(command).await,
+            Command::Enrol(command) => enrol::run(command).await,
         };
         // Whoever has interrupted a command wants it to end at once.
         if !outcome.as_ref().is_err_and(|error| error.is::<signals::Interrupted>()) {

@@ -53,6 +53,11 @@ pub enum Command {
     Revoke {
         #[command(flatten)]
         whom: grants::Whom,
+        /// Take each out only once it is connected with nothing unsaved, and wait this long for that [default: 1h]. It takes
+        /// the cluster's admin key
+        #[arg(long, value_name = "DURATION", num_args = 0..=1, require_equals = true, default_missing_value = "1h",
+            value_parser = humantime::parse_duration)]
+        when_drained: Option<Duration>,
         #[command(flatten)]
         access: Access,
     },
@@ -101,6 +106,8 @@ pub enum Command {
         #[command(flatten)]
         format: Format,
     },
+    /// List all grants and revocations in a space, with who made each and when
+    History(super::history::History),
     /// List a space's devices and their roles
     Members {
         /// The space's name, id or id prefix
@@ -139,7 +146,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Grant(granting) => granting.run().await,
         Command::Label(labelling) => labelling.run().await,
-        Command::Revoke { whom, access } => grants::revoke(&access, whom).await,
+        Command::Revoke { whom, when_drained, access } => grants::revoke(&access, whom, when_drained).await,
         Command::Delete { space, yes, access } => delete_space(&access, &space, yes).await,
         Command::Erase(erase) => erase.run().await,
         Command::Retain(retain) => super::retain::run(retain).await,
@@ -150,6 +157,7 @@ pub async fn run(command: Command) -> Result<()> {
             space_move::run(&client, &access.admin, &access.cluster, id, to).await
         }
         Command::List { deleted, access, format } => list_spaces(&access, deleted, format).await,
+        Command::History(history) => history.run().await,
         Command::Members { space, access, format } => list_members(&access.client()?, &space, format).await,
     }
 }
@@ -284,14 +292,8 @@ async fn list_members(client: &Client, space: &str, format: Format) -> Result<()
     let grants = members.iter().filter_map(|(device, _)| Some((device, members.grant(&device)?)));
     if format.json {
         let describe = |(device, grant): (DeviceId, Grant)| {
-            let mut member = json!({"device": device, "role": grant.role()});
-            if let Some(rights) = grant.types() {
-                member["types"] = json!(rights.types);
-                member["create_only"] = json!(rights.create_only);
-            }
-            if let Some(rights) = grant.types().filter(|rights| !rights.read.is_empty()) {
-                member["read"] = json!(rights.read);
-            }
+            let mut member = describe_grant(&grant);
+            member["device"] = json!(device);
             if let Some((_, label)) = members.label(&device) {
                 member["label"] = json!(label);
             }
@@ -306,4 +308,16 @@ async fn list_members(client: &Client, space: &str, format: Format) -> Result<()
         }
     }
     Ok(out.flush()?)
+}
+
+pub(super) fn describe_grant(grant: &Grant) -> serde_json::Value {
+    let mut fields = json!({"role": grant.role()});
+    if let Some(rights) = grant.types() {
+        fields["types"] = json!(rights.types);
+        fields["create_only"] = json!(rights.create_only);
+    }
+    if let Some(rights) = grant.types().filter(|rights| !rights.read.is_empty()) {
+        fields["read"] = json!(rights.read);
+    }
+    fields
 }

@@ -8,6 +8,7 @@ mod handing_over;
 mod http;
 mod meanwhile;
 mod mistakes;
+mod moving_crews;
 mod names;
 mod private_types;
 mod puts;

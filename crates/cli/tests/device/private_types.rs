@@ -34,6 +34,6 @@ fn content_follows_the_grant_and_reaches_no_other_folder() {
     tablet.pipe("put - --type private/pay", "{}").fails(5, "not permitted");
 
     grant("");
-    assert_eq!(tablet.sync()["counts"]["skipped"], 2);
+    assert_eq!(tablet.sync()["skipped"], 2);
     assert_ne!(tablet.run(&format!("get {rate}")).code, Some(0));
 }

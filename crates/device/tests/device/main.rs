@@ -1,5 +1,6 @@
 //! The library as an app uses it: on real disks, and against real nodes over loopback sockets.
 
+mod access;
 mod content;
 mod deleted;
 mod edits;

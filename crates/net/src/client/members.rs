@@ -73,6 +73,17 @@ impl Client {
         self.ask_an_owner(space, |session| pull_membership(session, space, admin, |_, _| {})).await
     }
 
+    /// [`Client::members`], and all those edits, each after the ones that it has seen.
+    pub async fn members_and_history(&self, space: SpaceId) -> Result<(Members, Vec<Change>), ClientError> {
+        let admin = self.map().admin;
+        let pull = |session| async move {
+            let mut edits = Vec::new();
+            let (members, _) = pull_membership(session, space, admin, |_, edit| edits.push(edit.clone())).await?;
+            Ok((members, edits))
+        };
+        self.ask_an_owner(space, pull).await
+    }
+
     /// [`Client::members`], of which only these `devices` are looked at. It takes no longer in a space with many.
     pub async fn members_among(&self, space: SpaceId, devices: &[DeviceId]) -> Result<Members, ClientError> {
         Ok(self.membership(space, devices).await?.0)
@@ -114,15 +125,10 @@ impl Client {
         devices: &[DeviceId],
         grant: Option<&Grant>,
     ) -> Result<Edited, ClientError> {
-        let (kind, edits) = match grant.and_then(Grant::types) {
-            Some(rights) if !rights.fits() => return Err(InvalidChange::TooLarge.into()),
-            Some(rights) => {
-                (Kind::Extension, members.edits_by_type(devices, rights).iter().map(Extension::payload).collect())
-            }
-            None => {
-                (Kind::Opaque, members.edits(devices, grant.map(Grant::role)).iter().map(MemberEdit::payload).collect())
-            }
-        };
+        if grant.and_then(Grant::types).is_some_and(|rights| !rights.fits()) {
+            return Err(InvalidChange::TooLarge.into());
+        }
+        let (kind, edits) = members.payloads(devices, grant);
         Ok(Edited { changes: self.save_edits(space, heads, kind, edits).await?, before: members })
     }
 

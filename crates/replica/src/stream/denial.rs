@@ -1,7 +1,7 @@
 //! What follows when the cluster says that this device is not a member.
 //!
 //! A cluster that was restored from a backup may lack the device's grant. So the device first *appeals*: it offers the
-//! membership that it holds. Only a denial after that is final.
+//! membership that it holds: first the last edits, and all only if the cluster lacks one of those. Only a denial after that is final.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -12,6 +12,8 @@ use crate::{Result, clock::Clock, core::Core, outage::Outage, trees::Trees};
 
 /// The longest wait for a node to take in the membership that it was offered after a denial.
 const APPEAL_PATIENCE: Duration = Duration::from_secs(2);
+/// A membership of at most about this size is offered whole at once.
+const SHORT_BYTES: u64 = 16 << 10;
 const APPEAL_FRAME_BYTES: usize = 256 << 10;
 /// A device is often started before its grant, and a wrong revocation is soon undone.
 const GRANT_IS_LIKELY_FOR: Duration = Duration::from_secs(600);
@@ -34,6 +36,9 @@ struct Denial {
     unappealable_at: Option<Now>,
     /// The changes of the membership that were offered in answer, until each has a verdict.
     appealed: BTreeSet<ChangeId>,
+    /// Whether a node has lacked one of the last edits, so that the next appeal has all, and whether this one has.
+    needs_all: bool,
+    has_all: bool,
     /// Whether a node has decided on all of that. An appeal that is cut off or put off is made again.
     is_heard: bool,
     outage: Outage,
@@ -91,8 +96,15 @@ impl Admission {
     pub fn appeal(&mut self, core: &mut Core, trees: &Trees, conn: ConnId) -> Result<u64> {
         let (space, ty) = (trees.space(), TypeName::members());
         let Some(stub) = core.store.stub(space, &ty, trees.members().tree())? else { return Ok(0) };
-        let held = trees.held_records(core, &ty, &stub)?;
-        self.0.get_or_insert_default().appealed = held.iter().map(|record| record.change.id()).collect();
+        let mut held = trees.held_records(core, &ty, &stub)?;
+        if held.is_empty() {
+            return Ok(0);
+        }
+        let denial = self.0.get_or_insert_default();
+        denial.has_all = denial.needs_all
+            || held.iter().map(|it| it.change.payload.len()).sum::<u64>() + 150 * held.len() as u64 <= SHORT_BYTES;
+        held.retain(|record| denial.has_all || stub.held.heads.contains(&record.change.id()));
+        denial.appealed = held.iter().map(|record| record.change.id()).collect();
         let (mut frame, mut sent_bytes) = (Vec::new(), 0);
         for (at, record) in held.iter().enumerate() {
             record.encode(&mut frame);
@@ -121,12 +133,15 @@ impl Admission {
         // Verdicts on the outbox come in between, and say nothing of the appeal.
         for (id, verdict) in verdicts {
             let is_put_off = matches!(verdict, Verdict::Unavailable | Verdict::Crowded | Verdict::Contested);
-            if denial.appealed.remove(id) && is_put_off {
-                return denial.appealed.clear();
+            if denial.appealed.remove(id) {
+                if is_put_off {
+                    return denial.appealed.clear();
+                }
+                denial.needs_all |= *verdict != Verdict::Saved;
             }
         }
         if denial.appealed.is_empty() {
-            denial.is_heard = true;
+            denial.is_heard = denial.has_all || !denial.needs_all;
             self.ask_again();
         }
     }

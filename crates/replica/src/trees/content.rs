@@ -125,6 +125,7 @@ impl Trees {
         core.store.append(self.space, ty, &mut stub.held, change)?;
         if ty.is_members() {
             self.members.apply(change);
+            self.snapshots.note_edit();
             self.has_new_members = true;
             if change.kind == Kind::Extension {
                 self.note_retention(core);

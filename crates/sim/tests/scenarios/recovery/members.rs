@@ -3,7 +3,7 @@
 use std::{cell::Cell, rc::Rc};
 
 use instep_model::Role;
-use instep_sim::{Options, ms, secs};
+use instep_sim::{Crash, Options, World, ms, secs};
 use instep_wire::{End, ToDevice};
 
 use crate::{cluster, fill};
@@ -120,4 +120,38 @@ fn a_tablet_gives_up_a_lost_cutoff_that_would_delete_what_was_saved_since_the_re
     assert_eq!((shown.objects, status.counts.present), (5, 5));
     assert!(status.refused > 0 && status.refused_after_restore == 0, "no restore can take a cutoff: {status:?}");
     assert!(status.in_step && status.digest == shown.digest, "{status:?}");
+}
+
+#[test]
+fn a_long_membership_is_offered_only_to_a_cluster_that_lacks_it_and_outlasts_a_restart() {
+    let (mut world, space, _) = cluster(Options { check_each_step: false, ..Options::large(5) });
+    let [other, revoked] = [(); 2].map(|()| world.join(space, &[]));
+    let churn = |world: &mut World, edits| {
+        for _ in 0..edits / 100 {
+            let last = (0..100).map(|_| world.grant(&[other], Some(Role::Writer))).fold(None, |_, edit| Some(edit));
+            world.wait_saved(last.unwrap());
+        }
+        world.settle();
+    };
+    churn(&mut world, 1200);
+    let backup = world.back_up_cluster();
+    let tablet = world.join(space, &["order"]);
+    fill(&mut world, tablet, "order", 5, None);
+    churn(&mut world, 100);
+
+    let members = world.replica(revoked).members(space).unwrap().clone();
+    world.crash(revoked, Crash::Kill);
+    world.start(revoked);
+    assert_eq!(*world.replica(revoked).members(space).unwrap(), members);
+    world.sync(revoked);
+    let sent = world.traffic(revoked).bytes_up;
+    world.grant(&[revoked], None);
+    world.run_for(secs(120));
+    assert_eq!(world.status(revoked).role, None);
+    assert!(world.traffic(revoked).bytes_up - sent < 20_000, "{}", world.traffic(revoked).bytes_up - sent);
+
+    world.crash(other, Crash::Kill);
+    world.crash(revoked, Crash::Kill);
+    world.restore_cluster(&backup);
+    world.sync(tablet);
 }

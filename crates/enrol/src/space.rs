@@ -1,0 +1,198 @@
+//! One of the service's spaces: what its members say of some devices, and the changes that a batch of sign-ins makes there.
+
+use std::collections::BTreeSet;
+
+use instep_model::{
+    Change, ChangeId, DeviceId, Extension, Grant, Heads, Kind, Members, Payload, Role, Root, SecretKey, SpaceId,
+    TreeId, TypeName, TypeRights,
+    limits::{INLINE_PAYLOAD_BYTES, PARENTS},
+};
+use instep_net::{Client, ClientError, clock_ms};
+use instep_wire::Record;
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::Error;
+
+/// What the service acts with.
+pub(crate) struct Office {
+    pub client: Client,
+    pub key: SecretKey,
+    pub record_type: TypeName,
+}
+
+/// The record of who has signed in on which device.
+pub(crate) struct SignIn {
+    pub time_ms: u64,
+    token: blake3::Hash,
+    patch: Payload,
+}
+
+impl SignIn {
+    /// `None` if the `record` is too long.
+    pub fn new(time_ms: u64, token: blake3::Hash, record: &Value) -> Option<Self> {
+        let text = record.to_string();
+        (text.len() <= INLINE_PAYLOAD_BYTES).then(|| Self { time_ms, token, patch: Payload::Inline(text.into()) })
+    }
+}
+
+/// What a device is to have in a space. `None` takes away what the service has given it.
+pub(crate) type Wish<'a> = (DeviceId, Option<(&'a Grant, &'a SignIn)>);
+
+/// What a device is told of one space.
+#[derive(Serialize)]
+pub(crate) struct Admission {
+    id: SpaceId,
+    name: String,
+    role: Role,
+    /// The next three are there only if its rights go by type.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    types: Option<BTreeSet<TypeName>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    create_only: Option<BTreeSet<TypeName>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    read: Option<BTreeSet<TypeName>>,
+    /// The object that records the sign-in.
+    sign_in: TreeId,
+}
+
+pub(crate) struct Space {
+    pub name: String,
+    id: SpaceId,
+    /// The edits of the members that the service knows, and those that it has made.
+    known: BTreeSet<ChangeId>,
+    own: BTreeSet<ChangeId>,
+}
+
+/// The members, as far as they concern some devices.
+pub(crate) struct View {
+    all: Members,
+    own: Members,
+    others: Members,
+    heads: Heads,
+}
+
+impl View {
+    /// Whether somebody else has revoked or banned it.
+    pub fn bars(&self, device: &DeviceId) -> bool {
+        self.others.has_named(device) && self.others.role(device).is_none()
+    }
+}
+
+impl Space {
+    /// Also gives the devices that have a grant from the service.
+    pub async fn open(
+        office: &Office,
+        name: &str,
+        private_types: BTreeSet<TypeName>,
+    ) -> Result<(Self, Vec<DeviceId>), Error> {
+        let id = name.parse().unwrap_or_else(|_| SpaceId::named(&office.client.map().admin, name));
+        let mut space = Self { name: name.into(), id, known: BTreeSet::new(), own: BTreeSet::new() };
+        let (members, is_marked) = match space.learn_edits(office).await {
+            Err(ClientError::Deleted(_)) => return Ok((space, Vec::new())),
+            learnt => learnt.map_err(|error| space.failure(office, error))?,
+        };
+        if members.role(&office.key.id()) != Some(Role::Admin) {
+            return Err(space.failure(office, ClientError::NoSuchSpace));
+        }
+        if !is_marked {
+            let reading = Grant::Types(TypeRights { read: private_types, ..TypeRights::default() });
+            office.client.guard_private_types(id, &reading).await.map_err(|error| space.failure(office, error))?;
+        }
+        let [own, _] = members.split(&space.own);
+        Ok((space, own.iter().map(|(device, _)| device).collect()))
+    }
+
+    /// Gives the members, and whether they say that the space has private types.
+    async fn learn_edits(&mut self, office: &Office) -> Result<(Members, bool), ClientError> {
+        let (members, edits) = office.client.members_and_history(self.id).await?;
+        self.known.extend(edits.iter().map(Change::id));
+        self.own.extend(edits.iter().filter(|edit| edit.author == office.key.id()).map(Change::id));
+        Ok((members, edits.iter().any(|edit| matches!(Extension::of(edit), Some(Ok(Extension::PrivateTypes))))))
+    }
+
+    /// `None` if the space has been deleted.
+    pub async fn look(&mut self, office: &Office, devices: &[DeviceId]) -> Result<Option<View>, Error> {
+        let (all, heads) = match office.client.membership(self.id, devices).await {
+            Err(ClientError::Deleted(_)) => return Ok(None),
+            found => found.map_err(|error| self.failure(office, error))?,
+        };
+        if !all.stands_on(&self.known) {
+            self.learn_edits(office).await.map_err(|error| self.failure(office, error))?;
+        }
+        let [own, others] = all.split(&self.own);
+        Ok(Some(View { all, own, others, heads }))
+    }
+
+    /// Saves the records of the sign-ins, and whatever grants differ. Gives what each admitted device is told.
+    pub async fn fulfil(
+        &mut self,
+        office: &Office,
+        view: &View,
+        wishes: &[Wish<'_>],
+    ) -> Result<Vec<(DeviceId, Admission)>, Error> {
+        let saved = async {
+            let (mut records, mut admitted) = (Vec::new(), Vec::new());
+            for (device, (grant, sign_in)) in wishes.iter().filter_map(|(device, wish)| Some((*device, (*wish)?))) {
+                let record = self.record(office, view, sign_in)?;
+                admitted.push((device, self.admission(view, device, grant, record.change.tree())));
+                records.push(record);
+            }
+            records.extend(self.edits(office, view, wishes)?);
+            if !records.is_empty() {
+                office.client.offer(self.id, &records).await?;
+            }
+            Ok(admitted)
+        };
+        saved.await.map_err(|error| self.failure(office, error))
+    }
+
+    /// A repeat of a request makes the same change again.
+    fn record(&self, office: &Office, view: &View, sign_in: &SignIn) -> Result<Record, ClientError> {
+        let (key, SignIn { time_ms, token, patch }) = (&office.key, sign_in);
+        let ty = view.all.retention(&office.record_type).period_for(&office.record_type, *time_ms);
+        // Every member sees a root's nonce, and must not learn the token's hash from it.
+        let nonce = blake3::hash(token.as_bytes()).as_bytes().as_chunks().0[0];
+        let tree = Root { space: self.id, ty: ty.clone(), author: key.id(), nonce }.id();
+        let change = Change::sign(key, tree, Heads::one(tree.as_change()), *time_ms, Kind::Patch, patch.clone())?;
+        Ok(Record { ty, nonce: Some(nonce), change })
+    }
+
+    fn edits(&mut self, office: &Office, view: &View, wishes: &[Wish<'_>]) -> Result<Vec<Record>, ClientError> {
+        let mut groups = Vec::<(Option<&Grant>, Vec<DeviceId>)>::new();
+        for (device, grant) in wishes.iter().map(|(device, wish)| (*device, wish.map(|(grant, _)| grant))) {
+            if view.own.grant(&device).as_ref() != grant {
+                match groups.iter_mut().find(|(other, _)| *other == grant) {
+                    Some((_, devices)) => devices.push(device),
+                    None => groups.push((grant, vec![device])),
+                }
+            }
+        }
+        let (mut parents, mut records) = (Heads::from_iter(view.heads.iter().copied().take(PARENTS)), Vec::new());
+        for (kind, payloads) in groups.iter().map(|(grant, devices)| view.own.payloads(devices, *grant)) {
+            for payload in payloads {
+                let change = Change::sign(&office.key, view.all.tree(), parents, clock_ms(), kind, payload)?;
+                parents = Heads::one(change.id());
+                self.own.insert(change.id());
+                self.known.insert(change.id());
+                records.push(Record { ty: TypeName::members(), nonce: None, change });
+            }
+        }
+        Ok(records)
+    }
+
+    fn admission(&self, view: &View, device: DeviceId, grant: &Grant, sign_in: TreeId) -> Admission {
+        let grant = view.others.grant(&device).map_or_else(|| grant.clone(), |limit| grant.within(&limit));
+        let part = |of: fn(&TypeRights) -> &BTreeSet<TypeName>| grant.types().map(of).cloned();
+        let (types, create_only, read) = (part(|it| &it.types), part(|it| &it.create_only), part(|it| &it.read));
+        let name = view.all.name().unwrap_or(&self.name).into();
+        Admission { id: self.id, name, role: grant.role(), types, create_only, read, sign_in }
+    }
+
+    fn failure(&self, office: &Office, error: ClientError) -> Error {
+        match error {
+            ClientError::NoSuchSpace => Error::NoAdmin(self.name.clone(), office.key.id()),
+            error => Error::Space(self.name.clone(), error.into()),
+        }
+    }
+}
