@@ -36,7 +36,7 @@ A number that ends up unused stays free. Messages and added fields are numbered 
 | private types | 13 | 8 | 54 | | `R` | 10, critical |
 | enrolment | | | 55 | | | 11, optional |
 | backup keys | 14 | 9 | 56 | 160 to 169 | | |
-| bundles | | | 57 | | `V`, `W` | |
+| bundles | | | 57 | | | |
 | deposits; the end of a sleep | | | | 171, 173 | | |
 
 An extension's tag is its place in the enum, so those close up in the order in which they are built.

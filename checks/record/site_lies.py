@@ -41,6 +41,23 @@ def device_stays_at_a_useless_box(facts: Facts) -> None:
     middle(facts.log.of("site caught up"))["has_all"] = False
 
 
+@breaks("shared work is shown")
+def proposal_has_another_author(facts: Facts) -> None:
+    middle(facts.log.of("shared"))["shown"][0][0] = "0" * 64
+
+
+@breaks("only shared work")
+def saved_work_stays_proposed(facts: Facts) -> None:
+    entry = middle(facts.log.of("shared"))
+    entry["left"] = entry["shown"]
+
+
+@breaks("a proposal is no part")
+def proposal_is_read_as_an_object(facts: Facts) -> None:
+    entry = middle(facts.log.of("shared"))
+    entry["read"] = [entry["shown"][0][1]]
+
+
 @breaks("a restarted box")
 def box_fetches_all_again(facts: Facts) -> None:
     entry = middle(facts.log.of("box restarted"))

@@ -87,6 +87,7 @@ class Crew(cmd.Cmd):
         super().__init__()
         self.space = space
         self.shown: list[Order] = []
+        self.proposed: list[instep.Proposal] = []
         self.sought = ""
         space.keep_table("work_order", indexes=[["title"]], search=["title"])
         space.keep_table("sign_off", indexes=[["order"]])
@@ -132,6 +133,22 @@ class Crew(cmd.Cmd):
         order = self.order(number)
         self.space.create("sign_off", instep.patch({"order": order.id, "heads": order.heads, "by": name}))
 
+    def do_share(self, path: str) -> None:
+        """share FILE: shows the unsaved orders and photos to the crew, through the site's box and in FILE."""
+        Path(path).write_bytes(self.space.share(["work_order", "photo"]))
+
+    def do_receive(self, path: str) -> None:
+        """receive FILE: takes in what a colleague has shared."""
+        self.space.receive(Path(path).read_bytes())
+
+    def do_countersign(self, line: str) -> None:
+        """countersign PROPOSAL NAME: signs off a colleague's work just as it was shown, before it is saved."""
+        number, _, name = line.partition(" ")
+        if not name:
+            raise ValueError("type: countersign PROPOSAL NAME")
+        seen = self.proposed[position(number, len(self.proposed), "proposal")]
+        self.space.countersign("sign_off", [seen], json.dumps({"order": seen.id, "by": name}))
+
     def do_find(self, words: str) -> None:
         """find WORDS: lists only the orders with those words in their title. Without words, it lists all again."""
         self.sought = words
@@ -173,6 +190,9 @@ class Crew(cmd.Cmd):
             print(f"{number:3}. [{'x' if order.done else ' '}] {order.title}{notes}")
             for conflict in self.space.get(order.id).conflicts if order.conflicted else []:
                 print(f"     conflict in {conflict.path}: {' or '.join(side.json for side in conflict.values)}")
+        self.proposed = self.space.proposals("work_order")
+        for number, proposal in enumerate(self.proposed, 1):
+            print(f"proposal {number}, by {proposal.author[:8]}: {proposal.json or 'follows work that is not here'}")
         status = self.space.status()
         link = "in step" if status.in_step else "syncing" if status.connected else "offline"
         counts = {"unsaved": status.unsaved, "pending": status.pending, "refused": status.refused}
@@ -188,7 +208,7 @@ class Crew(cmd.Cmd):
         try:
             if line == "EOF" or super().onecmd(line):
                 return True
-        except (instep.InstepError, ValueError) as error:
+        except (instep.InstepError, OSError, ValueError) as error:
             print(error)
         self.show(self.query())
         return False

@@ -1,9 +1,9 @@
-//! Any bytes as a frame in any direction, as a batch and as records. What is accepted must encode to the same again.
+//! Any bytes as a frame in any direction, as a batch, as a bundle and as records. What is accepted must encode to the same again.
 #![no_main]
 
 use bytes::Bytes;
 use instep_model::{Heads, MemberEdit, Prefix, SpaceId, TreeId, TypeName, codec::Reader};
-use instep_wire::{BatchReader, Fragments, Record, ToDevice, ToNode, TreeRef, decode, encode, read};
+use instep_wire::{BatchReader, Fragments, Record, ToDevice, ToNode, TreeRef, bundle, decode, encode, read};
 
 fn read_batch(batch: &Bytes, space: SpaceId, ty: &TypeName) {
     let Ok(mut items) = BatchReader::new(batch, space, ty) else { return };
@@ -41,6 +41,16 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     // Few inputs are batches. Most of those that stand in for one's sections or stubs get further.
     for start in [&[][..], &[0, 0, 0], &[0], &[0, 2, 0]] {
         read_batch(&[start, data].concat().into(), space, &ty);
+    }
+    // Few inputs would be signed, or begin as a bundle does.
+    let key = instep_model::SecretKey::from_seed([1; 32]);
+    let signed = [&space.0, data].concat();
+    let statement = [&(signed.len() as u32).to_le_bytes()[..], &signed, &key.sign_bundle(&signed).0].concat();
+    let start = bundle::join(space, &[]);
+    for input in [[&start[..start.len() - 1], data].concat(), bundle::join(space, &[statement, data.to_vec()])] {
+        for (statement, _) in bundle::split(&input, space).unwrap_or_default() {
+            assert!(statement.changes().all(|(record, _)| !record.change.is_signed()));
+        }
     }
     if let Ok(record) = Record::decode(&mut Reader::new(data), space) {
         MemberEdit::of(&record.change);

@@ -18,8 +18,10 @@ from ._native.instep import (
     ChangedPage,
     ChangeInfo,
     ChangePage,
+    ChangeState,
     Conflict,
     Content,
+    Countersigned,
     Denial,
     Entry,
     EntryPage,
@@ -34,6 +36,7 @@ from ._native.instep import (
     Pace,
     PayloadReader,
     Progress,
+    Proposal,
     PutRow,
     QueryResult,
     RefusedChange,
@@ -151,6 +154,7 @@ AccessRestoredEvent = _native.UniffiEnumVariantEventAccessRestored
 ChangedEvent = _native.UniffiEnumVariantEventChanged
 ConnectedEvent = _native.UniffiEnumVariantEventConnected
 DroppedEvent = _native.UniffiEnumVariantEventDropped
+ProposalsEvent = _native.UniffiEnumVariantEventProposals
 FetchingEvent = _native.UniffiEnumVariantEventFetching
 InStepEvent = _native.UniffiEnumVariantEventInStep
 RefusedEvent = _native.UniffiEnumVariantEventRefused
@@ -161,6 +165,7 @@ __all__ = [
     "AccessRestoredEvent",
     "ChangeInfo",
     "ChangePage",
+    "ChangeState",
     "ChangedEvent",
     "ChangedObject",
     "ChangedPage",
@@ -168,6 +173,7 @@ __all__ = [
     "Conflict",
     "ConnectedEvent",
     "Content",
+    "Countersigned",
     "CursorExpired",
     "Deleted",
     "Denial",
@@ -197,6 +203,8 @@ __all__ = [
     "Pace",
     "PayloadReader",
     "Progress",
+    "Proposal",
+    "ProposalsEvent",
     "PutRow",
     "QueryResult",
     "Refused",

@@ -29,6 +29,10 @@ def check(facts: Facts, rule: Verdict) -> None:
         _check_tunnel(facts, rule, tunnel)
     for entry in log.of("site caught up"):
         rule("a device gets in step whatever befalls its box", entry["has_all"], entry, entry["what"])
+    for entry in log.of("shared"):
+        rule("shared work is shown under its author", entry["shown"] == entry["written"], entry, entry)
+        rule("only shared work is proposed, until it is saved", not entry["unasked"] + entry["left"], entry, entry)
+        rule("a proposal is no part of ordinary reads", not entry["read"], entry, entry)
     for entry in log.of("box restarted"):
         rule("a restarted box keeps what it had", entry["fetched"] < entry["held"], entry, entry)
     for entry in log.of("box revoked"):

@@ -155,6 +155,7 @@ impl From<instep_replica::Error> for Error {
             Cause::NotJoined(space) => Self::NotJoined(space),
             Cause::TypeNotSelected(ty) => Self::TypeNotSelected(ty),
             Cause::NotPermitted
+            | Cause::AuthorNotPermitted(..)
             | Cause::TypeNotPermitted(_)
             | Cause::TypeNotReadable(_)
             | Cause::CreateOnly(_)

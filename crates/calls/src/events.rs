@@ -48,6 +48,8 @@ pub enum Event {
         /// The change.
         change: ChangeId,
     },
+    /// What colleagues have shared has changed.
+    Proposals,
     /// Fetching has moved on. The last of a run has nothing pending.
     Progress(Progress),
     /// `Status::connected` changed.

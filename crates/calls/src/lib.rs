@@ -39,7 +39,7 @@ pub use events::{Denial, Event, Progress, SyncId};
 pub use fetch::Inquiry;
 pub use host::{Access, Clock, Host};
 pub use named::{Edits, PutRow};
-pub use space::{Space, check_limit};
+pub use space::{Countersigned, Space, check_limit};
 pub use turns::Turns;
 pub use waiters::{Listener, Waiters};
 pub use waits::Topic;

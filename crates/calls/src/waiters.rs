@@ -125,6 +125,7 @@ impl Waiters {
             }
             // `Changed` and `Saved` follow, as for any write.
             Told::EmptyPut { .. } => {}
+            Told::Proposals { space } => self.listener.publish(space, Event::Proposals),
             Told::Erasure { space } => self.listener.note_erasure(space),
             Told::Progress { space } => {
                 if let Ok(status) = replica.status(space, now) {

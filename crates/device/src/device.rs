@@ -142,6 +142,7 @@ impl Device {
             // What a reader writes stays in its memory.
             config.reserve_bytes = if options.read_only { 0 } else { config.reserve_bytes };
             config.preparing_threads = crate::driver::jobs::preparing_threads();
+            config.clock_began_ms = crate::time_of_day_ms();
             config.relays = options.site_news.is_some();
             config.waiting = Some(Arc::clone(&waiting));
             let disk = ImpatientDisk::new(disk, OPENING_PATIENCE, "store");

@@ -65,8 +65,8 @@ pub use driver::{block_on, fair_lock::FairLock};
 #[doc(hidden)]
 pub use instep_calls::Identity;
 pub use instep_calls::{
-    ChangedPage, ChangedQuery, Content, Denial, Edits, Error, Event, EventCursor, HeldValue, Progress, PutRow, Result,
-    SyncId, Upload, Write, Written,
+    ChangedPage, ChangedQuery, Content, Countersigned, Denial, Edits, Error, Event, EventCursor, HeldValue, Progress,
+    PutRow, Result, SyncId, Upload, Write, Written,
 };
 #[cfg(not(target_family = "wasm"))]
 pub use instep_disk::close_inherited_locks;
@@ -78,11 +78,12 @@ pub use instep_model::{
 pub use instep_net::{
     Approach, Dialer, Dialing, Gateway, NameForServers, NetworkSettings, Stream, TcpDialer, Way, generate_key,
 };
+pub use instep_replica::BUNDLE_BYTES;
 #[doc(hidden)]
 pub use instep_replica::row_of_first_put;
 pub use instep_replica::{
-    ChangeInfo, Changed, ChangedCursor, Conflict, Counts, Entry, Object, Pace, Page, PayloadReader, Refusal,
-    Refused as RefusedChange, Side, SiteStatus, State, Unsaved as UnsavedChange,
+    ChangeInfo, ChangeState, Changed, ChangedCursor, Conflict, Counts, Entry, Object, Pace, Page, PayloadReader,
+    Proposal, Refusal, Refused as RefusedChange, Side, SiteStatus, State, Unsaved as UnsavedChange,
 };
 #[doc(hidden)]
 pub use moments::Moment;
@@ -92,3 +93,8 @@ pub use roster::Roster;
 pub use space::Inquiry;
 pub use space::{Space, Synced, types};
 pub use views::{Query, Status, Verified};
+
+/// The time since 1970.
+fn time_of_day_ms() -> u64 {
+    web_time::SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
+}

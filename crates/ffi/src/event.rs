@@ -54,6 +54,8 @@ pub enum Event {
         /// Whether it is in step now.
         in_step: bool,
     },
+    /// What colleagues have shared has changed.
+    Proposals,
     /// The cluster no longer lets this device in. Lock the app, but wipe nothing: a restore or a slip can cause it too.
     AccessEnded {
         /// Why.
@@ -91,6 +93,7 @@ impl Event {
             device::Event::InStep { in_step } => Self::InStep { in_step },
             device::Event::AccessEnded { cause } => Self::AccessEnded { cause },
             device::Event::AccessRestored => Self::AccessRestored,
+            device::Event::Proposals => Self::Proposals,
             _ => return None,
         })
     }

@@ -9,6 +9,7 @@ mod error;
 mod event;
 mod records;
 mod roster;
+mod sharing;
 mod space;
 mod tables;
 
@@ -18,6 +19,7 @@ pub use error::InstepError;
 pub use event::{Event, EventPage};
 pub use records::*;
 pub use roster::Roster;
+pub use sharing::{ChangeState, Countersigned, Proposal};
 pub use space::{PayloadReader, Space};
 pub use tables::QueryResult;
 

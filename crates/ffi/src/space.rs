@@ -277,7 +277,7 @@ pub struct PayloadReader {
 }
 
 impl PayloadReader {
-    fn new(reader: instep_device::PayloadReader, opening: &Arc<Opening>) -> Arc<Self> {
+    pub(crate) fn new(reader: instep_device::PayloadReader, opening: &Arc<Opening>) -> Arc<Self> {
         Arc::new(Self {
             size: reader.size(),
             reader: Mutex::new(reader),

@@ -29,6 +29,11 @@ impl Signature {
         verify_hash(node, &saved_hash(space, changes), self)
     }
 
+    /// Whether `author` has made it by [`SecretKey::sign_bundle`].
+    pub fn signs_bundle(&self, author: &DeviceId, statement: &[u8]) -> bool {
+        verify_hash(author, &bundle_hash(statement), self)
+    }
+
     /// Whether `admin` has made it by [`SecretKey::sign_journal`].
     pub fn signs_journal(&self, admin: &DeviceId, label: &[u8]) -> bool {
         verify_hash(admin, &Domain::JournalLabel.hash(label), self)
@@ -84,6 +89,11 @@ impl SecretKey {
         self.sign_hash(&saved_hash(space, changes))
     }
 
+    /// An author's word for writes that it shows to colleagues. It can never pass for that on a change.
+    pub fn sign_bundle(&self, statement: &[u8]) -> Signature {
+        self.sign_hash(&bundle_hash(statement))
+    }
+
     /// The admin's signature on the label of a piece of the journal.
     pub fn sign_journal(&self, label: &[u8]) -> Signature {
         self.sign_hash(&Domain::JournalLabel.hash(label))
@@ -92,6 +102,11 @@ impl SecretKey {
     pub(crate) fn sign_hash(&self, hash: &[u8; 32]) -> Signature {
         Signature(self.signing.sign(&message(hash)).into())
     }
+}
+
+/// The name of what [`SecretKey::sign_bundle`] signs.
+pub fn bundle_hash(statement: &[u8]) -> [u8; 32] {
+    Domain::Bundle.hash(statement)
 }
 
 impl FromStr for SecretKey {

@@ -41,7 +41,7 @@ pub use grant::{Grant, InvalidGrant, NeededRights, Right, Role, TypeRights};
 pub use heads::{Guess, Heads, Since};
 pub use ids::{ChangeId, DeviceId, Digest, ParseIdError, PayloadHash, Prefix, SpaceId, TreeId};
 pub use json::{Json, Number};
-pub use keys::{SECRET_MARK, SecretKey, Signature, journal_hash, verify_changes};
+pub use keys::{SECRET_MARK, SecretKey, Signature, bundle_hash, journal_hash, verify_changes};
 pub use mark::{Mark, Operation, OperationId, Operations};
 pub use members::{Ban, MemberEdit, Members, Permit, Site};
 pub use name::{InvalidName, Name};

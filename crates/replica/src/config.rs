@@ -39,6 +39,8 @@ pub struct Config {
     /// Whether it belongs to a site's box. It then follows only nodes, asks them for a signed cut at every flush whatever its
     /// `beat`, and stands still at one when [told to](crate::Relayed::hold_cut).
     pub relays: bool,
+    /// The time of day at which the driver's clock was zero, in milliseconds since 1970. Shared writes age by it.
+    pub clock_began_ms: u64,
 }
 
 impl Config {
@@ -57,6 +59,7 @@ impl Config {
             preparing_threads: 2,
             waiting: None,
             relays: false,
+            clock_began_ms: 0,
         }
     }
 }

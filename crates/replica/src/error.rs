@@ -29,6 +29,9 @@ pub enum Error {
     /// Its grant lets it only create objects of the type, and this one exists.
     #[error("this device may only create objects of the type {0:?}, and not change, replace or delete one that exists")]
     CreateOnly(TypeName),
+    /// A bundle has changes that this author may not make, for this reason.
+    #[error("the bundle's author {0} {1}, as far as this device knows")]
+    AuthorNotPermitted(instep_model::DeviceId, String),
     /// A write to a space that the cluster's admin has deleted.
     #[error("the space has been deleted: what this device holds can still be read, until it leaves the space")]
     SpaceDeleted,
@@ -87,6 +90,7 @@ impl Error {
         match self {
             Self::TypeNotSelected(_) => "type_not_selected",
             Self::NotPermitted
+            | Self::AuthorNotPermitted(..)
             | Self::TypeNotPermitted(_)
             | Self::TypeNotReadable(_)
             | Self::CreateOnly(_)

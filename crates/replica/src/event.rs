@@ -114,6 +114,11 @@ pub enum Event {
         /// The space.
         space: SpaceId,
     },
+    /// [`Replica::proposals`](crate::Replica::proposals) may give others than before.
+    Proposals {
+        /// The space.
+        space: SpaceId,
+    },
     /// The space's status changed: at once for its link, `in_step` and `index_complete`, and otherwise at most four
     /// times a second.
     Progress {

@@ -17,6 +17,7 @@
 //! | `trees` | what the cluster has shown: stubs, content, the selection and pins |
 //! | `scrub` | the search for damage |
 //! | `outbox` | the device's own changes over those, until they are saved or refused |
+//! | `pouch` | the unsaved writes that devices have shown each other |
 //! | `upload` | the state of each batch on its way to a verdict. It has no access to the store |
 //! | `stream` | the session with a node, and all that is asked for in it |
 //! | `syncs` | whatever waits for a read barrier |
@@ -35,6 +36,7 @@ mod meta;
 mod outage;
 mod outbox;
 mod pace;
+mod pouch;
 mod problem;
 mod read;
 mod rebuild;
@@ -60,10 +62,11 @@ pub use event::{Commit, Event, Output, SyncToken};
 pub use folder::DeviceFolder;
 pub use instep_payload::DamagedPayload;
 pub use instep_store::{FSYNC_JOB, Report};
-pub use instep_wire::{ConnId, Now};
+pub use instep_wire::{ConnId, Now, bundle::BUNDLE_BYTES};
 pub use links::SITE_NODE;
 pub use outbox::{Keyed, LongWrite, Renewal, Retry, Stored};
 pub use pace::Pace;
+pub use pouch::Exchange;
 pub use problem::Problem;
 pub use read::{Changed, ChangedCursor, Passed, Snapshot};
 pub use replica::{Relayed, Replica};
@@ -76,6 +79,6 @@ pub use syncs::{Barrier, Passage};
 pub use trees::Unrelayed;
 pub use verify::verify;
 pub use view::{
-    ChangeInfo, Conflict, Counts, Entry, Filter, Gist, Link, Object, Page, Progress, Refused, SaveState, Side,
-    SiteStatus, State, Status, Unsaved,
+    ChangeInfo, ChangeState, Conflict, Counts, Entry, Filter, Gist, Link, Object, Page, Progress, Proposal, Refused,
+    SaveState, Side, SiteStatus, State, Status, Unsaved,
 };

@@ -369,3 +369,55 @@ impl Entry {
 pub(crate) fn is_erased(tree: TreeId, heads: &Heads, held: &Heads) -> bool {
     if held.is_empty() { heads } else { held }.has_purge_of(tree)
 }
+
+/// What one colleague has written to one object, and has shared. It may never be saved.
+#[derive(Debug, Clone, PartialEq, Serialize)]
+pub struct Proposal {
+    /// The object, which may not exist yet.
+    pub object: TreeId,
+    /// Its type.
+    #[serde(rename = "type")]
+    pub ty: TypeName,
+    /// Its name, if these changes start a named object.
+    pub name: Option<String>,
+    /// Who has written and signed the changes.
+    pub author: DeviceId,
+    /// The changes, oldest first. A countersignature names these.
+    pub changes: Vec<ChangeId>,
+    /// When the last was written, by its author's clock.
+    pub time_ms: u64,
+    /// The value that this device holds, with the changes laid over it. `None` if it lacks one that they follow.
+    pub value: Option<instep_model::Json>,
+    /// The last of them that has opaque bytes.
+    pub bytes: Option<ChangeId>,
+    /// Whether one of them deletes the object.
+    pub deleted: bool,
+}
+
+impl Proposal {
+    pub(crate) fn new(object: TreeId, ty: TypeName, author: DeviceId) -> Self {
+        Self {
+            object,
+            ty,
+            name: None,
+            author,
+            changes: Vec::new(),
+            time_ms: 0,
+            value: None,
+            bytes: None,
+            deleted: false,
+        }
+    }
+}
+
+/// What a device knows of a change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ChangeState {
+    /// It is a colleague's proposal or an unsaved write of this device, and is not known to be saved.
+    Proposed,
+    /// The cluster has it.
+    Saved,
+    /// Neither. If its object is skipped or pending here, fetch that and ask again.
+    Unknown,
+}

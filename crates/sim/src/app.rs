@@ -459,6 +459,7 @@ impl World {
             Event::Dropped { object, .. } => self.note_saved(object.erased_head(), host),
             Event::StorageFailed { .. }
             | Event::Erasure { .. }
+            | Event::Proposals { .. }
             | Event::Changed { .. }
             | Event::Progress { .. }
             | Event::Left { .. } => {}

@@ -9,6 +9,7 @@ mod app;
 mod backups;
 mod batches;
 mod boxes;
+mod bundles;
 mod caches;
 mod checks;
 mod command;
@@ -65,7 +66,8 @@ pub use logs::{Holes, run_log_seed};
 pub use machine::{Host, ServingCost};
 pub use network::{Carried, Link, Radio, SharedLink, Site, Uplink};
 pub use random::{
-    Outcome, run_crowd_seed, run_map_seed, run_mixed_seed, run_private_seed, run_seed, run_site_seed, run_zone_seed,
+    Outcome, run_bundle_seed, run_crowd_seed, run_map_seed, run_mixed_seed, run_private_seed, run_seed, run_site_seed,
+    run_zone_seed,
 };
 pub use slow_disks::DiskSpeed;
 pub use wiretap::Traffic;

@@ -262,6 +262,7 @@ impl World {
     fn open(&mut self, host: Host) -> Result<Process, String> {
         let machine = &self.machines[host.0];
         let (disk, seed, overlay_bytes) = (machine.disk.shared(), self.random.random(), self.options.overlay_bytes);
+        let clock_began_ms = machine.wall_clock_ms + self.now.as_millis() as u64;
         Ok(match machine.kind {
             Kind::Node { first_map, recover } => {
                 let usual = instep_node::Config::new(machine.key.id(), self.maps[first_map].clone());
@@ -273,7 +274,7 @@ impl World {
                 config.far_behind_bytes = self.options.far_behind_bytes.unwrap_or(config.far_behind_bytes);
                 config.reserve_bytes = self.options.reserve_bytes.unwrap_or(config.reserve_bytes);
                 config.key = Some(machine.key.clone());
-                config.wall_clock = instep_node::WallClock::Since(machine.wall_clock_ms + self.now.as_millis() as u64);
+                config.wall_clock = instep_node::WallClock::Since(clock_began_ms);
                 config.recent_bytes = self.options.recent_bytes;
                 config.segment_bytes = self.options.segment_bytes;
                 config.unpacked_bytes = self.options.segment_bytes.or(config.unpacked_bytes);
@@ -285,7 +286,8 @@ impl World {
                 let usual = instep_replica::Config::new(machine.key.clone(), self.maps[first_map].clone());
                 let stash_bytes = self.options.stash_bytes.unwrap_or(usual.stash_bytes);
                 let reserve_bytes = self.options.reserve_bytes.unwrap_or(usual.reserve_bytes);
-                let config = instep_replica::Config { beat, overlay_bytes, stash_bytes, reserve_bytes, ..usual };
+                let config =
+                    instep_replica::Config { beat, overlay_bytes, stash_bytes, reserve_bytes, clock_began_ms, ..usual };
                 let opened = Replica::open(disk.clone(), config, seed, Now::ZERO).map_err(|error| match error {
                     instep_replica::Error::Storage(error) => error,
                     other => std::io::Error::other(other),
@@ -303,7 +305,8 @@ impl World {
             Kind::Box { first_map } => {
                 let usual = instep_replica::Config::new(machine.key.clone(), self.maps[first_map].clone());
                 let reserve_bytes = self.options.reserve_bytes.unwrap_or(usual.reserve_bytes);
-                let config = instep_replica::Config { relays: true, overlay_bytes, reserve_bytes, ..usual };
+                let config =
+                    instep_replica::Config { relays: true, overlay_bytes, reserve_bytes, clock_began_ms, ..usual };
                 let replica = Replica::open(disk, config, seed, Now::ZERO).map_err(|error| error.to_string())?;
                 self.open_box(host, replica, seed)
             }

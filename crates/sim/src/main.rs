@@ -16,8 +16,8 @@ use std::{
 
 use clap::Parser;
 use instep_sim::{
-    Holes, Outcome, run_crowd_seed, run_log_seed, run_map_seed, run_mixed_seed, run_private_seed, run_seed,
-    run_site_seed, run_zone_seed,
+    Holes, Outcome, run_bundle_seed, run_crowd_seed, run_log_seed, run_map_seed, run_mixed_seed, run_private_seed,
+    run_seed, run_site_seed, run_zone_seed,
 };
 
 /// Runs instep's nodes and devices under faults made up from seeds, and checks every promise.
@@ -44,6 +44,9 @@ struct Arguments {
     /// Run the family of seeds whose tablets are at sites, with boxes that fail and lie.
     #[arg(long, group = "family")]
     sites: bool,
+    /// Run the same, with tablets that share their unsaved writes.
+    #[arg(long, group = "family")]
+    bundles: bool,
     /// Run the family of seeds with private types, whose readers change while a device asks for everything.
     #[arg(long, group = "family")]
     private: bool,
@@ -108,6 +111,8 @@ fn run_all(arguments: &Arguments) -> Results {
         (run_crowd_seed, "--crowds ")
     } else if arguments.private {
         (run_private_seed, "--private ")
+    } else if arguments.bundles {
+        (run_bundle_seed, "--bundles ")
     } else if arguments.sites {
         (run_site_seed, "--sites ")
     } else {

@@ -29,6 +29,7 @@ mod copy;
 mod copying;
 mod inquiries;
 mod lacking;
+mod mailbox;
 mod marks;
 mod packing;
 mod served;

@@ -12,6 +12,7 @@ use crate::{
     budget::{self, Budget, Candidate},
     config::Config,
     copy::Means,
+    mailbox::Mailbox,
     space::{FOLDER, Space},
     spaces::Spaces,
     status::Status,
@@ -28,6 +29,7 @@ pub struct Site {
     spaces: Spaces,
     map_version: u64,
     budget: Budget,
+    mailbox: Mailbox,
     /// What the operator has named: the spaces, and the types that the replica has yet to be told of.
     named: BTreeSet<SpaceId>,
     to_keep: Vec<(SpaceId, Selection)>,
@@ -50,7 +52,8 @@ impl Site {
         for left in disk.list(FOLDER).unwrap_or_default().iter().filter(|name| !joined.contains(name)) {
             disk.remove_dir(&format!("{FOLDER}/{left}")).ok();
         }
-        let feed = Feed::new(config.feed.clone(), replica.map().clone(), disk.clone());
+        let mut feed = Feed::new(config.feed.clone(), replica.map().clone(), disk.clone());
+        feed.open_mailbox();
         let mut recorder = Recorder::default();
         // Only a device starts a space's history.
         recorder.is_far_behind = true;
@@ -64,6 +67,7 @@ impl Site {
             spaces,
             map_version: replica.map().version,
             budget,
+            mailbox: Mailbox::default(),
             named: BTreeSet::new(),
             to_keep: Vec::new(),
             followed_at: None,
@@ -144,6 +148,7 @@ impl Site {
                 space.inquiries.keep(|conn, channel| self.feed.has_subscription(conn, channel));
             }
         }
+        self.mailbox.take_turn(&mut self.feed, replica);
         self.share_memory();
     }
 
@@ -212,6 +217,9 @@ impl Site {
 
     /// When [`Site::follow`] is next needed. A time that has passed means that work is waiting.
     pub fn next_wake(&self) -> Now {
+        if self.feed.has_mail() {
+            return Now::ZERO;
+        }
         let pause = if self.spaces.barriers_end_at.is_some() { LOOK_EVERY } else { IDLE_LOOK_EVERY };
         self.spaces
             .all

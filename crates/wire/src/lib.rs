@@ -7,6 +7,7 @@
 
 mod backoff;
 mod batch;
+pub mod bundle;
 mod cut;
 mod extension;
 mod failover;

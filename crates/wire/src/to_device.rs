@@ -304,6 +304,13 @@ pub enum ToDevice {
     },
     /// From a site's box, ahead of all streams: the device's [turn](crate::ToNode::Turn) to upload begins.
     Turn,
+    /// From a box's mailbox, whatever the credit.
+    Mail {
+        /// The subscription.
+        channel: Channel,
+        /// What is said.
+        mail: crate::bundle::Mail,
+    },
 }
 
 impl ToDevice {

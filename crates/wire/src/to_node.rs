@@ -249,6 +249,13 @@ pub enum ToNode {
         /// Whether it joins the line for a [turn](crate::ToDevice::Turn).
         wants_more: bool,
     },
+    /// For the mailbox of the box at which the device follows a space. A node ignores it.
+    Mail {
+        /// The subscription.
+        channel: Channel,
+        /// What is said.
+        mail: crate::bundle::Mail,
+    },
 }
 
 /// How a subscription's first round begins.

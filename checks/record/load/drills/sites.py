@@ -10,7 +10,7 @@ from load.drills.cluster import frozen
 from load.drills.hand import JOURNAL
 from load.drills.patience import SECONDS_TO_GO_WRONG, wait_for
 from load.drills.stage import Stage
-from waits import waited
+from waits import need, waited
 
 OBJECT_BYTES = 10_000
 # A device leaves a box that is of no use within this time, and the guarantees give it a minute to converge.
@@ -138,6 +138,35 @@ def cut_uplink(stage: Stage) -> None:
         stage.dismiss(witness)
 
 
+def share_in_a_tunnel(stage: Stage) -> None:
+    """One of two tablets at a box with no uplink shares its unsaved work."""
+    with _site(stage) as site:
+        author, colleague = site.guest, stage.guest(stage.depot, [JOURNAL])
+        stage.world.whereabouts.move(colleague.device, site.box)
+        colleague.device.wake()
+        wait_for("the box serves a colleague", lambda: (colleague.state()["site"] or {}).get("is_in_use"))
+        colleague.catch_up()
+
+        def proposed() -> list[list[str]]:
+            proposals = colleague.exchange("GET", f"{colleague.base}/proposals")[1]["proposals"]
+            return [[it["author"], it["object"], *it["changes"]] for it in proposals]
+
+        with stage.wires.without(wires.dials([site.box, author.device, colleague.device], stage.nodes)):
+            replies = [author.send(author.item(JOURNAL, size)) for size in (0, 300_000)]
+            stage.linger(1)
+            unasked = proposed()
+            need(author.command("share", "--types", JOURNAL, "-").returncode == 0, "the author shares its work")
+            waited(lambda: len(proposed()) == len(replies), SECONDS_TO_LEAVE)
+            shown = proposed()
+            read = [it["id"] for it in replies if colleague.get(it["id"])[0] == 200]
+        for hand in (author, colleague):
+            hand.device.wake()
+            hand.catch_up()
+        written = [[author.device.id, it["id"], it["change"]] for it in replies]
+        stage.note("shared", written=written, unasked=unasked, shown=shown, read=read, left=proposed())
+        stage.dismiss(colleague)
+
+
 def move_between_sites(stage: Stage) -> None:
     with _site(stage) as site:
         for box in [*(it for it in stage.world.boxes if it is not site.box), None, site.box]:
@@ -162,4 +191,4 @@ def revoke_box(stage: Stage) -> None:
         stage.world.admit(site.box)
 
 
-DRILLS = (restart_box, wipe_box, rewind_box, strand_box, cut_uplink, move_between_sites, revoke_box)
+DRILLS = (restart_box, wipe_box, rewind_box, strand_box, cut_uplink, share_in_a_tunnel, move_between_sites, revoke_box)

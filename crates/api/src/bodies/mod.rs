@@ -3,6 +3,7 @@
 mod changes;
 mod objects;
 mod scalars;
+mod sharing;
 mod spaces;
 mod tables;
 mod transfer;
@@ -13,6 +14,7 @@ pub use instep_device::{Pace, State};
 pub use objects::{Conflict, Conflicted, Content, Contents, Entries, Entry, Listed, Object, Opaque, Pinned, Side};
 pub use scalars::{Base64, Id, Type};
 pub(crate) use scalars::{STATES, StateName};
+pub use sharing::{Countersign, Countersigned, CountersignedChanges, Proposal, Proposals, Received, Seen, Share};
 pub use spaces::{AllTypes, Counts, DeviceInfo, Pacing, Progress, Resolved, Select, SiteStatus, Status, Types};
 pub use tables::{Rows, SqlQuery, Table};
 #[doc(hidden)]

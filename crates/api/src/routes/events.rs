@@ -32,7 +32,7 @@ pub struct Resume {
     after: Option<String>,
 }
 
-/// Server-sent events: `ready` first, then `changed`, `saved`, `refused`, `dropped`, `progress`, `connected`, `in_step`, `access_ended` and `access_restored`.
+/// Server-sent events: `ready` first, then `changed`, `saved`, `refused`, `dropped`, `proposals`, `progress`, `connected`, `in_step`, `access_ended` and `access_restored`.
 ///
 /// Each event's `data` is a JSON object whose `event` field repeats its name. `missed` says that the stream could not
 /// be resumed, or that the client read too slowly, so the client must read the current state again.

@@ -7,6 +7,7 @@ mod events;
 mod named;
 mod parameters;
 mod reads;
+mod sharing;
 mod spaces;
 mod tables;
 mod writes;
@@ -78,6 +79,11 @@ fn described() -> OpenApiRouter<Api> {
         .routes(routes!(tables::query))
         .routes(routes!(changed::list_changed))
         .routes(routes!(changed::list_changed_in_all_spaces))
+        .routes(routes!(sharing::share))
+        .routes(routes!(sharing::receive, sharing::list_proposals))
+        .routes(routes!(sharing::get_proposed_payload))
+        .routes(routes!(sharing::countersign))
+        .routes(routes!(sharing::get_countersigned))
         .routes(routes!(events::stream_events))
 }
 

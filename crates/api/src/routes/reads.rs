@@ -250,31 +250,32 @@ pub async fn discard_refused(space: Joined, Path(path): Path<RefusedPath>) -> Re
     ),
 )]
 pub async fn get_payload(space: Joined, Path(path): Path<ChangePath>, request: HeaderMap) -> Result<Response> {
-    let respond = move |space: device::Space| {
-        let mut payload = space.payload(path.object, path.change)?;
-        let size = payload.size();
-        let mut headers = HeaderMap::new();
-        let (status, part) = match request.typed_get().and_then(|range| one_range(&range, size)) {
-            None => (StatusCode::OK, 0..size),
-            Some(part) => match ContentRange::bytes(part.clone(), size) {
-                Ok(range) if !part.is_empty() => {
-                    headers.typed_insert(range);
-                    (StatusCode::PARTIAL_CONTENT, part)
-                }
-                _ => {
-                    headers.typed_insert(ContentRange::unsatisfied_bytes(size));
-                    let error = Code::BadRange.because(format!("the payload has {size} bytes"));
-                    return Ok((headers, error).into_response());
-                }
-            },
-        };
-        headers.typed_insert(ContentType::octet_stream());
-        headers.typed_insert(AcceptRanges::bytes());
-        headers.typed_insert(ContentLength(part.end - part.start));
-        payload.seek(SeekFrom::Start(part.start))?;
-        Ok((status, headers, download(payload, part.end - part.start)?).into_response())
+    space.call(move |space| answer_with_payload(space.payload(path.object, path.change)?, &request)).await
+}
+
+/// Streams a payload, or the range of it that the `request` asks for.
+pub fn answer_with_payload(mut payload: device::PayloadReader, request: &HeaderMap) -> Result<Response> {
+    let size = payload.size();
+    let mut headers = HeaderMap::new();
+    let (status, part) = match request.typed_get().and_then(|range| one_range(&range, size)) {
+        None => (StatusCode::OK, 0..size),
+        Some(part) => match ContentRange::bytes(part.clone(), size) {
+            Ok(range) if !part.is_empty() => {
+                headers.typed_insert(range);
+                (StatusCode::PARTIAL_CONTENT, part)
+            }
+            _ => {
+                headers.typed_insert(ContentRange::unsatisfied_bytes(size));
+                let error = Code::BadRange.because(format!("the payload has {size} bytes"));
+                return Ok((headers, error).into_response());
+            }
+        },
     };
-    space.call(respond).await
+    headers.typed_insert(ContentType::octet_stream());
+    headers.typed_insert(AcceptRanges::bytes());
+    headers.typed_insert(ContentLength(part.end - part.start));
+    payload.seek(SeekFrom::Start(part.start))?;
+    Ok((status, headers, download(payload, part.end - part.start)?).into_response())
 }
 
 /// The part of `size` bytes that a header asks for, or `None` if it is not one range and is therefore ignored.

@@ -1,6 +1,7 @@
 //! The calls on one space, and what the device keeps of it.
 
 mod reading;
+mod sharing;
 mod syncing;
 mod writing;
 
@@ -9,6 +10,7 @@ use std::time::Duration;
 use instep_model::{SpaceId, TreeId};
 use instep_replica::{Commit, Now, Object, Replica};
 
+pub use self::sharing::Countersigned;
 use crate::{
     Device, Error, Host, Inquiry, Result, Topic,
     commits::Effect,

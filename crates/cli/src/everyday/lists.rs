@@ -53,7 +53,7 @@ impl Listing {
         Ok(())
     }
 
-    fn finish(self) -> Result<()> {
+    pub(super) fn finish(self) -> Result<()> {
         self.finish_at(None, None)
     }
 

@@ -1,5 +1,6 @@
 //! The commands that work on a device. Each is a client of its HTTP API, whether or not `device run` is up.
 
+mod bundles;
 mod changed;
 mod device;
 mod input;
@@ -132,6 +133,15 @@ pub enum Command {
         after_help = "Example:\n  instep refused\n  instep get OBJECT --change CHANGE    read one's payload\n  instep refused --retry               once the device is granted again"
     )]
     Refused(OnSpace<lists::Refused>),
+    /// Write this device's unsaved writes of some types to a file, for a colleague to see
+    #[command(after_help = "Example:\n  instep share --types checklist,photo shift.bundle")]
+    Share(OnSpace<bundles::Share>),
+    /// Take in what a colleague has shared
+    #[command(after_help = "Example:\n  instep receive shift.bundle")]
+    Receive(OnSpace<bundles::Receive>),
+    /// List what colleagues have shared, and is not saved yet
+    #[command(after_help = "Example:\n  instep proposals --type checklist --json")]
+    Proposals(OnSpace<bundles::Proposals>),
     /// Make an object of each file in a folder, or of each line of a JSON Lines file
     #[command(after_help = transfer::IMPORT_EXAMPLES)]
     Import(OnSpace<transfer::Import>),
@@ -162,6 +172,9 @@ impl Command {
             Self::Pin(command) => command.run(),
             Self::Unsaved(command) => command.run(),
             Self::Refused(command) => command.run(),
+            Self::Share(command) => command.run(),
+            Self::Receive(command) => command.run(),
+            Self::Proposals(command) => command.run(),
             Self::Import(command) => command.run(),
             Self::Export(command) => command.run(),
         }

@@ -61,6 +61,7 @@ fn describe(name: &str, event: &Value) -> String {
             format!("refused   {}  {}  {}", text(&event["object"]), text(&event["change"]), text(&event["reason"]))
         }
         "dropped" => format!("dropped   {}  {}", text(&event["object"]), text(&event["change"])),
+        "proposals" => "shared    work has come or gone; `instep proposals` lists it".into(),
         "progress" => format!("fetched   {} objects, {} pending", event["done"], event["pending"]),
         "connected" if event["connected"] == true => "connected".into(),
         "connected" => "not connected".into(),

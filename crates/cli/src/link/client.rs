@@ -166,6 +166,16 @@ impl Client {
         self.retry(|address| parse(self.send(address, &request, &body)?))
     }
 
+    /// [`Client::call_json`], for an answer that is not JSON.
+    pub fn bytes_for(&self, request: Request, body: &impl Serialize) -> Result<Vec<u8>> {
+        let (request, body) = (request.header("content-type", "application/json"), serde_json::to_vec(body)?);
+        self.retry(|address| {
+            let mut bytes = Vec::new();
+            self.send(address, &request, &body)?.into_body().into_reader().read_to_end(&mut bytes).map_err(lost)?;
+            Ok(bytes)
+        })
+    }
+
     /// Opens the answer to a request that is safe to repeat.
     pub fn open(&self, request: Request) -> Result<impl Read + use<>> {
         self.retry(|address| self.send(address, &request, ())).map(|answer| answer.into_body().into_reader())

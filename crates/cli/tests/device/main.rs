@@ -1,6 +1,7 @@
 //! The device's commands and HTTP API, driven as users drive them, with every node and device a process of its own.
 
 mod apps;
+mod bundles;
 mod commands;
 mod fixture;
 mod folders;

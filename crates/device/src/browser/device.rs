@@ -40,7 +40,11 @@ impl Device {
         instep_disk::mount(volume.clone())?;
         let (admin, key) = (cluster.admin, key_in(&volume, cluster.admin)?);
         let links = Links::new(&key, sockets);
-        let config = Config { reserve_bytes: RESERVE_BYTES, ..Config::new(key, cluster) };
+        let config = Config {
+            reserve_bytes: RESERVE_BYTES,
+            clock_began_ms: crate::time_of_day_ms(),
+            ..Config::new(key, cluster)
+        };
         let disk = Arc::new(Subfolder::new(Arc::new(volume.clone()), FOLDER));
         let replica = Replica::open(disk, config, rand::random(), Now::ZERO)?;
         let derivations = Arc::new(Derivations::new(Path::new(FOLDER)));

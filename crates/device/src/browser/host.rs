@@ -10,7 +10,6 @@ use std::{
 use instep_calls::{Access, Clock, EventLog, Host, Listener, Turns};
 use instep_model::{ChangeId, SpaceId, TreeId};
 use instep_replica::{Now, Stager};
-use web_time::SystemTime;
 
 use super::Driver;
 use crate::{Error, Event, Result, background::alarm, derived::Derivations};
@@ -21,7 +20,7 @@ impl Clock for Driver {
     }
 
     fn wall_clock_ms(&self) -> u64 {
-        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
+        crate::time_of_day_ms()
     }
 
     fn sleep(&self, time: Duration) -> impl Future<Output = ()> {

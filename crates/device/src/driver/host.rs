@@ -4,7 +4,7 @@ use std::{
     panic,
     sync::{Arc, LazyLock, Mutex, PoisonError, atomic::Ordering::Relaxed},
     thread,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use instep_calls::{Access, Clock, EventLog, Host, Listener, Turns};
@@ -20,7 +20,7 @@ impl Clock for Driver {
     }
 
     fn wall_clock_ms(&self) -> u64 {
-        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64)
+        crate::time_of_day_ms()
     }
 
     fn sleep(&self, time: Duration) -> impl Future<Output = ()> {

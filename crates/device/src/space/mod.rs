@@ -5,6 +5,7 @@ mod inquiry;
 mod keeping_up;
 mod named;
 mod reading;
+mod sharing;
 mod writing;
 
 use std::{fmt, time::Duration};

@@ -77,6 +77,7 @@ impl Feed {
             ToNode::Select { channel, selection } => self.select(source, conn, channel, selection),
             ToNode::Sync { channel, token } => self.sync(source, conn, channel, token),
             ToNode::Pause { channel, is_paused } => self.pause(conn, channel, is_paused),
+            ToNode::Mail { channel, mail } => self.hear_mail(conn, channel, mail),
             ToNode::Matched { channel } => self.note_match(conn, channel),
             ToNode::Report { channel, report } => {
                 if let Some(session) = self.session(conn, channel) {

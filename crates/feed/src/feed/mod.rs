@@ -5,6 +5,7 @@ mod erasure;
 mod expiry;
 mod figures;
 mod gate;
+mod mail;
 mod outcomes;
 mod pooling;
 mod questions;

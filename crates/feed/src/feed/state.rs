@@ -82,6 +82,7 @@ pub struct Feed {
     pub(super) gates: Gates,
     /// The devices that take turns to upload, if this is a site's box.
     pub(super) uplink: instep_wire::Line,
+    pub(super) mail: Option<super::mail::Heard>,
     pub(super) returns: Returns,
     pub(super) sightings: Sightings,
     pub(super) outputs: VecDeque<Output>,
@@ -126,6 +127,7 @@ impl Feed {
             doubts: Doubts::default(),
             gates: Gates::default(),
             uplink: instep_wire::Line::default(),
+            mail: None,
             returns: Returns::default(),
             sightings: Sightings::default(),
             outputs,

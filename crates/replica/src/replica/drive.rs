@@ -73,6 +73,11 @@ impl Replica {
             ToDevice::Beats { added, removed, age_ms, stamp } => {
                 self.joint_beat(conn, (added, removed), (age_ms, stamp), bytes)
             }
+            ToDevice::Mail { channel, mail } => {
+                if let Some(space) = self.core.space_of(channel) {
+                    self.exchange_with_box(space, Some(((conn, channel), mail)));
+                }
+            }
             message if is_from_box => self.queue(conn, message, bytes),
             ToDevice::Verdicts { space, verdicts, signatures, backups } => {
                 let Some(space) = self.spaces.get_mut(&space) else { return };
@@ -322,6 +327,7 @@ impl Replica {
         for id in due {
             self.take_turn(id);
         }
+        self.tend_pouches();
         self.wipe();
         self.download();
         self.upload();

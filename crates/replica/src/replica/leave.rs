@@ -56,6 +56,7 @@ impl Replica {
         self.long_histories = Default::default();
         self.memos.forget_checkpoints();
         self.agenda.forget(id);
+        self.tend_pouches();
         self.uncleared.remove(&id);
         self.leavings.push(Leaving { space: id, commit, sweep: Some(self.core.files.sweep()), job: None });
         Ok(commit)

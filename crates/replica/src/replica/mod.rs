@@ -1,6 +1,7 @@
 //! The replica itself: opening it, and the calls that choose what it keeps and wait for the cluster.
 
 mod agenda;
+mod bundles;
 mod drive;
 mod heal;
 mod leave;
@@ -29,6 +30,7 @@ use crate::{
     core::{Core, DiskRoom, Reserve},
     meta::{self, Joined, Table, undamaged},
     outbox::{Work, decode_record},
+    pouch::Pouch,
     read::LongHistories,
     scrub::Scrub,
     space::Space,
@@ -42,6 +44,8 @@ use crate::{
 pub struct Replica {
     core: Core,
     spaces: BTreeMap<SpaceId, Space>,
+    /// Those of the spaces in which anything has been shared.
+    pouches: BTreeMap<SpaceId, Pouch>,
     long_histories: LongHistories,
     memos: Memos,
     leavings: Vec<Leaving>,
@@ -98,6 +102,7 @@ impl Replica {
             spaces.insert(id, space);
         }
         let mut replica = Self {
+            pouches: Pouch::open_all(&core),
             core,
             spaces,
             long_histories: LongHistories::default(),

@@ -154,6 +154,11 @@ impl Stream {
         self.phase.line().map(|line| line.conn)
     }
 
+    /// The connection and the channel of the stream, if that comes from a box.
+    pub fn line_at_box(&self) -> Option<(ConnId, Channel)> {
+        self.phase.line().filter(|_| self.is_at_site()).map(|line| (line.conn, line.channel))
+    }
+
     pub fn is_subscribed(&self) -> bool {
         self.phase.subscription().is_some()
     }

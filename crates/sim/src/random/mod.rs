@@ -35,7 +35,11 @@ use rand::{Rng, seq::IndexedRandom};
 
 use self::strikes::FAULTS;
 pub use self::{
-    crowds::run_crowd_seed, maps::run_map_seed, mixed::run_mixed_seed, private::run_private_seed, sites::run_site_seed,
+    crowds::run_crowd_seed,
+    maps::run_map_seed,
+    mixed::run_mixed_seed,
+    private::run_private_seed,
+    sites::{run_bundle_seed, run_site_seed},
     zones::run_zone_seed,
 };
 pub(crate) use self::{strikes::Fault, work::TYPES};

@@ -33,13 +33,25 @@ pub(crate) enum SiteFault {
     Move,
     /// A tablet starts again, and so forgets that its box has lied.
     Forgetting,
+    /// A tablet writes with no node in reach, shares that, and hands the bundle to another.
+    Sharing,
 }
 
 /// Like [`run_seed`](super::run_seed) for an even seed and [`run_mixed_seed`](super::run_mixed_seed) for an odd one, with one
 /// or two sites. In the third and fourth of each four seeds, their boxes lie.
 pub fn run_site_seed(seed: u64, trace: bool) -> Outcome {
+    play_at_sites(seed, trace, false)
+}
+
+/// The same, with tablets that share their unsaved writes.
+pub fn run_bundle_seed(seed: u64, trace: bool) -> Outcome {
+    play_at_sites(seed, trace, true)
+}
+
+fn play_at_sites(seed: u64, trace: bool, has_sharing: bool) -> Outcome {
     let mut run = Run::new(World::new(with_sites(seed, options_of(seed / 4, [3, 3, 3, 4, 5], trace))));
     run.build_sites(seed % 4 >= 2);
+    run.faults.extend(has_sharing.then_some((Fault::Site(SiteFault::Sharing), 40)));
     if seed.is_multiple_of(2) { play(run, seed / 4) } else { play_mixed(run, seed / 4) }
 }
 
@@ -158,6 +170,33 @@ impl Run {
                 }
             }
             SiteFault::Forgetting => self.world.crash_for(tablet, Crash::Kill, ms(10)),
+            SiteFault::Sharing => return self.share(tablet),
+        }
+        true
+    }
+
+    fn share(&mut self, tablet: Tablet) -> bool {
+        self.cut_for_a_while(self.world.nodes.iter().map(|node| (tablet.host, *node)).collect());
+        for _ in 0..3 {
+            if self.world.is_up(tablet) {
+                self.work_at(tablet);
+            }
+        }
+        self.world.run_for(ms(100));
+        let colleague = Tablet { host: self.pick(&self.tablets.clone()).host, ..tablet };
+        let is_at_hand = |world: &World, it| world.apps.contains_key(&it) && world.is_up(it);
+        if !is_at_hand(&self.world, tablet) {
+            return false;
+        }
+        let Ok(bundle) = self.world.share(tablet, &super::TYPES) else { return false };
+        if self.chance(50) && is_at_hand(&self.world, colleague) {
+            let received = self.world.receive(colleague, &bundle);
+            assert!(!matches!(received, Err(instep_replica::Error::Invalid(_))), "{received:?}");
+        }
+        if is_at_hand(&self.world, colleague) {
+            for _ in self.world.proposals(colleague).unwrap_or_default() {
+                self.count(format_args!("Proposal"));
+            }
         }
         true
     }
@@ -173,6 +212,9 @@ impl Run {
     pub(super) fn check_boxes_are_used(&mut self) {
         for _ in 0..self.world.check_boxes_are_used() {
             self.count(format_args!("ServedByABox"));
+        }
+        if self.faults.iter().any(|(fault, _)| *fault == Fault::Site(SiteFault::Sharing)) {
+            self.world.check_proposals_have_ended();
         }
     }
 }

@@ -6,6 +6,7 @@ mod access;
 mod at_a_box;
 mod backups;
 mod batches;
+mod bundles;
 mod calls;
 mod catching_up;
 mod comparing;

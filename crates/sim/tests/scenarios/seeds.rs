@@ -1,8 +1,8 @@
 //! The fixed set of random runs.
 
 use instep_sim::{
-    Holes, run_crowd_seed, run_log_seed, run_map_seed, run_mixed_seed, run_private_seed, run_seed, run_site_seed,
-    run_zone_seed,
+    Holes, run_bundle_seed, run_crowd_seed, run_log_seed, run_map_seed, run_mixed_seed, run_private_seed, run_seed,
+    run_site_seed, run_zone_seed,
 };
 
 #[test]
@@ -161,4 +161,14 @@ fn a_seed_replays_frame_for_frame() {
         assert_eq!(run_log_seed(seed, false), run_log_seed(seed, false), "seed {seed} of those that damage logs");
     }
     assert_ne!(run_seed(100, false).fingerprint, run_seed(101, false).fingerprint);
+}
+
+#[test]
+fn the_first_seeds_with_bundles_keep_every_promise() {
+    let mut proposals = 0;
+    for seed in 0..8 {
+        println!("to repeat: cargo run --release -p instep-sim -- --bundles --first {seed} --trace");
+        proposals += run_bundle_seed(seed, false).faults.get("Proposal").copied().unwrap_or(0);
+    }
+    assert!(proposals > 0);
 }

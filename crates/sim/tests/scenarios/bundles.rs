@@ -1,0 +1,201 @@
+//! A crew with no cluster in reach sees and countersigns each other's work.
+
+use instep_model::{Change, Heads, Kind, Payload, Role, SecretKey, SpaceId};
+use instep_replica::{ChangeState, Error};
+use instep_sim::{Crash, Options, Tablet, Uplink, World, ms, secs};
+use instep_wire::{
+    Record,
+    bundle::{self, BUNDLE_BYTES, Statement},
+};
+
+use crate::{cluster, fill};
+
+const TYPES: &[&str] = &["order", "photo", "signoff"];
+
+/// Two tablets that are in step, and then cut off.
+fn tunnel(seed: u64) -> (World, [Tablet; 2]) {
+    let (mut world, space, _) = cluster(Options::small(seed));
+    let crew = [(); 2].map(|()| world.join(space, TYPES));
+    enter_tunnel(&mut world, crew);
+    (world, crew)
+}
+
+fn enter_tunnel(world: &mut World, crew: [Tablet; 2]) {
+    for tablet in [crew, crew].concat() {
+        world.sync(tablet);
+    }
+    for tablet in crew {
+        world.isolate(tablet);
+    }
+}
+
+fn hand_over(world: &mut World, [from, to]: [Tablet; 2]) -> instep_replica::Result<u64> {
+    world.run_for(secs(2));
+    let bundle = world.share(from, TYPES).unwrap();
+    world.receive(to, &bundle)
+}
+
+fn has_files(world: &World, tablet: Tablet) -> bool {
+    world.disk(tablet).files().iter().any(|(path, _)| path.starts_with("pouch/"))
+}
+
+#[test]
+fn a_colleague_sees_and_countersigns_work_which_only_its_author_saves() {
+    let (mut world, space, _) = cluster(Options::small(1));
+    let crew @ [ada, ben] = [(); 2].map(|()| world.join(space, TYPES));
+    let order = world.create(ada, "order").object;
+    world.patch(ada, order, None, r#"{"title":"clip"}"#.into());
+    enter_tunnel(&mut world, crew);
+    let edits = [r#"{"torque":310}"#, r#"{"torque":320}"#].map(|it| world.patch(ada, order, None, it.into()));
+    let photo = world.try_create(ada, "photo", Some(300_000)).unwrap();
+    assert_eq!([(); 2].map(|()| hand_over(&mut world, crew).unwrap()), [3, 0]);
+
+    world.crash(ben, Crash::Kill);
+    world.start(ben);
+    let [edit, picture] = world.proposals(ben).unwrap().try_into().unwrap();
+    let value = edit.value.unwrap();
+    assert_eq!(
+        (edit.changes, value["title"].as_str(), value["torque"].as_u64()),
+        (edits.into(), Some("clip"), Some(320))
+    );
+    assert_eq!(picture.bytes, Some(photo.change));
+    assert!(world.replica(ben).object(space, order).unwrap().value.get("torque").is_none());
+    assert!(world.replica(ben).entry(space, photo.object).is_err());
+
+    let (library, seen) = (world.library(ben), [(order, edits[1])]);
+    let signoff = world.finish(library.call(library.space().countersign("signoff", &seen, r#"{"by":"ben"}"#))).unwrap();
+    let value = world.replica(ben).object(space, signoff.id).unwrap().value;
+    world.reconnect(ben);
+    let office = world.join(space, TYPES);
+    world.sync(ben);
+    world.sync(office);
+    let libraries = [library, world.library(office)];
+    let states = |world: &mut World| {
+        libraries
+            .each_ref()
+            .map(|it| world.finish(it.call(async { it.space().countersigned(&value) })).unwrap()[0].state)
+    };
+    assert!(world.is_saved(signoff.change) && !world.is_saved(edits[0]));
+    assert_eq!(states(&mut world), [ChangeState::Proposed, ChangeState::Unknown]);
+
+    world.settle();
+    world.run_for(secs(1));
+    assert!(!has_files(&world, ada) && !has_files(&world, ben));
+    assert_eq!(states(&mut world), [ChangeState::Saved; 2]);
+}
+
+#[test]
+fn no_change_in_a_bundle_has_a_signature_and_no_changed_bundle_is_taken() {
+    let (mut world, [ada, ben]) = tunnel(2);
+    world.create(ada, "order");
+    world.try_create(ada, "photo", Some(17_000)).unwrap();
+    world.run_for(secs(2));
+    let sound = world.share(ada, TYPES).unwrap();
+    let statements = bundle::split(&sound, ada.space).unwrap();
+    assert!(statements.len() == 2 && statements.iter().all(|(it, _)| !it.records[0].change.is_signed()));
+    for at in (0..sound.len()).filter(|at| *at < 900 || at % 97 == 0) {
+        let mut changed = sound.clone();
+        changed[at] ^= 1;
+        for bytes in [&changed[..], &sound[..at]] {
+            assert!(matches!(world.receive(ben, bytes), Err(Error::Invalid(_))), "at {at}");
+        }
+    }
+    assert!(matches!(world.receive(ben, &vec![0; BUNDLE_BYTES + 1]), Err(Error::TooLarge(_))));
+    assert!(matches!(world.share(ada, &["private/cad"]), Err(Error::Invalid(_))));
+    assert!(!has_files(&world, ben));
+}
+
+/// The bundle in which the holder of `key` says that it has made this edit, in an object of that type.
+fn made_up(key: &SecretKey, space: SpaceId, ty: &str, of: &instep_replica::Written, author: &SecretKey) -> Vec<u8> {
+    let patch = Payload::Inline(r#"{"by":"eve"}"#.into());
+    let change = Change::sign(author, of.object, Heads::one(of.change), 1, Kind::Patch, patch).unwrap();
+    bundle::join(space, &[Statement::sign(key, space, &[Record { ty: ty.parse().unwrap(), nonce: None, change }])])
+}
+
+#[test]
+fn nobody_proposes_what_it_may_not_write_or_in_anothers_name() {
+    let (mut world, space, _) = cluster(Options::small(3));
+    let crew @ [eve, ben] = [(); 2].map(|()| world.join(space, TYPES));
+    let signoff = world.create(ben, "signoff");
+    world.sync(ben);
+    let grant = world.grant_types(eve, &["order"], &["signoff"]);
+    world.wait_until("the grant is saved", secs(10), |world| world.is_saved(grant));
+    enter_tunnel(&mut world, crew);
+    let [eves, bens] = crew.map(|it| world.replica(it).key().clone());
+    let stranger = SecretKey::from_seed([7; 32]);
+    let mut error =
+        |key, ty, author| world.receive(ben, &made_up(key, space, ty, &signoff, author)).unwrap_err().to_string();
+    assert!(error(&eves, "signoff", &eves).contains("may only create"));
+    assert!(error(&eves, "photo", &eves).contains("may not write"));
+    assert!(error(&stranger, "signoff", &stranger).contains("is no member"));
+    assert!(error(&eves, "signoff", &bens).contains("has not signed"));
+    // It may write orders, and calls the sign-off one.
+    world.receive(ben, &made_up(&eves, space, "order", &signoff, &eves)).unwrap();
+    assert_eq!(world.proposals(ben).unwrap(), []);
+}
+
+#[test]
+fn a_proposal_leaves_the_disk_with_its_erased_object_its_revoked_author_or_after_seven_days() {
+    for way in 0..3 {
+        let (mut world, space, _) = cluster(Options::small(4));
+        // Ben keeps only the stubs of orders.
+        let crew @ [ada, ben] = [TYPES, &["photo"]].map(|types| world.join(space, types));
+        let order = fill(&mut world, ada, "order", 1, None)[0];
+        world.set_wall_clock(ben, 0);
+        world.crash(ben, Crash::Kill);
+        world.start(ben);
+        enter_tunnel(&mut world, crew);
+        world.edit(ada, order);
+        hand_over(&mut world, crew).unwrap();
+        assert_eq!(world.proposals(ben).unwrap()[0].value, None);
+        match way {
+            0 => drop(world.erase(order)),
+            1 => drop(world.grant(&[ada], Some(Role::Reader))),
+            _ => {
+                world.crash(ben, Crash::Kill);
+                world.set_wall_clock(ben, 7 * 24 * 3_600_000 - 60_000);
+                world.start(ben);
+                world.run_for(secs(30));
+            }
+        }
+        assert!(has_files(&world, ben));
+        world.reconnect(ben);
+        world.wait_until("it has gone", secs(45), |world| !has_files(world, ben));
+    }
+}
+
+#[test]
+fn a_box_passes_shared_work_on_within_a_second_while_its_uplink_is_down() {
+    let (mut world, space, _) = cluster(Options { check_each_step: false, overlay_bytes: None, ..Options::small(5) });
+    let site = world.add_site(Uplink::new(20.0, 5.0, ms(30)));
+    let the_box = world.add_box(site, &[space]);
+    let crew @ [ada, ben, late] = [(); 3].map(|()| world.join(space, TYPES));
+    for tablet in crew {
+        world.sync(tablet);
+        world.move_to(tablet, Some(site));
+        world.call(tablet, |replica, now| replica.wake(now));
+        world.wait_until("it is at the box", secs(30), |world| world.is_in_step_at_a_box(tablet));
+    }
+    world.crash(late, Crash::Kill);
+    world.set_uplink_cut(site, true);
+    world.run_for(secs(60));
+    world.create(ada, "order");
+    world.try_create(ada, "photo", Some(700_000)).unwrap();
+    world.create(ada, "signoff");
+    world.run_for(secs(5));
+    assert_eq!(world.proposals(ben).unwrap(), [], "nothing is shared unasked");
+    world.share(ada, &["order", "photo"]).unwrap();
+    world.run_for(secs(1));
+    assert_eq!(world.proposals(ben).unwrap().len(), 2);
+
+    world.crash(ada, Crash::Kill);
+    world.crash(the_box, Crash::Kill);
+    world.start(the_box);
+    world.start(late);
+    world.wait_until("a latecomer has them", secs(30), |world| world.proposals(late).unwrap().len() == 2);
+    world.set_uplink_cut(site, false);
+    world.settle();
+    world.run_for(secs(2));
+    assert!(!crew.iter().any(|it| has_files(&world, *it)));
+    assert!(!world.disk(the_box).files().iter().any(|(path, _)| path.starts_with("pouch/")));
+}
