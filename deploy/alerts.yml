@@ -9,20 +9,38 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, and its spaces have two copies. Start it, or replace it."
 
-      - alert: InstepSpacesCannotSave
-        expr: sum(instep_spaces_unavailable) > 0
-        for: 30s
-        labels: { severity: critical }
+      - alert: InstepNotScraped
+        expr: absent(up{job="instep"})
+        for: 5m
+        labels: { severity: warning }
         annotations:
-          summary: "Nodes report spaces that cannot save. `instep cluster status` lists them first."
+          summary: "Prometheus scrapes no node under the job instep, so no other alert can fire."
 
-      # Nobody reports a space whose three owners are all down.
-      - alert: InstepSavingAtRisk
-        expr: count(up{job="instep"} unless on (instance) (instep_ready == 1 and instep_storage_full == 0)) >= 2
+      - alert: InstepClusterDown
+        expr: max(up{job="instep"}) == 0
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} nodes are down, full or not ready. A space that two of them own cannot save."
+          summary: "No node answers Prometheus."
+
+      # A node that is cut off reports all of its spaces, although they go on without it. So the most hopeful owner counts.
+      - alert: InstepSpacesCannotSave
+        expr: sum(min by (owners) (instep_group_spaces_unavailable)) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} spaces cannot save. `instep cluster status` lists them first."
+
+      # Nobody reports a space whose three owners are all down, so this looks for the groups of the present map that have gone.
+      - alert: InstepOwnersDown
+        expr: |
+          max by (owners, map) (last_over_time(instep_group_spaces[1d]))
+            and on (map) count_values("map", max(instep_map_version))
+            unless on (owners) instep_group_spaces
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Nodes {{ $labels.owners }} are all down or empty, and their {{ $value }} spaces are out of reach."
 
       # `instep cluster repair` begins after 10 minutes, if its timer runs.
       - alert: InstepSpacesLackACopy
@@ -33,14 +51,16 @@ groups:
           summary: "Spaces have lacked a copy for half an hour. `instep cluster status` says on which nodes."
 
       - alert: InstepDiskLow
-        expr: instep_disk_free_bytes < 0.15 * instep_disk_size_bytes
+        expr: instep_disk_free_bytes < 0.15 * instep_disk_size_bytes or instep_payload_disk_free_bytes < 0.15 * instep_payload_disk_size_bytes
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B free. Add disk space or nodes, or run `instep cluster rebalance`."
 
       - alert: InstepDiskFillingUp
-        expr: instep_disk_free_bytes < 0.5 * instep_disk_size_bytes and predict_linear(instep_disk_free_bytes[6h], 86400) < 0
+        expr: |
+          instep_disk_free_bytes < 0.5 * instep_disk_size_bytes and predict_linear(instep_disk_free_bytes[6h], 86400) < 0
+            or instep_payload_disk_free_bytes < 0.5 * instep_payload_disk_size_bytes and predict_linear(instep_payload_disk_free_bytes[6h], 86400) < 0
         for: 30m
         labels: { severity: critical }
         annotations:
@@ -148,6 +168,33 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The backup reports a failure, or has yet to be complete for the first time. `instep cluster status` shows which."
+
+      - alert: InstepNoBackup
+        expr: count(instep_node_info) unless count(instep_backup_failing)
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The cluster has never been backed up. Run `instep cluster backup --follow`."
+
+      # A run of the repair can take an hour. Nodes forget these times when they restart.
+      - alert: InstepTimerStopped
+        expr: |
+          time() - max by (timer) (instep_timer_run_timestamp_seconds) > 3 * 3600
+            or absent(instep_timer_run_timestamp_seconds{timer="repair"}) and on () instep_node_info
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "`instep cluster {{ $labels.timer }}` has not run for hours. Check its timer, and that it reaches the nodes."
+
+      - alert: InstepTimerFailing
+        expr: |
+          max by (timer) (instep_timer_run_timestamp_seconds{outcome="failed"})
+            unless max by (timer) (instep_timer_run_timestamp_seconds{outcome="ok"})
+              >= max by (timer) (instep_timer_run_timestamp_seconds{outcome="failed"})
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "`instep cluster {{ $labels.timer }}` keeps failing. Its log says what it has left to you."
 
       - alert: InstepDiskDamage
         expr: max_over_time(instep_set_apart_bytes[1h]) > 0 or increase(instep_damaged_log_bytes_total[1h]) > 0 or increase(instep_mended_blocks_total[1h]) > 0 or increase(instep_repaired_trees_total[1h]) > 0

@@ -99,6 +99,7 @@ impl Verify {
         let disk: Arc<dyn Disk> =
             if self.repair { Arc::new(RealDisk::open(path)?) } else { Arc::new(ShadowDisk::over(path)?) };
         if instep_node::is_node_folder(&*disk) {
+            crate::operate::payload_folder::linked(path)?;
             let report = instep_node::verify(disk);
             let mut report = report.with_context(|| format!("cannot verify {dir}; is its node stopped?"))?;
             let notes = std::mem::take(&mut report.notes);

@@ -175,6 +175,7 @@ pub(crate) enum Domain {
     Challenges = 52,
     Answer = 53,
     Enrolment = 55,
+    BackupKey = 56,
     Bundle = 57,
 }
 

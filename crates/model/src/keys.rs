@@ -38,6 +38,11 @@ impl Signature {
     pub fn signs_journal(&self, admin: &DeviceId, label: &[u8]) -> bool {
         verify_hash(admin, &Domain::JournalLabel.hash(label), self)
     }
+
+    /// Whether `admin` has made it by [`SecretKey::sign_backup_key`].
+    pub fn signs_backup_key(&self, admin: &DeviceId, terms: &[u8]) -> bool {
+        verify_hash(admin, &Domain::BackupKey.hash(terms), self)
+    }
 }
 
 impl serde::Serialize for Signature {
@@ -97,6 +102,11 @@ impl SecretKey {
     /// The admin's signature on the label of a piece of the journal.
     pub fn sign_journal(&self, label: &[u8]) -> Signature {
         self.sign_hash(&Domain::JournalLabel.hash(label))
+    }
+
+    /// The admin's signature on the admission or the revocation of a backup key.
+    pub fn sign_backup_key(&self, terms: &[u8]) -> Signature {
+        self.sign_hash(&Domain::BackupKey.hash(terms))
     }
 
     pub(crate) fn sign_hash(&self, hash: &[u8; 32]) -> Signature {

@@ -40,6 +40,8 @@ impl WallClock {
 pub struct Config {
     /// The node's public key.
     pub id: DeviceId,
+    /// A second disk for its large payloads. It has the file [`PAYLOAD_MARK`](crate::PAYLOAD_MARK), and the caller holds its lock.
+    pub payload_disk: Option<std::sync::Arc<dyn instep_disk::Disk>>,
     /// Its secret key. Without it, verdicts come with no [proofs](instep_wire::SaveProof).
     pub key: Option<instep_model::SecretKey>,
     /// A map that lists the node. It may be out of date: the node keeps the current one on its disk.
@@ -91,6 +93,7 @@ impl Config {
     pub fn new(id: DeviceId, map: ClusterMap) -> Self {
         Self {
             id,
+            payload_disk: None,
             key: None,
             map,
             recover: false,

@@ -12,7 +12,7 @@
 //!
 //! | Modules | Layer |
 //! |---|---|
-//! | `memory`, `map`, `ledger`, `backup_protocol`, `device_protocol`, `journal_protocol`, `status`, `protocol` | Values: who owns what, what is kept across a crash, and what nodes say. |
+//! | `memory`, `figures`, `journal_protocol`, `backup_keys`, `map`, `ledger`, `backup_protocol`, `device_protocol`, `status`, `protocol` | Values: who owns what, what is kept across a crash, and what nodes say. |
 //! | `driver`, `ready`, `share` | The way out: what to persist, what to send afterwards, and at what pace. |
 //! | `log`, `durability` | The disk. |
 //! | `links`, `groups`, `losses`, `replication` | The other nodes, and when a record counts as saved. |
@@ -23,12 +23,14 @@
 
 mod audit;
 mod backup;
+mod backup_keys;
 pub mod backup_protocol;
 mod copying;
 pub mod device_protocol;
 mod devices;
 mod driver;
 mod durability;
+mod figures;
 mod groups;
 mod intake;
 mod journal_copies;
@@ -57,7 +59,10 @@ mod transition;
 mod verify;
 
 pub use backup::NodeFolder;
+pub use backup_keys::BackupKeys;
 pub use driver::{Config, DialId, Error, Output, WallClock};
+pub use durability::payload_disk::{FOLDER as PAYLOAD_FOLDER, MARK as PAYLOAD_MARK};
+pub use figures::{Figures, GroupFigures, SaveTimes, Timer, TimerRun};
 pub use instep_feed::{Config as FeedConfig, Stats as FeedStats, StoredRuns};
 pub use journal_copies::{Kept, OnDisk, Shelf, WholeFiles};
 pub use ledger::{COPIES as LEDGER_FILES, Closure, LogHistory, LossId, RestoreMark};

@@ -6,6 +6,7 @@ use instep_model::{ClusterMap, DeviceId, Digest, NodeIndex, SpaceId, TypeName};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    backup_keys::BackupKeys,
     backup_protocol::{BackupReply, BackupRequest},
     device_protocol::{LastSeen, Roster},
     ledger::{Closure, LossId},
@@ -113,6 +114,9 @@ pub struct Status {
     /// What it holds back, and how slow its disk is.
     #[serde(with = "instep_wire::added")]
     pub strain: Strain,
+    /// The free space and the size of its second disk, if it has one for large payloads.
+    #[serde(with = "instep_wire::added")]
+    pub payload_disk_bytes: Option<(u64, u64)>,
 }
 
 impl Status {
@@ -458,6 +462,10 @@ pub enum AdminRequest {
     Journal(crate::journal_protocol::JournalRequest),
     /// Asks whether any device has told of losses. Answered by [`AdminReply::LastSeen`], with the latest entry that does.
     ReportedLoss,
+    /// Merges these into the node's. Answered by [`AdminReply::BackupKeys`] once that is on its disk.
+    BackupKeys(BackupKeys),
+    /// Tells of a run, for the node's metrics. Answered by [`AdminReply::Clock`].
+    TimerRun(crate::figures::TimerRun),
 }
 
 /// The answer, in `ToDevice::Admin`.
@@ -494,9 +502,25 @@ pub enum AdminReply {
     KeptOut(Vec<DeviceId>),
     /// A step in handing over or fetching the journal.
     Journal(crate::journal_protocol::JournalReply),
+    /// The node's.
+    BackupKeys(BackupKeys),
+    /// What a spare answers to everything. [`AdminRequest::Propose`] with a map that has its key makes it a node.
+    StandingBy {
+        /// What its disk can take.
+        spare_bytes: u64,
+    },
 }
 
 impl AdminRequest {
+    /// Whether a backup key may ask it.
+    pub(crate) fn is_of_a_backup(&self) -> bool {
+        use crate::journal_protocol::JournalRequest::{Fetch, List};
+        matches!(
+            self,
+            Self::Status | Self::Spaces | Self::Backup(_) | Self::BackupRun { .. } | Self::Journal(List | Fetch { .. })
+        )
+    }
+
     /// The request in a `ToNode::Admin`, or why it is refused.
     pub(crate) fn read(bytes: &[u8]) -> Result<Self, String> {
         let known = instep_wire::read(bytes).map_err(|error| error.to_string())?;
@@ -508,6 +532,16 @@ impl AdminReply {
     /// The reply in a `ToDevice::Admin`, from a node of this release or a later one.
     pub fn read(bytes: &[u8]) -> Result<Self, instep_wire::Malformed> {
         instep_wire::read(bytes)?.ok_or(instep_wire::Malformed("a reply that takes a newer instep"))
+    }
+}
+
+#[test]
+fn a_backup_key_changes_nothing_but_the_news_of_the_backup() {
+    let restore = AdminRequest::Restore { close: Vec::new(), lacking: Vec::new(), unconfirmed: Vec::new() };
+    let keep = AdminRequest::Journal(crate::journal_protocol::JournalRequest::Keep(Vec::new()));
+    let admit = AdminRequest::BackupKeys(BackupKeys::default());
+    for request in [restore, keep, admit, AdminRequest::Open(Vec::new()), AdminRequest::GiveUp(0)] {
+        assert!(!request.is_of_a_backup(), "{request:?}");
     }
 }
 

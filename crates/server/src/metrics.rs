@@ -1,10 +1,12 @@
-//! The node's figures, in Prometheus's text format. No label holds text that a user chose.
+//! The node's figures, in Prometheus's text format. No label holds text that a device's user chose.
 
 use std::time::Duration;
 
 use instep_net::Traffic;
-use instep_node::{PeerStatus, Status};
-use prometheus::{Histogram, HistogramOpts, HistogramVec, IntCounter, IntGaugeVec, Opts, Registry, TextEncoder};
+use instep_node::{Figures, PeerStatus, SaveTimes, Status, Timer};
+use prometheus::{
+    Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGaugeVec, Opts, Registry, TextEncoder,
+};
 
 const BUCKETS_S: [f64; 12] = [0.0001, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 0.25, 1.0, 5.0, 30.0];
 
@@ -58,7 +60,12 @@ impl Timings {
     }
 }
 
-pub(crate) fn render(status: &Status, traffic: &Traffic, timings: &Timings) -> prometheus::Result<String> {
+pub(crate) fn render(
+    status: &Status,
+    figures: &Figures,
+    traffic: &Traffic,
+    timings: &Timings,
+) -> prometheus::Result<String> {
     let registry = Registry::new();
     for (name, help, value) in gauges(status) {
         let gauge = IntGaugeVec::new(Opts::new(name, help).namespace("instep"), &[])?;
@@ -81,6 +88,7 @@ pub(crate) fn render(status: &Status, traffic: &Traffic, timings: &Timings) -> p
     let build = IntGaugeVec::new(Opts::new("build_info", help).namespace("instep"), &["version"])?;
     build.with_label_values(&[&status.release]).set(1);
     registry.register(Box::new(build))?;
+    register_labelled(&registry, status, figures)?;
     for histogram in [&timings.saving, &timings.serving, &timings.visits] {
         registry.register(Box::new(histogram.clone()))?;
     }
@@ -88,16 +96,75 @@ pub(crate) fn render(status: &Status, traffic: &Traffic, timings: &Timings) -> p
     registry.register(Box::new(timings.peer_messages.clone()))?;
     #[cfg(target_os = "linux")]
     registry.register(Box::new(prometheus::process_collector::ProcessCollector::for_self()))?;
-    TextEncoder::new().encode_to_string(&registry.gather())
+    Ok(TextEncoder::new().encode_to_string(&registry.gather())? + &render_save_times(&figures.save_times))
+}
+
+fn register_labelled(registry: &Registry, status: &Status, figures: &Figures) -> prometheus::Result<()> {
+    let gauge = |name: &str, help: &str, labels: &[&str]| {
+        let gauge = IntGaugeVec::new(Opts::new(name, help).namespace("instep"), labels)?;
+        registry.register(Box::new(gauge.clone())).map(|()| gauge)
+    };
+    let maps = [&status.map].into_iter().chain(status.transition.as_ref().map(|change| &change.target));
+    let zone = maps.filter_map(|map| map.node(status.index)).next().map_or("", |node| &node.zone);
+    let info = gauge("node_info", "Always 1. Its labels have the node's number and zone.", &["node", "zone"])?;
+    info.with_label_values(&[&status.index.to_string(), zone]).set(1);
+
+    let spaces = gauge("group_spaces", "Its spaces that have these owners under this map.", &["owners", "map"])?;
+    let unavailable =
+        gauge("group_spaces_unavailable", "Those in which it knows of no two that can save.", &["owners"])?;
+    for (owners, group) in &figures.groups {
+        let owners = owners.map(|node| node.to_string()).join(",");
+        spaces.with_label_values(&[&owners, &status.map.version.to_string()]).set(group.spaces as i64);
+        unavailable.with_label_values(&[&owners]).set(group.unavailable as i64);
+    }
+
+    let stored = gauge("space_stored_bytes", "About how much of the node's disk a space takes.", &["space"])?;
+    for (space, bytes) in &figures.stored_bytes {
+        stored.with_label_values(&[space.to_string()]).set(*bytes as i64);
+    }
+    let help = "Bytes of feeds, pages and large payloads sent to a space's devices.";
+    let sent = IntCounterVec::new(Opts::new("instep_space_sent_bytes_total", help), &["space"])?;
+    for (space, bytes) in &figures.sent_bytes {
+        sent.with_label_values(&[space.to_string()]).inc_by(*bytes);
+    }
+    registry.register(Box::new(sent))?;
+
+    let help = "When `cluster repair` or `cluster expire` has last ended with this outcome.";
+    let runs = gauge("timer_run_timestamp_seconds", help, &["timer", "outcome"])?;
+    for (run, time_ms) in &figures.timer_runs_ms {
+        let timer = match run.timer {
+            Timer::Repair => "repair",
+            Timer::Expire => "expire",
+        };
+        runs.with_label_values(&[timer, if run.has_failed { "failed" } else { "ok" }]).set((time_ms / 1000) as i64);
+    }
+    Ok(())
+}
+
+/// The library's histograms take only single observations.
+fn render_save_times(times: &SaveTimes) -> String {
+    let name = "instep_save_seconds";
+    let mut text =
+        format!("# HELP {name} From the admission of an offer until it is saved.\n# TYPE {name} histogram\n");
+    let limits = SaveTimes::LIMITS_MS.iter().map(|limit_ms| (*limit_ms as f64 / 1000.0).to_string());
+    let mut total = 0;
+    for (limit, count) in limits.chain(["+Inf".into()]).zip(times.counts) {
+        total += count;
+        text += &format!("{name}_bucket{{le=\"{limit}\"}} {total}\n");
+    }
+    text + &format!("{name}_sum {}\n{name}_count {total}\n", times.sum.as_secs_f64())
 }
 
 /// A name, its help text, and its value or the way to get it.
 type Figure<T> = (&'static str, &'static str, T);
 
 fn gauges(status: &Status) -> Vec<Figure<u64>> {
+    let payload_disk = status.payload_disk_bytes;
     let disk = [
         ("disk_free_bytes", "The free space on the node's disk.", status.disk_free_bytes),
         ("disk_size_bytes", "The size of that disk.", status.disk_total_bytes),
+        ("payload_disk_free_bytes", "The free space on the disk of large payloads.", payload_disk.map(|it| it.0)),
+        ("payload_disk_size_bytes", "The size of that disk.", payload_disk.map(|it| it.1)),
     ];
     let mut gauges = vec![
         ("ready", "1 if the node has caught up and can save to every space it has.", status.ready.into()),

@@ -237,6 +237,9 @@ impl NodeRow {
         {
             state += ", low on disk space";
         }
+        if status.payload_disk_bytes.is_some_and(|(free, total)| free < total / LOW_DISK_PART) {
+            state += ", low on disk space for large payloads";
+        }
         if status.ready && !unreached.is_empty() {
             state += &format!(", has no link with nodes {unreached:?}");
         }

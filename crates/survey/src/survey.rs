@@ -20,6 +20,9 @@ pub enum Unanswered {
     /// It has turned the question down.
     #[error("{0}")]
     Refused(String),
+    /// It is a spare, and has yet to be given the map.
+    #[error("it still stands by as a spare; `instep cluster repair` starts it")]
+    StandingBy,
 }
 
 /// A survey without any answer, with each node's failure.
@@ -294,7 +297,10 @@ impl Survey {
             // The cache gives way.
             let free_bytes = status.disk_free_bytes?.saturating_add(status.cache_bytes);
             let room = Room { free_bytes, total_bytes: status.disk_total_bytes? };
-            Some((status.index, DiskUse { spare_bytes: room.spare_bytes(), total_bytes: room.total_bytes }))
+            // Nothing tells how much of a space is large payloads, so two disks count as one.
+            let (free_bytes, total_bytes) = status.payload_disk_bytes.unwrap_or_default();
+            let spare_bytes = room.spare_bytes().saturating_add(Room { free_bytes, total_bytes }.spare_bytes());
+            Some((status.index, DiskUse { spare_bytes, total_bytes: room.total_bytes.saturating_add(total_bytes) }))
         };
         let mut usage = Usage {
             spaces: self.spaces().into_iter().map(size).collect(),
@@ -345,6 +351,7 @@ async fn answer(client: &Client, node: &NodeInfo, depth: Depth) -> Result<Answer
 fn unexpected(reply: AdminReply) -> Unanswered {
     match reply {
         AdminReply::Refused(why) => Unanswered::Refused(why),
+        AdminReply::StandingBy { .. } => Unanswered::StandingBy,
         _ => Unanswered::Refused("it answered another question".into()),
     }
 }

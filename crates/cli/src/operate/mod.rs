@@ -14,11 +14,13 @@ mod history;
 mod journal;
 mod memory_limit;
 mod node;
+pub mod payload_folder;
 mod process;
 mod retain;
 mod signals;
 mod site;
 mod space;
+mod standby;
 mod survey;
 
 use clap::Subcommand;

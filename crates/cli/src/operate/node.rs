@@ -16,7 +16,9 @@ use instep_node::{Error, Memory};
 use instep_server::{OpenFiles, Options, Server, listen};
 use tokio::sync::oneshot;
 
+use super::payload_folder;
 use super::signals::StopSignals;
+use super::standby::stand_by;
 use crate::exit::bad_input;
 use crate::ownership::why_read_only;
 
@@ -40,6 +42,9 @@ pub struct Run {
     /// The folder for this node's data; it is made if need be
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    /// A folder on a second disk for its large payloads. The node does not start while that is not mounted
+    #[arg(long, value_name = "DIR")]
+    payloads: Option<PathBuf>,
     /// Where devices and peers connect [default: this node's address in the cluster file]
     #[arg(long, value_name = "ADDR")]
     listen: Option<String>,
@@ -49,6 +54,9 @@ pub struct Run {
     /// The data was restored from a backup. A space of which two owners lost data together admits no device until `instep cluster open`
     #[arg(long)]
     recover: bool,
+    /// While its key is in no map, stand by until `instep cluster repair` puts this node in the place of another
+    #[arg(long, requires = "listen")]
+    spare: bool,
     /// The memory that the node may use. All its budgets follow from it [default: the limit of its cgroup, or the machine's]
     #[arg(long, value_name = "MIB")]
     memory: Option<u32>,
@@ -97,9 +105,17 @@ pub async fn run(Command::Run(mut run): Command) -> Result<()> {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     let mut stdin_ended = std::pin::pin!(end_of_stdin());
+    let map = tokio::select! {
+        _ = signals.arrived() => return Ok(()),
+        () = &mut stdin_ended, if run.stop_with_stdin => return Ok(()),
+        map = map_of_a_spare(&run) => map?,
+    };
     loop {
-        let server =
-            Server::start(options(&run)?).with_context(|| format!("cannot run a node in {}", run.data.display()))?;
+        let options = options(&run, map.clone())?;
+        let payload_disk = options.config.payload_disk.as_ref();
+        let _lock =
+            payload_disk.map(|disk| disk.lock()).transpose().context("cannot use the folder of large payloads")?;
+        let server = Server::start(options).with_context(|| format!("cannot run a node in {}", run.data.display()))?;
         let is_asked_to_stop = tokio::select! {
             _ = signals.arrived() => true,
             () = &mut stdin_ended, if run.stop_with_stdin => true,
@@ -118,8 +134,27 @@ pub async fn run(Command::Run(mut run): Command) -> Result<()> {
     Ok(())
 }
 
-fn options(run: &Run) -> Result<Options> {
-    let (map, key) = (read_cluster(&run.cluster)?, read_key(&run.key)?);
+/// The map that a spare is called up with, once it is. From its first start on, its folder has one.
+async fn map_of_a_spare(run: &Run) -> Result<Option<ClusterMap>> {
+    let Some(address) = run.listen.as_ref().filter(|_| run.spare) else { return Ok(None) };
+    let (file, key) = (read_cluster(&run.cluster)?, read_key(&run.key)?);
+    if let Some(why) = why_read_only(&run.data) {
+        return Err(bad_input(format!("the folder {why}")));
+    }
+    let disk = RealDisk::open(&run.data).context("cannot open the data folder")?;
+    if key.id() == file.admin || instep_node::has_ledger(&disk) || file.node_with_id(&key.id()).is_some() {
+        return Ok(None);
+    }
+    let mut disks = vec![disk];
+    disks
+        .extend(payload_folder::settle(&run.data, run.payloads.as_deref(), key.id())?.map(RealDisk::open).transpose()?);
+    let listener = bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    stand_by(listener, &key, &file, &disks).await.map(Some)
+}
+
+/// A spare's `map` stands in for the cluster file.
+fn options(run: &Run, map: Option<ClusterMap>) -> Result<Options> {
+    let (map, key) = (map.map_or_else(|| read_cluster(&run.cluster), Ok)?, read_key(&run.key)?);
     ensure!(
         key.id() != map.admin,
         bad_input(format!("{} is the admin key; a node needs its own node-N.key", run.key.display()))
@@ -145,9 +180,15 @@ fn options(run: &Run) -> Result<Options> {
     if let Some(why) = why_read_only(&run.data) {
         return Err(bad_input(format!("the folder {why}")));
     }
-    let disk = Arc::new(open_folder(&run.data).context("cannot open the data folder")?.keeping_open(files.store));
+    let payloads = payload_folder::settle(&run.data, run.payloads.as_deref(), key.id())?;
+    let open_files = if payloads.is_some() { files.store / 2 } else { files.store };
+    let disk = Arc::new(open_folder(&run.data).context("cannot open the data folder")?.keeping_open(open_files));
 
     let mut options = Options::new(key, map, disk, listener);
+    if let Some(folder) = payloads {
+        let disk = RealDisk::open(folder).context("cannot open the folder of large payloads")?;
+        options.config.payload_disk = Some(Arc::new(disk.keeping_open(open_files)));
+    }
     options.http = http;
     options.dialer = Arc::new(Rerouted(run.route.iter().cloned().collect()));
     options.threads = run.threads.unwrap_or(options.threads);

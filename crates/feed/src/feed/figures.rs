@@ -24,6 +24,11 @@ impl Feed {
         sessions.filter(|it| it.space() == space && it.following().is_some()).map(|it| it.selection()).collect()
     }
 
+    /// The bytes of feeds, pages and large payloads that the devices of each space have been sent.
+    pub fn sent_by_space(&self) -> &BTreeMap<SpaceId, u64> {
+        &self.sent_by_space
+    }
+
     /// Whether a subscription is open.
     pub fn has_subscription(&self, conn: ConnId, channel: Channel) -> bool {
         self.connections.get(&conn).is_some_and(|connection| connection.sessions.contains_key(&channel))

@@ -82,6 +82,7 @@ impl Feed {
                     rings.note(id, advance);
                     if let Some(Published { conns, bytes }) = published {
                         totals.sent_bytes += bytes as u64;
+                        *self.sent_by_space.entry(id.space).or_default() += bytes as u64;
                         *rings.sent_bytes.entry(id.space).or_default() += bytes;
                         self.outputs.push_back(Output::Published(conns));
                     }

@@ -63,6 +63,7 @@ pub struct Feed {
     pub(super) desk: Desk,
     /// Those that no part counts.
     pub(super) totals: Totals,
+    pub(super) sent_by_space: BTreeMap<SpaceId, u64>,
     pub(super) relays: Relays,
     pub(super) connections: BTreeMap<ConnId, Connection>,
     pub(super) ports: Arc<Ports>,
@@ -116,6 +117,7 @@ impl Feed {
             rings,
             desk,
             totals,
+            sent_by_space: BTreeMap::new(),
             relays,
             connections,
             scheduler,

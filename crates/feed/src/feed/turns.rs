@@ -127,6 +127,9 @@ impl Feed {
                 }
             };
             bytes += frame.len();
+            if let Some(session) = connection.last_session() {
+                *self.sent_by_space.entry(session.space).or_default() += frame.len() as u64;
+            }
             connection.port.push_made(connection.last_channel, frame, class > Class::Live);
             connection.read_gauge(&self.config, self.now);
         }

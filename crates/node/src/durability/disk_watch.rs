@@ -29,6 +29,7 @@ pub(crate) enum Health {
 
 pub(crate) struct DiskWatch {
     disk: Arc<dyn Disk>,
+    payload_disk: Option<Arc<dyn Disk>>,
     /// The fsyncs that are out, each with when it began and how long it may take.
     out: Vec<(Now, Duration, Ticket<()>)>,
     /// What the last short ones took.
@@ -43,9 +44,10 @@ pub(crate) struct DiskWatch {
 }
 
 impl DiskWatch {
-    pub fn new(disk: Arc<dyn Disk>, now: Now) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, payload_disk: Option<Arc<dyn Disk>>, now: Now) -> Self {
         Self {
             disk,
+            payload_disk,
             out: Vec::new(),
             times: [Duration::ZERO; TIMED].into(),
             full_since: None,
@@ -78,7 +80,8 @@ impl DiskWatch {
     }
 
     pub fn time_log(&mut self, job: Job, now: Now) -> Job {
-        if self.failure.is_none() {
+        // An fsync of the log says nothing of a second disk.
+        if self.failure.is_none() && self.payload_disk.is_none() {
             self.probe_at = now + PROBE_AFTER;
         }
         self.time(job, LOG_PATIENCE, now)
@@ -121,15 +124,19 @@ impl DiskWatch {
         if self.probe.is_some() || now < self.probe_at {
             return None;
         }
-        let disk = self.disk.clone();
+        let (disk, payload_disk) = (self.disk.clone(), self.payload_disk.clone());
         let (job, ticket) = Job::new("probe", move || {
             // The fsync of a clean file returns even on a frozen file system.
             disk.open(instep_store::FORMAT_PATH)?.sync()?;
-            disk.wait_until_writable()
+            disk.wait_until_writable()?;
+            payload_disk.map_or(Ok(()), |disk| {
+                disk.open(super::payload_disk::MARK)?.sync()?;
+                disk.wait_until_writable()
+            })
         });
         self.probe = Some(ticket);
         self.probe_at = now + PROBE_AFTER;
-        Some(self.time(job, LOG_PATIENCE, now))
+        Some(self.time(job, if self.payload_disk.is_some() { PAYLOAD_PATIENCE } else { LOG_PATIENCE }, now))
     }
 }
 

@@ -4,6 +4,7 @@ mod birthmark;
 pub(crate) mod disk_watch;
 mod imprint;
 pub(crate) mod opening;
+pub(crate) mod payload_disk;
 mod persister;
 pub(crate) mod reindexing;
 pub(crate) mod room_watch;

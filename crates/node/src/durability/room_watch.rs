@@ -23,6 +23,7 @@ const MOST_OVERDRAFT_BYTES: u64 = 3 << 20;
 #[derive(Clone, Copy)]
 struct Look {
     room: Room,
+    payload_room: Option<Room>,
     /// How much of the log was on the disk by then.
     synced: Offset,
     at: Now,
@@ -32,6 +33,7 @@ struct Look {
 
 pub(crate) struct RoomWatch {
     disk: Arc<dyn Disk>,
+    payload_disk: Option<Arc<dyn Disk>>,
     files: Files,
     last: Look,
     job: Option<Ticket<Look>>,
@@ -42,9 +44,15 @@ pub(crate) struct RoomWatch {
 }
 
 impl RoomWatch {
-    pub fn new(disk: Arc<dyn Disk>, files: Files, log: &Log, now: Now) -> Self {
-        let last = Look { room: disk.room(), synced: log.synced(), at: now, released_bytes: 0 };
-        Self { disk, files, last, job: None, released_bytes: 0, has_met_quota: false }
+    pub fn new(disk: Arc<dyn Disk>, payload_disk: Option<Arc<dyn Disk>>, files: Files, log: &Log, now: Now) -> Self {
+        let payload_room = payload_disk.as_ref().map(|disk| disk.room());
+        let last = Look { room: disk.room(), payload_room, synced: log.synced(), at: now, released_bytes: 0 };
+        Self { disk, payload_disk, files, last, job: None, released_bytes: 0, has_met_quota: false }
+    }
+
+    /// That of a second disk for large payloads.
+    pub fn payload_room(&self) -> Option<Room> {
+        self.last.payload_room
     }
 
     /// Tells the log how full the disk is, and gives the next job that looks, if that is due.
@@ -78,6 +86,7 @@ impl RoomWatch {
         let (disk, files, synced, has_met_quota) =
             (self.disk.clone(), self.files.clone(), log.synced(), self.has_met_quota);
         let (batch_bytes, pack_bytes) = (log.longest_batch_bytes, log.store.longest_pack_bytes(room));
+        let payload_disk = self.payload_disk.clone();
         let is_freeing_stuck = std::mem::take(&mut log.freeing.lacks_room);
         let (job, ticket) = Job::new("look at the room", move || {
             let (room, mut released_bytes) = (disk.room(), 0);
@@ -94,7 +103,13 @@ impl RoomWatch {
                 // A log is packed in whole batches, and that takes twice their length.
                 files.extend_packing_reserve(pack_bytes, 2 * batch_bytes);
             }
-            Look { room: disk.room(), synced, at: now, released_bytes }
+            Look {
+                room: disk.room(),
+                payload_room: payload_disk.map(|disk| disk.room()),
+                synced,
+                at: now,
+                released_bytes,
+            }
         });
         self.job = Some(ticket);
         Some(job)

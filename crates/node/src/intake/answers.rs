@@ -17,6 +17,7 @@ pub(crate) struct Answers {
     pub saved: u64,
     pub refused: u64,
     pub deferred: u64,
+    pub save_times: crate::figures::SaveTimes,
 }
 
 impl Answers {

@@ -59,6 +59,7 @@ pub(super) struct Admitted<'a> {
     pub staged: Option<&'a Staged>,
     /// The links on which co-owners have said that they hold those.
     pub second_copies: Vec<ConnId>,
+    pub since: Now,
 }
 
 /// What holds for all batches of an offer.
@@ -98,7 +99,8 @@ impl Intake {
         admitted: Admitted<'_>,
         now: Now,
     ) {
-        let Admitted { conn, standing, cleared, offered, foresight, announced, staged, second_copies } = admitted;
+        let Admitted { conn, standing, cleared, offered, foresight, announced, staged, second_copies, since } =
+            admitted;
         let space = cleared.space();
         let kind = self.kind_of_offer(conn, standing);
         if kind == OfferKind::Restore && !ledger.is_closed(space) {
@@ -180,7 +182,7 @@ impl Intake {
         self.run_buffer = run.records;
         self.answers.answer(cleared, conn, at_once);
         if !later.is_empty() {
-            let decided = Decided { conn, after: log.end(), second_copies, rulings: later };
+            let decided = Decided { conn, after: log.end(), second_copies, rulings: later, since };
             self.decided.entry(space).or_default().push_back(decided);
         }
     }
@@ -196,7 +198,8 @@ impl Intake {
                 && let Some(parked) = self.uploads.remove(name)
             {
                 let rulings = vec![Ruling::on(&parked.records, verdict)];
-                let decided = Decided { conn, after: log.end(), second_copies: Vec::new(), rulings };
+                // Only saves are timed.
+                let decided = Decided { conn, after: log.end(), second_copies: Vec::new(), rulings, since: Now::ZERO };
                 self.decided.entry(space).or_default().push_back(decided);
             }
         }

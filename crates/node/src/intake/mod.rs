@@ -379,8 +379,8 @@ impl Intake {
         for ((&space, queue), passed) in queues {
             let mut budget = if self.admitted < most { share } else { 0 };
             while budget > 0
-                && let Some(Waiting { pass, conn, standing, announced, offered, foresight, cost, round, .. }) = queue
-                    .pop_front_if(|it| {
+                && let Some(Waiting { pass, conn, standing, announced, offered, foresight, cost, round, since, .. }) =
+                    queue.pop_front_if(|it| {
                         let does_not_fit = is_full && !it.offered.records.iter().any(is_essential);
                         let awaits_third = it.grows
                             && now < it.since + QUORUM_WAIT
@@ -411,6 +411,7 @@ impl Intake {
                             announced: &announced,
                             staged: pass.staged.as_ref(),
                             second_copies: Vec::new(),
+                            since,
                         };
                         self.log(log, ledger, ready, payloads, admitted, now);
                     }

@@ -102,6 +102,7 @@ impl Intake {
                 offered: &batch,
                 foresight: Foresight::default(),
                 second_copies,
+                since: now,
             };
             self.log(log, ledger, ready, payloads, admitted, now);
         }

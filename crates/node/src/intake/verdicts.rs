@@ -35,6 +35,8 @@ pub(super) struct Decided {
     /// The links on which co-owners have said that they hold the batch's large payloads. These must still stand then.
     pub second_copies: Vec<ConnId>,
     pub rulings: Vec<Ruling>,
+    /// When its offer was admitted.
+    pub since: Now,
 }
 
 impl Decided {
@@ -63,6 +65,9 @@ impl Intake {
                 if !decided.second_copies.iter().all(|link| stands(ledger, replication, *space, *link)) {
                     decided.withdraw(&mut self.answers, *space);
                     continue;
+                }
+                if decided.rulings.iter().any(|ruling| ruling.verdict == Verdict::Saved) {
+                    self.answers.save_times.add(now.saturating_sub(decided.since));
                 }
                 self.pronounce(cleared, decided.conn, decided.rulings);
             }

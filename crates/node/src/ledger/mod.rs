@@ -36,7 +36,10 @@ pub use restore_mark::RestoreMark;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::map::{Ending, Lane, Layout, LazyTopology, MapAgreement, Placement, Placements, Topology};
+use crate::{
+    backup_keys::BackupKeys,
+    map::{Ending, Lane, Layout, LazyTopology, MapAgreement, Placement, Placements, Topology},
+};
 
 /// The files of a node's ledger, each of which has all of it.
 pub const COPIES: [&str; 2] = ["ledger-0", "ledger-1"];
@@ -129,6 +132,7 @@ pub(crate) struct Ledger {
     pub head_start: Closure,
     /// What `cluster backup` has told of its runs.
     pub backups: Option<instep_wire::BackupRuns>,
+    pub backup_keys: BackupKeys,
 }
 
 impl Ledger {
@@ -174,6 +178,7 @@ impl Ledger {
             slept_to: None,
             head_start: Closure::default(),
             backups: None,
+            backup_keys: BackupKeys::default(),
         }
     }
 

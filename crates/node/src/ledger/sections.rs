@@ -84,6 +84,7 @@ sections! {
         75 => backups,
         91 => lost_records,
         101 => head_start,
+        161 => backup_keys,
         171 => deposits,
         173 => slept_to,
     }

@@ -132,6 +132,8 @@ pub(crate) enum Message {
     Staged { name: StageName, is_kept: bool },
     /// Shipper: no stream will refer to that offer.
     Unstage(StageName),
+    /// Shipper, ahead of its first `Pong` and after each change.
+    BackupKeys(crate::backup_keys::BackupKeys),
 }
 
 /// Names an offer whose records go to the co-owners ahead of its round.

@@ -105,6 +105,9 @@ impl Replication {
         if let Some(runs) = ledger.backups {
             ready.send(conn, &Message::Backups(runs));
         }
+        if ledger.backup_keys != Default::default() {
+            ready.send(conn, &Message::BackupKeys(ledger.backup_keys.clone()));
+        }
         let gossip = gossip(ledger, ready, self.groups.witness(ledger, lane.0), &[], Presences::default());
         ready.send(conn, &gossip);
         ready.send(conn, &self.losses.message(log, ledger));

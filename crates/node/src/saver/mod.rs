@@ -88,6 +88,8 @@ pub struct Saver {
     scrub: Scrub,
     audit: Audit,
     backups: Backups,
+    /// When the operator's timers have last run, by the time of day.
+    timer_runs_ms: BTreeMap<crate::figures::TimerRun, u64>,
     retired_keys: RetiredKeys,
     journal_copies: JournalCopies,
     map_change: MapChange,
@@ -115,7 +117,15 @@ impl Saver {
         let Opened { log, mut ledger, persister, birthmark } = opening::open(&disk, &config, seed)?;
         let mut ready = Ready::default();
         ready.busy = true;
-        let files = Files::open(disk.clone()).map_err(instep_store::Error::from)?.with_reserve(config.reserve_bytes);
+        let payload_disk = config.payload_disk.clone().map(ForgivingDisk::shared);
+        let of_files = match payload_disk.clone() {
+            Some(second) => {
+                second.sync_all().map_err(instep_store::Error::from)?;
+                Arc::new(crate::durability::payload_disk::TwoDisks { first: disk.clone(), second })
+            }
+            None => disk.clone(),
+        };
+        let files = Files::open(of_files).map_err(instep_store::Error::from)?.with_reserve(config.reserve_bytes);
         // The saving thread must never wait for an fsync, or it could not tell that the disk hangs.
         files.sync_folders();
         let feed = Feed::new(config.feed.clone(), ledger.layout.map.clone(), disk.clone());
@@ -129,18 +139,19 @@ impl Saver {
             salvage: Salvage::new(&log, &mut ready, now)?,
             enforced: Closure::default(),
             giving: Giving::new(files.clone(), &config),
-            room_watch: RoomWatch::new(disk.clone(), files.clone(), &log, now),
+            room_watch: RoomWatch::new(disk.clone(), payload_disk.clone(), files.clone(), &log, now),
             taking: Taking::new(disk.clone(), files),
             scrub: Scrub::new(&config, &log, now),
             audit: Audit::default(),
             backups: Backups::default(),
+            timer_runs_ms: BTreeMap::new(),
             retired_keys: RetiredKeys::at_start(&ledger, &config.map),
             journal_copies: JournalCopies::new(disk.clone()),
             map_change: MapChange::default(),
             superseded: Superseded::default(),
             sightings: Sightings::new(disk.clone(), config.wall_clock),
             timers: Timers::new(now),
-            disk_watch: DiskWatch::new(disk, now),
+            disk_watch: DiskWatch::new(disk, payload_disk, now),
             devices: BTreeMap::new(),
             strangers: strangers::Strangers::new(feed.ports().clone()),
             capabilities: BTreeMap::new(),
@@ -196,7 +207,7 @@ impl Saver {
                 Some(Dial::Superseded(_)) => self.superseded.dialled(&self.ledger, &mut self.ready, conn, peer),
                 None => self.ready.close(conn),
             }
-        } else if is_admin || is_peer {
+        } else if is_admin || is_peer || self.ledger.backup_keys.admits(&peer) {
             self.devices.insert(conn, peer);
         } else if self.make_room() {
             self.devices.insert(conn, peer);

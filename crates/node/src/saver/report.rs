@@ -12,12 +12,16 @@ use instep_store::Shown;
 
 use super::Saver;
 use crate::{
+    backup_keys::BackupKeys,
     devices::{Question, roster},
     driver::Remote,
     durability::disk_watch::Health,
+    figures::{Figures, GroupFigures},
     intake::Intake,
+    journal_protocol::Issuer,
     log::Fullness,
     map::{Lane, Placement},
+    protocol::Message,
     replication::Clearance,
     status::{
         AdminReply, AdminRequest, BoxLink, Counters, Lack, PeerStatus, SiteStatus, SpaceStatus, Status, Strain, Wait,
@@ -89,7 +93,7 @@ impl Report<'_> {
         for place in owned() {
             let lack = self.lack(place).filter(|lack| *lack != Lack::LostPayloads);
             let has_both_co_owners = replication.has_two_sound_co_owners(ledger, place, now);
-            if !has_both_co_owners && !self.can_save(place) || replication.is_stopped(log, ledger, place) {
+            if self.is_unavailable(place, has_both_co_owners) {
                 spaces_unavailable += 1;
             } else if !has_both_co_owners || lack.is_some() {
                 spaces_degraded += 1;
@@ -205,8 +209,34 @@ impl Report<'_> {
                 stopped_spaces: log.shares.stopped.clone(),
                 fsync_ms: self.saver.disk_watch.usual_fsync().as_millis() as u64,
             },
+            payload_disk_bytes: self.saver.room_watch.payload_room().map(|it| (it.free_bytes, it.total_bytes)),
             unremoved_payloads: self.saver.payloads.unremoved_count(),
             backup: self.saver.backups.news.progress(ledger.backups),
+        }
+    }
+
+    /// What only its metrics show.
+    pub fn figures(&self) -> Figures {
+        let Saver { log, ledger, replication, scrub, intake, timer_runs_ms, now, .. } = self.saver;
+        let (mut groups, mut sent_bytes) = (BTreeMap::<_, GroupFigures>::new(), self.feed.sent_by_space().clone());
+        let mut stored_bytes =
+            BTreeMap::from_iter(scrub.usage().iter().map(|(space, types)| (*space, types.values().sum())));
+        for place in log.spaces().into_iter().map(|space| ledger.place(space)).filter(|it| it.is_owner(ledger.index)) {
+            sent_bytes.entry(place.space).or_default();
+            stored_bytes.entry(place.space).or_default();
+            let mut owners = place.owners();
+            owners.sort_unstable();
+            let group = groups.entry(owners).or_default();
+            let has_both_co_owners = replication.has_two_sound_co_owners(ledger, &place, *now);
+            group.spaces += 1;
+            group.unavailable += u64::from(self.is_unavailable(&place, has_both_co_owners));
+        }
+        Figures {
+            groups,
+            stored_bytes,
+            sent_bytes,
+            save_times: intake.answers.save_times.clone(),
+            timer_runs_ms: timer_runs_ms.clone(),
         }
     }
 
@@ -308,6 +338,11 @@ impl Report<'_> {
         })
     }
 
+    fn is_unavailable(&self, place: &Placement, has_both_co_owners: bool) -> bool {
+        let Saver { log, ledger, replication, .. } = self.saver;
+        !has_both_co_owners && !self.can_save(place) || replication.is_stopped(log, ledger, place)
+    }
+
     fn can_save(&self, place: &Placement) -> bool {
         let Saver { log, ledger, replication, intake, timers, now, .. } = self.saver;
         let can_write = !intake.paused && log.fullness < Fullness::Full && !timers.is_disk_failing();
@@ -360,14 +395,21 @@ impl Saver {
                 | AdminRequest::Roster { .. })
         );
         let layout = &self.ledger.layout;
-        let may_ask = id == layout.map.admin || only_looks && layout.index_of(&id).is_some();
+        let backs_up = self.ledger.backup_keys.admits(&id) && request.as_ref().is_ok_and(AdminRequest::is_of_a_backup);
+        let may_ask = id == layout.map.admin || backs_up || only_looks && layout.index_of(&id).is_some();
         let outcome = match request {
             Ok(AdminRequest::Clock) => Ok(AdminReply::Clock(self.intake.wall_clock.time_ms(self.now))),
             Ok(AdminRequest::GrantsInDoubt { space, authors }) => Clearance::of(&self.replication, &self.ledger, space)
                 .filter(|it| it.members(&mut self.log).is_ok_and(|it| it.logged.role(&id) == Some(Role::Admin)))
                 .map(|_| AdminReply::GrantsInDoubt(Intake::grants_in_doubt(&self.ledger, space, &authors)))
                 .ok_or_else(|| "this takes an admin of a space that the node serves".into()),
-            _ if !may_ask => Err("this takes the cluster's admin key".into()),
+            _ if !may_ask => Err(match self.ledger.backup_keys.is_revoked(&id) {
+                Some(true) => "this backup key is revoked".into(),
+                None if request.is_ok_and(|it| it.is_of_a_backup()) => {
+                    "this takes the cluster's admin key, or a backup key that the node has been given".into()
+                }
+                _ => "this takes the cluster's admin key".into(),
+            }),
             Err(why) => Err(why),
             Ok(AdminRequest::Status) => Ok(status(self)),
             Ok(AdminRequest::Spaces) => Ok(AdminReply::Spaces(Report { saver: self, feed }.spaces())),
@@ -377,6 +419,11 @@ impl Saver {
             Ok(AdminRequest::DeletionAges(_)) => Err("this node keeps no times of deletions".into()),
             Ok(AdminRequest::NotReplaced(keys)) => Ok(AdminReply::KeptOut(self.retired_keys.pardon(&keys))),
             Ok(AdminRequest::HighestNode) => Ok(AdminReply::HighestNode(self.ledger.highest_node)),
+            Ok(AdminRequest::TimerRun(run)) => {
+                let time_ms = self.intake.wall_clock.time_ms(self.now);
+                self.timer_runs_ms.insert(run, time_ms);
+                Ok(AdminReply::Clock(time_ms))
+            }
             Ok(_) if self.is_stuck() => Err("this node's disk does not answer; ask another".into()),
             Ok(AdminRequest::LastSeen(after)) => {
                 self.sightings.add(feed.take_sightings(after.is_none(), self.now));
@@ -414,7 +461,12 @@ impl Saver {
                 .map_change
                 .withdraw(&mut self.ledger, &mut self.ready, &self.replication, map)
                 .map(|()| status(self)),
-            Ok(AdminRequest::Backup(_) | AdminRequest::Restore { .. }) => unreachable!("these are taken as they come"),
+            Ok(AdminRequest::Restore { .. }) => unreachable!("it is taken as it comes"),
+            Ok(AdminRequest::Backup(_)) => Err("this backup key has only just been admitted".into()),
+            Ok(AdminRequest::BackupKeys(keys)) => {
+                self.take_backup_keys(&keys);
+                Ok(AdminReply::BackupKeys(self.ledger.backup_keys.clone()))
+            }
             Ok(AdminRequest::BackupRun { time_ms, is_complete }) => {
                 let runs = self.ledger.backups.get_or_insert_default();
                 if is_complete {
@@ -438,6 +490,22 @@ impl Saver {
             }
         };
         Some(instep_wire::encode(&outcome.unwrap_or_else(AdminReply::Refused)))
+    }
+
+    /// Takes in an operator's or a peer's list, and passes on what is new.
+    pub(super) fn take_backup_keys(&mut self, keys: &BackupKeys) {
+        if self.ledger.backup_keys.merge(keys, Issuer::of(&self.ledger.layout.map)) {
+            self.ready.persist_ledger();
+            for (_, conn) in self.replication.links().kept_shippers() {
+                self.ready.send(conn, &Message::BackupKeys(self.ledger.backup_keys.clone()));
+            }
+            // What such a key has asked for may still be waiting for its barrier.
+            let is_revoked = |id: &DeviceId| self.ledger.backup_keys.is_revoked(id) == Some(true);
+            for conn in Vec::from_iter(self.devices.iter().filter(|(_, id)| is_revoked(id)).map(|(conn, _)| *conn)) {
+                self.ready.close(conn);
+                self.forget_device(conn);
+            }
+        }
     }
 
     fn propose(&mut self, map: ClusterMap, accepts_loss: bool) -> Result<(), String> {

@@ -145,11 +145,12 @@ impl Saver {
 
     /// Backups and restores keep their order with the connection's other frames. Other requests need the feed's figures.
     fn hear_operator(&mut self, conn: ConnId, id: DeviceId, request: bytes::Bytes) -> bool {
-        match (id == self.ledger.layout.map.admin).then(|| AdminRequest::read(&request)) {
+        let is_admin = id == self.ledger.layout.map.admin;
+        match (is_admin || self.ledger.backup_keys.admits(&id)).then(|| AdminRequest::read(&request)) {
             Some(Ok(AdminRequest::Backup(request))) => {
                 return self.backups.hear(&mut self.ready, &self.payloads.files, conn, request);
             }
-            Some(Ok(AdminRequest::Restore { close, lacking, unconfirmed })) => {
+            Some(Ok(AdminRequest::Restore { close, lacking, unconfirmed })) if is_admin => {
                 self.close_for_restore(close);
                 self.intake.restorers.add(conn, lacking, unconfirmed);
             }
@@ -236,6 +237,7 @@ impl Saver {
                     ready.persist_ledger();
                 }
             }
+            Message::BackupKeys(keys) => self.take_backup_keys(&keys),
             Message::Barred(boots) => replication.hear_of_barred(ready, &boots, now),
             Message::Words(words) if lane.1 == Lane::Kept => {
                 if words.asks_for_note(|third| {

@@ -111,9 +111,10 @@ async fn readiness(State(view): State<View>) -> Result<(StatusCode, String), Fai
 }
 
 async fn scrape(State(view): State<View>) -> Result<impl IntoResponse, Failure> {
-    let status = view.inspect(|node| node.status()).await?;
+    let (status, figures) = view.inspect(|node| (node.status(), node.figures())).await?;
     // Counting the process's open files reads a folder with an entry for each connection.
-    let text = tokio::task::spawn_blocking(move || metrics::render(&status, &view.traffic, &view.timings)).await;
+    let text =
+        tokio::task::spawn_blocking(move || metrics::render(&status, &figures, &view.traffic, &view.timings)).await;
     let internal = |error: String| Failure(StatusCode::INTERNAL_SERVER_ERROR, "internal", error);
     let text = text.map_err(|error| internal(error.to_string()))?.map_err(|error| internal(error.to_string()))?;
     Ok(([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], text))

@@ -12,7 +12,7 @@ use instep_survey::ClusterClock;
 use serde_json::json;
 
 use super::following::{self, Reading, note_pruned};
-use super::{Folder, admin_client};
+use super::{Folder, backup_keys::backup_client};
 use crate::location::Location;
 use crate::operate::connections::with_connections;
 use crate::operate::journal::handing::back_up_journal;
@@ -42,7 +42,7 @@ pub struct Backup {
 }
 
 pub async fn run(Backup { folder, dest, undo_days, full, follow, format }: Backup) -> Result<()> {
-    let client = admin_client(&folder.files())?;
+    let client = backup_client(&folder.files())?;
     let survey = Survey::take(&client, Depth::Spaces).await;
     survey.require_newest()?;
     let map = survey.in_force().context("no node answers")?;

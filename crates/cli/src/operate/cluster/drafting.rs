@@ -9,7 +9,7 @@ use instep_net::{Client, ClusterFolder, generate_key, read_cluster, read_key};
 
 use super::request::{Reshape, has_node_at};
 use super::retirement::unused_in_cluster;
-use super::{ensure_zone_is_meant, node_at};
+use super::{ensure_zone_is_meant, node_at, spares};
 use crate::exit::{bad_input, failure};
 use crate::operate::survey::{Depth, Survey};
 
@@ -44,7 +44,9 @@ impl Draft {
             match pending.iter().find(|earlier| (&earlier.address, &earlier.zone) == (&node.address, &node.zone)) {
                 Some(earlier) => nodes.push((*earlier).clone()),
                 None => {
-                    let (index, key) = (numbers.next().context("no node number is left")?, generate_key());
+                    let index = numbers.next().context("no node number is left")?;
+                    let spare = spares::unused(folder)?.into_iter().find(|spare| spare.address == node.address);
+                    let key = spare.map_or_else(|| Ok(generate_key()), |spare| spare.key(folder))?;
                     nodes.push(NodeInfo { index, id: key.id(), ..node });
                     keys.push((index, key));
                 }

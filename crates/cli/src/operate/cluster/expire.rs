@@ -62,7 +62,12 @@ pub fn note_before_rule(folder: &Path, era: u64, space: SpaceId, ty: &TypeName, 
 }
 
 pub async fn run(Expire { folder, yes, format }: Expire) -> Result<()> {
-    let folder = folder.files();
+    let outcome = expire(folder.files(), yes, format).await;
+    // Whoever is asked sees the outcome.
+    if yes { super::timer_runs::report(&folder.files(), instep_node::Timer::Expire, outcome).await } else { outcome }
+}
+
+async fn expire(folder: instep_net::ClusterFolder, yes: bool, format: Format) -> Result<()> {
     let mut client = admin_client(&folder)?;
     let (journal, path) = (journal::read(&folder)?, folder.0.join(NOTES_FILE));
     // Without them, each period is watched anew before it expires.

@@ -2,8 +2,8 @@
 
 mod abort;
 mod backup;
+mod backup_keys;
 mod backup_status;
-mod copies;
 mod devices;
 mod drafting;
 pub mod expire;
@@ -28,9 +28,11 @@ mod routes;
 mod safeguards;
 mod sites;
 pub mod space_move;
+mod spares;
 mod status;
 mod stranded;
 mod timelines;
+mod timer_runs;
 mod undoing;
 mod unfinished;
 mod up;
@@ -89,6 +91,9 @@ pub enum Command {
         after_help = "Example:\n  instep cluster backup prod /mnt/backup/prod\n  instep cluster backup prod s3://backups/prod --follow"
     )]
     Backup(backup::Backup),
+    /// Add, revoke or list the keys that can only make backups
+    #[command(subcommand)]
+    BackupKey(backup_keys::Command),
     /// Add the changes of backups, or of stopped nodes' and devices' folders, to the running cluster; safe to interrupt and repeat
     #[command(after_help = "Example:\n  instep cluster restore prod /mnt/backup/prod\n  instep cluster open prod")]
     Restore(restore::Restore),
@@ -169,9 +174,14 @@ pub enum Command {
         #[command(flatten)]
         folder: Folder,
     },
-    /// Keep the cluster and its journal in step, and remove the nodes that have long been dead; safe to run from a timer
-    #[command(after_help = "It keeps three quarters of the nodes, never drops a zone, and never accepts a loss.")]
+    /// Keep the cluster and its journal in step, and replace or remove the nodes that have long been of no use; safe to run from a timer
+    #[command(
+        after_help = "Without spares it keeps three quarters of the nodes. It never drops a zone, and never accepts a loss."
+    )]
     Repair(repair::Repair),
+    /// Add, remove or list the spare machines that `repair` puts in the places of nodes
+    #[command(subcommand)]
+    Spare(spares::Command),
     /// Even out the nodes' bytes and devices, and take a cluster of 0.8.0 or earlier to groups; safe to interrupt and repeat
     Rebalance(rebalance::Rebalance),
 }
@@ -217,6 +227,8 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Reinstate(reinstate) => return reinstate::run(reinstate).await,
         Command::Expire(expire) => return expire::run(expire).await,
         Command::Backup(backup) => return backup::run(backup).await,
+        Command::BackupKey(command) => return backup_keys::run(command).await,
+        Command::Spare(command) => return spares::run(command).await,
         Command::Restore(restore) => return restore::run(restore).await,
         Command::Rebuild(rebuild) => return rebuild::run(rebuild).await,
         Command::Open { folder, accept_loss } => return open::run(&folder.files(), accept_loss).await,

@@ -15,7 +15,7 @@ use super::proposing::{LOOK_EVERY, propose};
 use super::rebuild::era_clock;
 use super::retirement::{Retirement, numbers_in, settle_doubts};
 use super::watching::watch;
-use super::{admin_client, rollbacks, timelines, unfinished};
+use super::{admin_client, backup_keys, rollbacks, timelines, unfinished};
 use crate::operate::journal::{self, audit::Audit, handing};
 use crate::operate::retain::date;
 use crate::operate::survey::{Depth, Survey, ask_each};
@@ -46,6 +46,8 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
         bail!("nothing was opened: {news}; check their members, and run this again");
     }
     repeat_in_open_spaces(folder, &client, &survey).await?;
+    // A backup can read a space as soon as that is open, so the revocations go first.
+    backup_keys::keep_in_step(folder, &client, &survey).await?;
     if !closure.is_empty() {
         ensure_no_replaced_key(folder, survey.require_newest()?)?;
         ensure_no_stray_node(folder, survey.require_newest()?)?;

@@ -92,7 +92,7 @@ async fn ensure_no_node_runs(client: &Client) -> Result<()> {
             Err(Unanswered::Failed(ClientError::Unavailable | ClientError::Link(LinkError::Version(_)))) => true,
             // The cluster has gone on from another copy of the folder.
             Err(Unanswered::Failed(ClientError::Link(LinkError::OtherNode(map)))) => map.updates(&lost),
-            Err(Unanswered::Failed(_)) => false,
+            Err(Unanswered::Failed(_) | Unanswered::StandingBy) => false,
         };
         let how = answer.as_ref().err().map(|error| format!(" ({error})")).unwrap_or_default();
         ensure!(

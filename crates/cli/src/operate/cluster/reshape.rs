@@ -6,6 +6,7 @@
 //! A new node can start only with a map that has it. So such a map goes into the cluster file first, as a *draft*, and is
 //! proposed once all its new nodes answer. A command that is not to wait proposes it at once.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
 use std::time::Duration;
@@ -23,6 +24,7 @@ use super::proposing::{VoteWatch, pause_after, propose, take_turn};
 use super::request::Reshape;
 use super::retirement::{Retirement, mark_those_taken_out_elsewhere, unused_in_cluster};
 use super::safeguards::{ensure_fit, ensure_saving_goes_on, ensure_spare, once_sized, survey_if_spare};
+use super::spares;
 use super::watching::watch;
 use crate::exit::failure;
 use crate::operate::node::last_cluster_file;
@@ -47,7 +49,16 @@ pub async fn interruptibly(work: impl Future<Output = Result<()>>) -> Result<()>
 pub async fn run(folder: &ClusterFolder, reshape: Reshape, accept_loss: bool, wait: bool) -> Result<()> {
     reshape.check()?;
     let client = admin_client(folder)?;
-    let mut command = Command { folder, client: &client, reshape, accept_loss, wait, announced: None, awaiting: None };
+    let mut command = Command {
+        folder,
+        client: &client,
+        reshape,
+        accept_loss,
+        wait,
+        announced: None,
+        awaiting: None,
+        spares: BTreeSet::new(),
+    };
     let (survey, target) = command.get_chosen().await?;
     if wait {
         let leavers = survey.nodes.values().map(|(node, _)| node).filter(|node| target.node(node.index).is_none());
@@ -75,6 +86,8 @@ struct Command<'a> {
     announced: Option<(ClusterMap, Stopwatch)>,
     /// While that is a draft: when the operator was last told whom it waits for.
     awaiting: Option<Stopwatch>,
+    /// The new nodes that have stood by as spares, and that nobody has to start.
+    spares: BTreeSet<NodeIndex>,
 }
 
 impl Command<'_> {
@@ -111,7 +124,9 @@ impl Command<'_> {
                 turn = Some(take_turn(&self.folder.admin_key()).await?);
             }
             let survey = Survey::take(self.client, Depth::Nodes).await;
-            if let Some(target) = self.step(&survey).await? {
+            let chosen = self.step(&survey).await?;
+            spares::call_up(self.folder, self.client, &survey).await?;
+            if let Some(target) = chosen {
                 self.reshape.ensure_replaced(newest, &target)?;
                 return Ok((first, target));
             }
@@ -167,7 +182,10 @@ impl Command<'_> {
                     self.announced.as_ref().map(|it| &it.0),
                 );
                 let draft = draft.await.context("nothing was changed")?;
-                let unheard = Vec::from_iter(&survey.silent_in(&draft.map) - &survey.silent_in(newest));
+                let standing_by = spares::standing_by(self.folder, self.client, &draft.map).await?;
+                let unheard =
+                    Vec::from_iter(&(&survey.silent_in(&draft.map) - &survey.silent_in(newest)) - &standing_by);
+                self.spares.extend(standing_by);
                 if unheard.is_empty() || !self.is_announced(&draft.map) {
                     let state = match self.awaiting {
                         Some(_) => {
@@ -352,8 +370,8 @@ impl Command<'_> {
         }
         self.client.learn(target);
         let is_new = |node: &&NodeInfo| survey.in_force().is_some_and(|map| map.node(node.index).is_none());
-        let unstarted =
-            Vec::from_iter(target.nodes.iter().filter(is_new).filter(|it| survey.answer(it.index).is_none()));
+        let is_unstarted = |node: &&NodeInfo| survey.answer(node.index).is_none() && !self.spares.contains(&node.index);
+        let unstarted = Vec::from_iter(target.nodes.iter().filter(is_new).filter(is_unstarted));
         for node in &unstarted {
             note(format_args!("Start node {} at {}.", node.index, node.address));
         }

@@ -208,6 +208,7 @@ fn open_sources(
             continue;
         };
         ensure!(path.is_dir(), bad_input(format!("{name} is not a folder")));
+        crate::operate::payload_folder::linked(path).context("nothing was restored")?;
         let disk = Arc::new(ShadowDisk::over(path)?);
         if DeviceSource::is_in(&*disk) {
             ensure!(

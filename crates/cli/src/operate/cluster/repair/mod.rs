@@ -1,34 +1,39 @@
-//! `instep cluster repair`: keeps the cluster and its journal in step, and removes the nodes that have long been dead, so that
-//! the others make new copies of their spaces.
+//! `instep cluster repair`: keeps the cluster and its journal in step, and takes out the nodes that have long been of no use, so that
+//! spares or the other nodes make new copies of their spaces.
 //!
 //! It runs unattended, so it does only what cannot make matters worse, and fails if it leaves anything to an operator.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod ailments;
+mod copies;
+mod limits;
+
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use instep_model::{ClusterMap, NodeIndex, NodeInfo, OWNERS, SecretKey, Usage};
-use instep_net::{Client, ClusterFolder, read_key};
-use serde::{Deserialize, Serialize};
+use instep_model::NodeIndex;
+use instep_net::{Client, ClusterFolder, clock_ms, read_key};
+use instep_node::Timer;
 
+use self::limits::{Limits, Sizes};
 use super::open::survey_until;
 use super::proposing::steady_map;
-use super::request::Reshape;
-use super::safeguards::{ensure_fit, ensure_no_loss, ensure_spare, once_sized};
-use super::{Folder, Waiting, admin_client, copies, leavers, notes, reshape, rollbacks};
+use super::request::{Replacement, Reshape};
+use super::safeguards::{ensure_no_loss, ensure_spare, once_sized};
+use super::{Folder, Waiting, admin_client, backup_keys, leavers, notes, reshape, rollbacks, spares, timer_runs};
 use crate::operate::journal::{
     audit::{self, Audit},
     deletions,
 };
-use crate::operate::survey::{Depth, Survey};
+use crate::operate::survey::{Depth, Survey, Unanswered};
 use crate::output::{note, print};
 
 #[derive(Args)]
 pub struct Repair {
     #[command(flatten)]
     folder: Folder,
-    /// How long all its running peers must have missed a node
+    /// How long a node must have been missed by all its peers, or of no use and no better at each run
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = humantime::parse_duration)]
     after: Duration,
     #[command(flatten)]
@@ -43,13 +48,17 @@ enum Removal {
 }
 
 pub async fn run(Repair { folder, after, waiting }: Repair) -> Result<()> {
-    let folder = folder.files();
-    let client = admin_client(&folder)?;
+    let folder = &folder.files();
+    timer_runs::report(folder, Timer::Repair, repair(folder, after, waiting).await).await
+}
+
+async fn repair(folder: &ClusterFolder, after: Duration, waiting: Waiting) -> Result<()> {
+    let client = admin_client(folder)?;
     // No job's failure stops another.
-    let kept = keep_journal(&folder, &client).await;
-    let removal = remove_dead_nodes(&folder, after, waiting).await;
+    let kept = keep_journal(folder, &client).await;
+    let removal = remove_dead_nodes(folder, after, waiting).await;
     let verdict = match removal {
-        Ok(removal) => judge_copies(&folder, removal).await,
+        Ok(removal) => judge_copies(folder, removal).await,
         Err(error) => Err(error),
     };
     if let (Err(error), Err(_)) = (&kept, &verdict) {
@@ -62,7 +71,12 @@ pub async fn run(Repair { folder, after, waiting }: Repair) -> Result<()> {
 
 /// What is left to say, if all is as well as a repair can make it.
 async fn judge_copies(folder: &ClusterFolder, removal: Removal) -> Result<Option<String>> {
-    let absence = copies::ensure_none_ails(folder, &admin_client(folder)?).await?;
+    let client = &admin_client(folder)?;
+    let absence = copies::ensure_none_ails(folder, client).await?;
+    let line =
+        |(spare, room): (spares::Spare, Result<u64, String>)| Some(format!("\n  {}: {}", spare.address, room.err()?));
+    let absent = String::from_iter(spares::roll_call(folder, client).await?.into_iter().filter_map(line));
+    ensure!(absent.is_empty(), "some spares do not stand by; start them, or use `instep cluster spare remove`{absent}");
     Ok(match (removal, absence) {
         (Removal::Begun, _) => None,
         (Removal::MapIsChanging, _) => Some("nothing was repaired: the map is being changed".into()),
@@ -76,6 +90,7 @@ async fn keep_journal(folder: &ClusterFolder, client: &Client) -> Result<()> {
     let survey = survey_until(client, Depth::Spaces, |survey| audit::left_out(survey).is_empty()).await;
     let left_out = audit::left_out(&survey);
     let findings = Audit::new(folder, client, &survey)?.mend().await?;
+    backup_keys::keep_in_step(folder, client, &survey).await?;
     let doubts = deletions::settle(folder, client).await?;
     let rollback = rollbacks::find(folder, client, &survey).await?;
     let left = String::from_iter(
@@ -87,14 +102,18 @@ async fn keep_journal(folder: &ClusterFolder, client: &Client) -> Result<()> {
 
 async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Waiting) -> Result<Removal> {
     let client = admin_client(folder)?;
-    let survey = Survey::take(&client, Depth::Nodes).await;
+    let survey = Survey::take(&client, Depth::Spaces).await;
     leavers::review(folder, &survey);
-    let silent = survey.silent_in(survey.require_newest()?);
+    spares::call_up(folder, &client, &survey).await?;
+    let mut silent = survey.silent_in(survey.require_newest()?);
     ensure!(
         !survey.is_guess(),
         "nothing was repaired: only empty nodes answer, and they cannot tell which others are dead"
     );
-    let (dead, recent): (Vec<_>, Vec<_>) = silent.iter().partition(|node| absence(&survey, **node) >= after);
+    // Such a one has just been called up.
+    let is_starting = |node: &NodeIndex| matches!(survey.nodes.get(node), Some((_, Err(Unanswered::StandingBy))));
+    let (mut dead, recent): (Vec<_>, Vec<_>) =
+        silent.iter().partition(|node| absence(&survey, **node) >= after && !is_starting(node));
     if !recent.is_empty() {
         note(format_args!("Nodes {recent:?} have been missed for less than {}.", humantime::format_duration(after)));
     }
@@ -102,6 +121,15 @@ async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Wai
         ensure_change_repairs(&survey, &dead, after)?;
         return Ok(Removal::MapIsChanging);
     };
+    let spaces = survey.spaces();
+    let ailing = ailments::review(folder, &survey, &spaces, after, clock_ms())?;
+    for (&node, &length) in ailing.iter().filter(|(node, _)| !is_starting(node)) {
+        let is_cut_off = (after.max(Duration::from_secs(1))..Duration::MAX).contains(&absence(&survey, node));
+        if (is_cut_off || length >= Some(after)) && !dead.contains(&node) {
+            dead.push(node);
+            silent.insert(node);
+        }
+    }
     if dead.is_empty() {
         return Ok(Removal::NoneDue);
     }
@@ -121,15 +149,35 @@ async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Wai
         usage: &once_sized(&client).await?.usage(),
         full_size: notes::read::<Sizes>(&sizes_file)?.full_size(map.nodes.len()),
     };
-    let (leavers, left) = limits.choose(&dead, |node| ensure_no_loss(&survey, node));
-    if !leavers.is_empty() {
+    let may_go = |node: NodeIndex| ensure_no_loss(&survey, node);
+    let has_failing_co_owners =
+        |node: &mut NodeIndex| ailing.contains_key(node) && !ailments::has_working_co_owners(&spaces, *node);
+    let needed = Vec::from_iter(dead.extract_if(.., has_failing_co_owners));
+    let standing_by =
+        spares::roll_call(folder, &client).await?.into_iter().filter_map(|(it, room)| Some((it, room.ok()?)));
+    let replaceable = Vec::from_iter(dead.iter().copied().filter(|node| may_go(*node).is_ok()));
+    let heirs = limits.match_spares(&replaceable, standing_by.collect());
+    dead.retain(|node| heirs.iter().all(|(index, _)| index != node));
+    let (leavers, mut left) = limits.choose(&dead, may_go);
+    left.extend((!needed.is_empty()).then(|| ("their co-owners lack working copies too".into(), needed)));
+    if !heirs.is_empty() {
+        for (index, spare) in &heirs {
+            note(format_args!("Replacing node {index} with the spare at {}.", spare.address));
+        }
+        left.extend((!leavers.is_empty()).then(|| ("the next run removes them".into(), leavers)));
+        let replacements = heirs.iter().map(|(index, spare)| Replacement { index: *index, place: Some(spare.place()) });
+        reshape::run(folder, Reshape::Replace(replacements.collect()), false, !waiting.no_wait).await?;
+    } else if !leavers.is_empty() {
         note(format_args!("Removing nodes {leavers:?}."));
         notes::write(&sizes_file, &Sizes { full: limits.full_size, repaired: map.nodes.len() - leavers.len() })?;
         reshape::run(folder, Reshape::Remove(leavers), false, !waiting.no_wait).await?;
     }
     let line = |(why, nodes)| format!("\n  nodes {nodes:?}: {why}");
     let left = String::from_iter(left.into_iter().map(line));
-    ensure!(left.is_empty(), "some dead nodes are left; start them, or use `instep cluster replace-node`{left}");
+    ensure!(
+        left.is_empty(),
+        "some dead nodes are left, or nodes of no use; start or mend them, name a spare, or use `instep cluster replace-node`{left}"
+    );
     Ok(Removal::Begun)
 }
 
@@ -169,109 +217,4 @@ fn absence(survey: &Survey, node: NodeIndex) -> Duration {
     let views = members.flat_map(|answer| &answer.status.peers).filter(|peer| peer.index == node);
     // A node that has no peer left is never removed, but the operator has to hear of it.
     views.map(|peer| Duration::from_secs(peer.absent_s)).min().unwrap_or(Duration::MAX)
-}
-
-struct Limits<'a> {
-    map: &'a ClusterMap,
-    admin: &'a SecretKey,
-    silent: &'a BTreeSet<NodeIndex>,
-    usage: &'a Usage,
-    /// How many nodes there would be without earlier repairs.
-    full_size: usize,
-}
-
-impl Limits<'_> {
-    /// As many of the `dead` as may go, and the others by the reason why not.
-    fn choose(
-        &self,
-        dead: &[NodeIndex],
-        ensure_no_loss: impl Fn(NodeIndex) -> Result<()>,
-    ) -> (Vec<NodeIndex>, BTreeMap<String, Vec<NodeIndex>>) {
-        let (mut leavers, mut left) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for node in self.map.nodes.iter().filter(|node| dead.contains(&node.index)) {
-            match self.allow(&leavers, node).and_then(|()| ensure_no_loss(node.index)) {
-                Ok(()) => leavers.push(node.index),
-                Err(why) => left.entry(why.to_string()).or_default().push(node.index),
-            }
-        }
-        (leavers, left)
-    }
-
-    /// Fails unless one more `node` may go with the `leavers`.
-    fn allow(&self, leavers: &[NodeIndex], node: &NodeInfo) -> Result<()> {
-        let Self { map, silent, .. } = *self;
-        ensure!(silent.len() * 2 < map.nodes.len(), "a new map takes a majority of the nodes");
-        let is_heir = |other: &NodeInfo| other.zone == node.zone && !silent.contains(&other.index);
-        ensure!(node.zone.is_empty() || map.nodes.iter().any(is_heir), "the whole zone {:?} is down", node.zone);
-        let stays = |other: &&NodeInfo| *other != node && !leavers.contains(&other.index);
-        let staying = Vec::from_iter(map.nodes.iter().filter(stays).cloned());
-        let least = (self.full_size * 3).div_ceil(4).max(OWNERS);
-        ensure!(staying.len() >= least, "repairs keep {least} of the cluster's {} nodes", self.full_size);
-        let next = map.successor_beside(self.admin, staying, silent)?;
-        ensure!(next.zones_of_a_space() == map.zones_of_a_space(), "spaces would be left in fewer zones");
-        let idle = Vec::from_iter(self.usage.copied_bytes(map, &next).into_keys().filter(|it| silent.contains(it)));
-        ensure!(idle.is_empty(), "nodes {idle:?} would have to take spaces over, and do not answer");
-        ensure_fit(self.usage, map, &next)
-    }
-}
-
-/// How far repairs have shrunk the cluster, so that many together keep to the limit of one.
-#[derive(Default, Serialize, Deserialize)]
-struct Sizes {
-    full: usize,
-    /// What the last repair has left.
-    repaired: usize,
-}
-
-impl Sizes {
-    const FILE: &str = "repaired.json";
-
-    /// Nodes that were added since make up for the dead ones. Those that an operator has removed were not wanted.
-    fn full_size(&self, now: usize) -> usize {
-        self.full.min(instep_model::limits::NODES).saturating_sub(self.repaired.saturating_sub(now)).max(now)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use instep_model::{DeviceId, DiskUse, SpaceId, SpaceUse};
-
-    use super::*;
-
-    /// Which of the `dead` nodes go, if there is one in the zone of each letter, and each disk can spare so much.
-    fn repaired(zones: &str, dead: &[NodeIndex], full_size: usize, spare_bytes: u64) -> Vec<NodeIndex> {
-        let admin = &SecretKey::from_seed([9; 32]);
-        let node = |(index, zone): (NodeIndex, char)| NodeInfo {
-            index,
-            id: DeviceId([index as u8; 32]),
-            address: format!("n:{index}"),
-            zone: zone.to_string().trim().into(),
-        };
-        let map = &ClusterMap::grouped(admin, (0..).zip(zones.chars()).map(node).collect()).unwrap();
-        let usage = &Usage {
-            spaces: (0..=255).map(|byte| (SpaceId([byte; 32]), SpaceUse { bytes: 100, devices: 0 })).collect(),
-            disks: map.nodes.iter().map(|it| (it.index, DiskUse { spare_bytes, total_bytes: u64::MAX })).collect(),
-        };
-        Limits { map, admin, silent: &dead.iter().copied().collect(), usage, full_size }.choose(dead, |_| Ok(())).0
-    }
-
-    #[test]
-    fn three_quarters_of_the_nodes_stay_over_any_number_of_repairs() {
-        assert_eq!(repaired("aaaaabbbbbccccc", &[0, 1, 2, 3], 15, u64::MAX), [0, 1, 2]);
-        let sizes = Sizes { full: 15, repaired: 12 };
-        assert!(repaired("aabbbbbccccc", &[0], sizes.full_size(12), u64::MAX).is_empty());
-        assert_eq!(repaired("aaabbbbbccccc", &[0], sizes.full_size(13), u64::MAX), [0]);
-        assert_eq!([10, 20].map(|now| sizes.full_size(now)), [13, 20]);
-        assert_eq!(["   ", "    "].map(|zones| repaired(zones, &[1], zones.len(), u64::MAX).len()), [0, 1]);
-    }
-
-    #[test]
-    fn no_zone_is_dropped_and_no_disk_is_filled() {
-        for zones in ["aabbbbcccc", "aabbccddee"] {
-            assert!(repaired(zones, &[0, 1], 10, u64::MAX).is_empty());
-            assert_eq!(repaired(zones, &[0], 10, u64::MAX), [0]);
-            assert!(repaired(zones, &[0], 10, 100).is_empty());
-        }
-        assert!(repaired(" bbbbcccc", &[0], 9, u64::MAX).is_empty());
-    }
 }

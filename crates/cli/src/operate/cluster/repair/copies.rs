@@ -7,9 +7,7 @@ use instep_model::NodeIndex;
 use instep_net::{Client, ClusterFolder};
 use instep_node::Lack;
 
-use super::lost_payloads::Accepted;
-use super::open::survey_until;
-use super::status::describe;
+use crate::operate::cluster::{lost_payloads::Accepted, open::survey_until, status::describe};
 use crate::operate::survey::{Depth, Survey, condition};
 use crate::output::count;
 
@@ -64,8 +62,8 @@ pub async fn ensure_none_ails(folder: &ClusterFolder, client: &Client) -> Result
     let lines = String::from_iter(ailing.into_iter().map(line));
     ensure!(
         lines.is_empty(),
-        "some spaces have fewer than three working copies, on nodes that answer. Unless those are catching up, mend them, \
-         or use `instep cluster replace-node`{lines}"
+        "some spaces have fewer than three working copies, on nodes that answer. Unless those are catching up, mend them. \
+         A repair replaces one that stays of no use, and so does `instep cluster replace-node`{lines}"
     );
     let silent = Vec::from_iter(silent);
     Ok((!silent.is_empty())
