@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 
-/// After this long a dial goes on with the addresses that were last found. Keys name the ends, so an old one is harmless.
+/// After this long, or after a failure, a dial goes on with the addresses that were last found. Keys name the ends, so an old one is harmless.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 type Answer = Result<Vec<SocketAddr>, (io::ErrorKind, String)>;
@@ -75,7 +75,8 @@ async fn look_up(
         biased;
         answer = running.wait_for(Option::is_some) => {
             let answer = answer.ok().and_then(|answer| answer.clone());
-            answer.ok_or(io::ErrorKind::Interrupted)?.map_err(|(kind, text)| io::Error::new(kind, text))
+            let answer = answer.ok_or(io::ErrorKind::Interrupted)?;
+            answer.or_else(|(kind, text)| last_found.ok_or_else(|| io::Error::new(kind, text)))
         }
         () = tokio::time::sleep(PATIENCE), if last_found.is_some() => Ok(last_found.unwrap_or_default()),
     }
@@ -116,6 +117,15 @@ async fn dials_share_a_hanging_lookup_and_go_on_with_the_addresses_last_found() 
         found
     );
     assert!(asked.recv().is_err(), "a second lookup has begun");
+}
+
+#[tokio::test]
+async fn a_failed_lookup_gives_the_addresses_last_found_if_there_are_any() {
+    let (name, found) = ("failing.test:1", vec![SocketAddr::from(([127, 0, 0, 1], 1))]);
+    let (names, first, fail) = (Names::of(std::process::id()), found.clone(), |_: &str| Err(io::Error::other("no")));
+    assert!(look_up(names, name, fail).await.is_err());
+    assert_eq!(look_up(names, name, |_| Ok(first)).await.unwrap(), found);
+    assert_eq!(look_up(names, name, fail).await.unwrap(), found);
 }
 
 #[tokio::test]
