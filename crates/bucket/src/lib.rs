@@ -9,8 +9,9 @@
 //! | `lease` | keeping a second writer out |
 //! | `upload` | writing an object of any length |
 //! | `download` | reading parts of one, and reading ahead |
-//! | `payloads` | large payloads |
+//! | `payloads`, `cache` | large payloads, and their parts that were read last |
 
+mod cache;
 mod client;
 mod download;
 mod lease;

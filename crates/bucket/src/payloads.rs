@@ -17,29 +17,22 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     AT_ONCE,
+    cache::Cache,
     client::{Client, wait},
     locked,
     upload::Upload,
 };
 
-/// A check reads so much at a time, and a shorter payload at once.
+/// A check reads so much at a time, and a restore the second. A shorter payload takes one request.
 const CHECKED_BYTES: u64 = 32 * CHUNK_BYTES as u64;
-/// The lists of hashes that a restore keeps, since it needs one for each chunk.
-const KEPT_LISTS: usize = 4096;
-const KEPT_LIST_BYTES: usize = 64 << 20;
+const BLOCK_BYTES: u64 = 8 * CHUNK_BYTES as u64;
 
 pub(crate) struct Payloads {
     client: Client,
     /// For each space that a reader has asked about, the hashes of its payloads' paths, in order. A listing gives a thousand for the
     /// price of one request.
     listed: Mutex<BTreeMap<SpaceId, Vec<u128>>>,
-    lists: Mutex<Lists>,
-}
-
-#[derive(Default)]
-struct Lists {
-    by_key: BTreeMap<PayloadKey, Bytes>,
-    bytes: usize,
+    cache: Cache,
 }
 
 fn stored_len(key: &PayloadKey) -> u64 {
@@ -59,7 +52,7 @@ fn fit(chunks: &[u8], start: u64, list: &[u8]) -> bool {
 
 impl Payloads {
     pub fn new(client: Client) -> Self {
-        Self { client, listed: Mutex::default(), lists: Mutex::default() }
+        Self { client, listed: Mutex::default(), cache: Cache::default() }
     }
 
     fn read_range(&self, key: &PayloadKey, range: Range<u64>) -> io::Result<Bytes> {
@@ -68,14 +61,11 @@ impl Payloads {
         if bytes.len() as u64 == range.end - range.start { Ok(bytes) } else { Err(ErrorKind::InvalidData.into()) }
     }
 
-    /// Checks the payload from the beginning of a chunk on, and gives its list of hashes.
+    /// The object from the beginning of a chunk on, which ends with the list of hashes. All of that is checked.
     fn read_end(&self, key: &PayloadKey, start: u64) -> io::Result<Bytes> {
-        let chunks = self.read_range(key, start..stored_len(key))?;
-        let (chunks, list) = chunks.split_at((key.len - start) as usize);
-        if !is_hash_list(key, list) || !fit(chunks, start, list) {
-            return Err(ErrorKind::InvalidData.into());
-        }
-        Ok(Bytes::copy_from_slice(list))
+        let bytes = self.read_range(key, start..stored_len(key))?;
+        let (chunks, list) = bytes.split_at((key.len - start) as usize);
+        if is_hash_list(key, list) && fit(chunks, start, list) { Ok(bytes) } else { Err(ErrorKind::InvalidData.into()) }
     }
 
     fn read_chunks(&self, key: &PayloadKey, range: Range<u64>, list: &[u8]) -> io::Result<Bytes> {
@@ -83,23 +73,9 @@ impl Payloads {
         if fit(&chunks, range.start, list) { Ok(chunks) } else { Err(ErrorKind::InvalidData.into()) }
     }
 
-    fn list_of(&self, key: &PayloadKey) -> io::Result<Bytes> {
-        if let Some(list) = locked(&self.lists).by_key.get(key) {
-            return Ok(list.clone());
-        }
-        let list = self.read_end(key, key.len)?;
-        let mut lists = locked(&self.lists);
-        if lists.by_key.len() >= KEPT_LISTS || lists.bytes >= KEPT_LIST_BYTES {
-            *lists = Lists::default();
-        }
-        lists.bytes += list.len();
-        lists.by_key.insert(key.clone(), list.clone());
-        Ok(list)
-    }
-
     fn check(&self, key: &PayloadKey) -> io::Result<()> {
         let last_start = key.len / CHECKED_BYTES * CHECKED_BYTES;
-        let list = self.read_end(key, last_start)?;
+        let list = self.read_end(key, last_start)?.slice((key.len - last_start) as usize..);
         let mut starts = (0..last_start).step_by(CHECKED_BYTES as usize);
         starts.try_for_each(|start| self.read_chunks(key, start..start + CHECKED_BYTES, &list).map(drop))
     }
@@ -147,12 +123,18 @@ impl PayloadStore for Payloads {
         if part.bytes(key) == 0 {
             return Err(ErrorKind::InvalidInput.into());
         }
-        let mut bytes = self.list_of(key)?;
-        if let Some(chunk) = part.chunk() {
-            let start = u64::from(chunk) * CHUNK_BYTES as u64;
-            bytes = self.read_chunks(key, start..start + part.whole().bytes(key), &bytes)?;
-        }
-        Ok(bytes.slice(part.start()..))
+        let end_start = if key.len <= BLOCK_BYTES { 0 } else { key.len };
+        let end =
+            self.cache.get((key.clone(), end_start), stored_len(key) - end_start, || self.read_end(key, end_start))?;
+        let list = end.slice((key.len - end_start) as usize..);
+        let Some(chunk) = part.chunk() else { return Ok(list.slice(part.start()..)) };
+        let chunk_start = u64::from(chunk) * CHUNK_BYTES as u64;
+        let start = chunk_start / BLOCK_BYTES * BLOCK_BYTES;
+        let len = BLOCK_BYTES.min(key.len - start);
+        let load = || self.read_chunks(key, start..start + len, &list);
+        let block = if end_start == 0 { end } else { self.cache.get((key.clone(), start), len, load)? };
+        let from = (chunk_start - start) as usize + part.start();
+        Ok(block.slice(from..from + part.bytes(key) as usize))
     }
 
     fn begin(&self, key: &PayloadKey) -> io::Result<Box<dyn PayloadDraft>> {

@@ -76,7 +76,7 @@ pub fn back_up(
     options: &BackupOptions,
     watch: &mut dyn FnMut(&BackedUp),
 ) -> Result<BackedUp> {
-    let last_run_ms = archive.catalog.run.time_ms;
+    let (last_run_ms, is_first) = (archive.catalog.run.time_ms, archive.catalog.packs.is_empty());
     let mut passes = begin(network, archive, spaces, options, Mode::Once)?;
     if spaces.iter().any(|space| !passes.additions.has_space(space)) {
         spaces.iter().for_each(|space| passes.additions.begin_first_run(*space));
@@ -90,8 +90,8 @@ pub fn back_up(
     let mut outcome = run(passes, archive, options, watch)?;
     archive.merge_segments()?;
     archive.keep_reserve();
-    // This can take long, so it must not stand in the way of what is new.
-    if !options.is_full {
+    // This can take long, so it must not stand in the way of what is new. A first run has only just written everything.
+    if !options.is_full && !is_first {
         outcome.damage = archive.scrub_share(last_run_ms)?;
     }
     Ok(outcome)
