@@ -41,7 +41,6 @@ play() {
     row minute four 0-3 away link200
     row cold four 0-3 --cold away link200
     row "3 minutes" four 0-3 --minutes 3 away link200
-    row "owner, box" four 0-3 --runs 1 away depot
   } >"$scratch/four.txt" &
   {
     row "one core" one 4 --runs 1 join200 away link200 link200
