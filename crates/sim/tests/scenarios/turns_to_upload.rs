@@ -131,8 +131,10 @@ fn uploads_go_on_when_the_box_restarts_or_dies() {
 
 #[test]
 fn a_box_that_gives_no_turns_cannot_stop_an_upload() {
-    let mut depot = Depot::new(Uplink::new(20.0, 5.0, ms(500)), 1, PHOTOS);
+    // The photos are 12 MB, which take 20 s.
+    let mut depot = Depot::new(Uplink::new(20.0, 5.0, ms(500)), 1, Backlog { objects: 60, ..PHOTOS });
     depot.world.keep_back_turns(depot.the_box);
-    let watched = depot.world.bring_backlogs(&depot.crowd, &depot.writers[..1], "order", secs(125));
-    assert!(watched.lasted > secs(100), "it has not waited at all");
+    let watched = depot.world.bring_backlogs(&depot.crowd, &depot.writers[..1], "order", secs(36));
+    println!("{:?}", watched.lasted);
+    assert!(watched.lasted > secs(24), "it has not waited at all");
 }

@@ -2,9 +2,11 @@
 //!
 //! One [`Estimator`] has the link's round trip and its rate each way. Each connection over it has a [`Path`], which feeds the
 //! estimator and says what may be sent. `uplink` and `downlink` fit the windows to a link that the device has to itself, and
-//! `yielding` narrows them while `queues` finds that one stands. At a site with a box, uploads also take `turns`. `patience` has the time-outs that follow from it.
+//! `yielding` narrows them while `queues` finds that one stands. At a site with a box, uploads also take `turns`, unless `idleness` finds
+//! that nobody else does. `patience` has the time-outs that follow from it.
 
 mod downlink;
+mod idleness;
 mod path;
 mod patience;
 mod queues;

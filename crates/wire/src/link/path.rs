@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::{
     Estimator, LONG_ROUND_TRIP,
     downlink::Credit,
+    idleness::Idleness,
     queues::{Queues, Reading},
     uplink::{HANDSHAKE_TIME, LEAST_FRAME_BYTES, Mark, Outflow, Purpose},
     yielding::{Sample, Target, Yielding},
@@ -122,6 +123,8 @@ pub struct Path {
     is_asked: bool,
     /// When the last turn began that it knows of.
     turn_at: Option<Now>,
+    /// Set while a payload waits for a turn.
+    idleness: Option<Idleness>,
 }
 
 impl Path {
@@ -196,8 +199,12 @@ impl Path {
         if self.holds_bulk_up(link) { 5 * UPLOAD_PAUSE } else { UPLOAD_PAUSE }
     }
 
-    /// Takes in any turn that has begun. Others use the link too, so it starts small.
+    /// Takes in any wait or turn that has begun. Others use the link too, so a turn starts small.
     pub fn follow_turns(&mut self, link: &Estimator) {
+        let waits_since = link.turns.waits_since().filter(|_| self.is_asked);
+        if self.idleness.map(|it| it.waits_since) != waits_since {
+            self.idleness = waits_since.map(Idleness::new);
+        }
         if std::mem::replace(&mut self.turn_at, link.turns.began_at) != self.turn_at {
             self.up.start_from(2 * FIRST_FRAMES * YIELDING_FRAME_BYTES_UP);
             self.up.resume();
@@ -317,7 +324,7 @@ impl Path {
             ToDevice::Feed { channel, behind: 1.., .. } => {
                 bulk.round.is_some_and(|round| round.channel == channel && (round.is_behind || is_long(round)))
             }
-            ToDevice::Gated { .. } => {
+            ToDevice::Gated { waiting: 1.., .. } => {
                 // Its stream may begin at any time, on a link that others are known to fill.
                 self.down.start_again_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_DOWN);
                 bulk.recent_bytes[0] = bulk.recent_bytes[0].max(YIELDING_FRAME_BYTES_DOWN);
@@ -365,6 +372,7 @@ impl Path {
             target: TARGET_UP,
             doubts_base: up.base_s > self.empty_round_trip.as_secs_f64(),
             is_at_base: self.is_at_base(took),
+            is_far_from_base: up.base_s > 2.0 * self.empty_round_trip.as_secs_f64(),
             is_asked: self.is_asked,
             paired_frame_s: Some(self.paired_bytes_per_s.map_or(0.0, |rate| frame_bytes / rate)),
             flight_bytes: mark.unconfirmed_bytes as f64,
@@ -376,6 +384,9 @@ impl Path {
             may_grow: matches!(self.trust, Trust::Sure),
         };
         self.up.take(sample);
+        if self.idleness.take_if(|idleness| idleness.take(mark.at, up.queue_s <= sample.empty_s())).is_some() {
+            link.turns.note_idle();
+        }
         self.time_pair(link, mark, arrived_at, sample.new_bytes);
         if link.is_narrow {
             self.up = Yielding::default();
@@ -474,12 +485,14 @@ impl Path {
         })
     }
 
-    /// When a probe is due, since it rests or listens.
+    /// When a probe is due, since it rests, listens or waits for a turn.
     pub fn next_wake(&self) -> Option<Now> {
         let rests = [self.up.rests_until(), self.down.rests_until()].into_iter().flatten();
-        let listens = self.echoes_to_hear().is_some_and(|echoes| self.outflow.unechoed() < echoes);
-        let listening = listens.then_some(self.marked_at + SAMPLE_EVERY);
-        rests.min().filter(|_| self.outflow.is_all_echoed()).into_iter().chain(listening).min()
+        let series =
+            [self.echoes_to_hear().map(|left| (Now::ZERO, left)), self.idleness.map(|it| (it.look_at, it.echoes_left))];
+        let series = series.into_iter().flatten().filter(|(_, left)| self.outflow.unechoed() < *left);
+        let series = series.map(|(from, _)| from.max(self.marked_at + SAMPLE_EVERY));
+        rests.filter(|_| self.outflow.is_all_echoed()).chain(series).min()
     }
 
     /// Whether the link has become so much slower that heads and verdicts would come sooner on a new connection.

@@ -36,6 +36,8 @@ struct Story {
     knows_link: bool,
     /// The share of the way up that small writes take, which do not yield.
     writes: f64,
+    /// The path becomes so much longer each way after 3 s.
+    longer_ms: u64,
 }
 
 const ALONE: Story = Story {
@@ -50,6 +52,7 @@ const ALONE: Story = Story {
     foreign_ms: 0,
     knows_link: true,
     writes: 0.0,
+    longer_ms: 0,
 };
 
 enum Event {
@@ -124,6 +127,7 @@ impl Net {
         let stall_end = Now::from_secs(second) + Duration::from_millis(stall_ms).mul_f64(chance(second));
         let jitter = Duration::from_millis(jitter_ms).mul_f64(chance(self.serial));
         let at = self.busy_until[way].max(stall_end) + Duration::from_millis(round_trip_ms) / 2 + jitter;
+        let at = at + Duration::from_millis(self.story.longer_ms * u64::from(self.now.as_secs() >= 3));
         self.last_at[way] = self.last_at[way].max(at);
         self.last_at[way]
     }
@@ -166,6 +170,8 @@ struct Outcome {
     speed: f64,
     /// What a bystander's packet waits, at the 99th percentile and at the most.
     queue_ms: [u128; 2],
+    /// The longest time in which nothing arrived.
+    pause: Duration,
 }
 
 fn want() -> ToDevice {
@@ -185,7 +191,12 @@ fn play(story: Story) -> Outcome {
         net.at(Now::ZERO, 0, Event::Write);
     }
     let (mut left_bytes, mut queues) = (story.devices * story.bytes, Vec::new());
+    let (mut moved, mut pause) = ((left_bytes, Now::ZERO), Duration::ZERO);
     while left_bytes > 0 {
+        if left_bytes < moved.0 {
+            pause = pause.max(net.now - moved.1);
+            moved = (left_bytes, net.now);
+        }
         let ((now, _), (at, event)) = net.events.pop_first().expect("somebody goes on");
         while Duration::from_millis(10 * queues.len() as u64) < now {
             net.now = Duration::from_millis(10 * queues.len() as u64);
@@ -270,7 +281,7 @@ fn play(story: Story) -> Outcome {
     queues.sort();
     let least_s = (story.devices * story.bytes) as f64 * 1500.0 / 1448.0 * 8e-6 / story.megabits / (1.0 - story.writes);
     let queue_ms = [queues[queues.len() * 99 / 100], queues[queues.len() - 1]];
-    Outcome { speed: least_s / net.now.as_secs_f64(), queue_ms }
+    Outcome { speed: least_s / net.now.as_secs_f64(), queue_ms, pause }
 }
 
 /// A minute's work for one device.
@@ -317,10 +328,18 @@ fn a_device_fills_a_link_of_its_own() {
 }
 
 #[test]
+fn a_path_that_has_become_longer_is_not_waited_out_like_a_queue() {
+    for is_up in [true, false] {
+        let outcome = play(Story { longer_ms: 150, ..own(is_up, 5.0, 2) });
+        assert!(outcome.pause < Duration::from_secs(4) && outcome.speed > 0.8, "{is_up}: {outcome:?}");
+    }
+}
+
+#[test]
 fn a_radios_delays_do_not_pass_for_a_queue() {
     for is_up in [true, false] {
-        check(Story { jitter_ms: 50, ..own(is_up, 5.0, 60) }, 0.85, u128::MAX);
-        check(Story { jitter_ms: 150, ..own(is_up, 5.0, 60) }, 0.6, u128::MAX);
+        check(Story { jitter_ms: 50, ..own(is_up, 5.0, 60) }, 0.9, u128::MAX);
+        check(Story { jitter_ms: 150, ..own(is_up, 5.0, 60) }, 0.7, u128::MAX);
         check(Story { stall_ms: 300, ..own(is_up, 5.0, 60) }, 0.85, u128::MAX);
     }
 }

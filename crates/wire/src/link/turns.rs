@@ -3,7 +3,7 @@
 //! A crowd cannot keep a full queue short by its delay alone, since each device has to send to learn anything. So only a few
 //! upload at a time, and those still yield. [`Turns`] is a device's side, and [`Line`] the box's.
 //!
-//! The box is not trusted. A device times its turn itself, and takes one unasked if it has waited for too long.
+//! The box is not trusted. A device times its turn itself, and takes one unasked if the link is idle, or it has waited for too long.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -46,6 +46,7 @@ pub struct Turns {
     /// What it has uploaded since it last told the box.
     sent_bytes: u64,
     is_given: bool,
+    is_idle: bool,
     /// When the last turn began.
     pub(super) began_at: Option<Now>,
     /// When to look again.
@@ -63,6 +64,11 @@ impl Turns {
         self.is_given |= self.referee == Some(conn);
     }
 
+    /// Takes in that nobody is using the link, whatever the box says.
+    pub(super) fn note_idle(&mut self) {
+        self.is_idle = true;
+    }
+
     /// Counts the bytes of a payload.
     pub fn note_sent(&mut self, bytes: usize) {
         self.sent_bytes += bytes as u64;
@@ -72,6 +78,7 @@ impl Turns {
     pub fn poll(&mut self, referee: Option<ConnId>, is_busy: bool, round_trip: Duration, now: Now) -> Option<ToNode> {
         let is_new = std::mem::replace(&mut self.referee, referee) != referee;
         let is_given = std::mem::take(&mut self.is_given) && !is_new;
+        let is_idle = std::mem::take(&mut self.is_idle);
         let waiting = State::Waiting { since: now, until: now + LONGEST_WAIT };
         // A node asks for the next part within a round trip or two.
         let lull = 2 * round_trip + TURN / 20;
@@ -79,15 +86,17 @@ impl Turns {
             State::Free if is_busy && referee.is_some() => (waiting, true),
             State::Free => (State::Free, false),
             State::Waiting { .. } if !is_busy => (State::Free, true),
+            State::Waiting { .. } if is_idle && referee.is_none() => (State::Free, false),
             State::Waiting { since, until } if referee.is_none() => {
                 let phase = f64::from(since.subsec_micros() % 1000) / 1000.0;
                 let until =
                     if is_new { now + now.saturating_sub(since).min(GRACE).mul_f64(1.0 + phase) } else { until };
                 (if now < until { State::Waiting { since, until } } else { State::Free }, false)
             }
-            State::Waiting { since, .. } if is_given || now >= since + LONGEST_WAIT => {
+            State::Waiting { since, .. } if is_given || is_idle || now >= since + LONGEST_WAIT => {
                 self.began_at = Some(now);
-                let length = (TURN_ROUND_TRIPS * round_trip).clamp(TURN, LONGEST_TURN - TURN);
+                let longest = LONGEST_TURN - TURN;
+                let length = if is_idle { longest } else { (TURN_ROUND_TRIPS * round_trip).clamp(TURN, longest) };
                 (State::Holding { until: now + length, busy_at: now }, false)
             }
             State::Waiting { since, .. } => (State::Waiting { since, until: since + LONGEST_WAIT }, is_new),
@@ -168,5 +177,30 @@ impl Line {
     /// Whether anybody waits for a place.
     pub fn is_any_waiting(&self) -> bool {
         self.waiting.iter().any(|waiting| !waiting.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_device_takes_a_turn_unasked_after_two_minutes_although_the_link_is_never_idle() {
+        let (mut turns, referee) = (Turns::default(), Some(ConnId(1)));
+        let mut waits = |second| {
+            turns.poll(referee, true, Duration::from_millis(40), Now::from_secs(second));
+            turns.waits_since().is_some()
+        };
+        assert_eq!([0, 119, 120, 121, 122].map(&mut waits), [true, true, false, false, true]);
+    }
+
+    #[test]
+    fn a_place_goes_to_the_next_if_its_holder_never_ends_its_turn() {
+        let mut line = Line::default();
+        for conn in (0..5).map(ConnId) {
+            line.note(conn, u64::MAX, true, Now::ZERO);
+        }
+        let mut given = |now| Vec::from_iter(std::iter::from_fn(|| line.give(now)).map(|conn| conn.0));
+        assert_eq!([Now::ZERO, TURN, LONGEST_TURN].map(&mut given), [vec![0, 1, 2], vec![], vec![3, 4]]);
     }
 }

@@ -35,7 +35,7 @@ const EMPTY_SHARE: f64 = 0.4;
 /// A link counts as shared for this long after a device has found a queue in which it had nothing.
 const SHARED_FOR: Duration = Duration::from_secs(20);
 /// Those who send empty the queue about once in so many echoes.
-const LISTENED_ECHOES: usize = 32;
+pub(super) const LISTENED_ECHOES: usize = 32;
 
 /// How long a queue may be, and for how long a longer one has to stand. A lost packet causes a shorter delay.
 #[derive(Debug, Clone, Copy)]
@@ -65,6 +65,8 @@ pub(super) struct Sample {
     pub doubts_base: bool,
     /// Whether this round trip was as short as the link has led it to expect.
     pub is_at_base: bool,
+    /// Whether the base is over twice that.
+    pub is_far_from_base: bool,
     /// Whether the node has asked for a payload.
     pub is_asked: bool,
     /// On the way up: how long the shortest frame takes, going by two that have left together, or else 0.
@@ -72,6 +74,19 @@ pub(super) struct Sample {
 }
 
 impl Sample {
+    fn room_s(self) -> f64 {
+        self.target.queue_s.max(TARGET_SHARE * self.reading.base_s)
+    }
+
+    fn noise_s(self) -> f64 {
+        (JITTERS * self.reading.jitter_s).min(MOST_JITTER_S)
+    }
+
+    /// The longest queue that counts as none.
+    pub fn empty_s(self) -> f64 {
+        EMPTY_SHARE * self.room_s() + self.noise_s()
+    }
+
     fn took_s(self) -> f64 {
         self.echoed_at.saturating_sub(self.sent_at).as_secs_f64().max(self.reading.queue_s).max(1e-6)
     }
@@ -167,9 +182,7 @@ impl Yielding {
     }
 
     fn levels_for(&self, sample: Sample) -> Levels {
-        let Reading { base_s, jitter_s, frame_s, .. } = sample.reading;
-        let (room_s, noise_s) =
-            (sample.target.queue_s.max(TARGET_SHARE * base_s), (JITTERS * jitter_s).min(MOST_JITTER_S));
+        let (room_s, noise_s, frame_s) = (sample.room_s(), sample.noise_s(), sample.reading.frame_s);
         let has_given_way = self.gave_way_at.is_some_and(|at| sample.echoed_at < at + SHARED_FOR);
         // Behind others' frames any link looks thin.
         let paired_s = sample.paired_frame_s.filter(|_| has_given_way);
@@ -179,7 +192,7 @@ impl Yielding {
         let target_s = room_s.max(2.0 * frame_s) + noise_s + sample.leeway_s;
         let in_crowd = paired_s.is_some() && !is_thin;
         let is_wary = in_crowd || sample.doubts_base && paired_s.is_none();
-        let empty_s = if is_wary { EMPTY_SHARE * room_s + noise_s } else { target_s };
+        let empty_s = if is_wary { sample.empty_s() } else { target_s };
         Levels { target_s, empty_s, is_thin, in_crowd }
     }
 
@@ -220,7 +233,7 @@ impl Yielding {
         } else if levels.in_crowd && reading.fall_s > levels.empty_s / 4.0 {
             // The queue is still draining, so its end is not in sight.
             self.rest(sample);
-        } else if levels.in_crowd && !was_empty && REST.after(self.rests) == REST.longest {
+        } else if levels.in_crowd && !was_empty && (REST.after(self.rests) == REST.longest || sample.is_far_from_base) {
             // Each cut empties the queue for a moment. If many wait, only a link that stays idle has room for one more.
             self.state = State::Resting { until: now, was_empty: true };
         } else {
