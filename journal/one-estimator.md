@@ -38,4 +38,4 @@ And it learnt nothing where the first owner answered just after it was left. The
 ## An open regression
 
 The case `returning/thrifty_fetch_of_a_photo_waits_for_the_whole_catch_up` now fails by chance: in 6 of 11 runs the fetch had not ended after 20 s, where it otherwise takes 2 to 8 s. Neither racing a barrier on a modest link nor
-letting short pulls pass is the cause, since it also failed with each of them taken out, in 3 and 1 of 7 runs. It has not been traced.
+letting short pulls pass is the cause, since it also failed with each of them taken out, in 3 and 1 of 7 runs. [The cause](bugs/fetch-waits-for-overdue-heads.md) was older, and on the node.
