@@ -41,12 +41,20 @@ Nodes also pass the list to their peers. Otherwise a node that was down would ad
 ## Measured
 
 `tools/bucket-speed.py` backs up one space of 498 MiB (1,200 photos, a video and 100,000 small objects) into SeaweedFS, with no local disk. It alternates that with `rclone copy` of the same files, 64 at a time.
-**These are builds with little optimisation, on 32 cores that other builds kept at a load of 70 to 120.**
+**These are builds with little optimisation, on 32 cores that other builds kept at a load of 70 to 290.** So only times within a row compare.
 
 | | plain copy | backup | restore |
 |---|---|---|---|
 | at first, on loopback | 4.3, 4.1, 4.2 s | 6.2, 6.3, 7.1 s | 14.8 s |
 | at first, with 30 ms more for each request | 3.6, 7.7, 7.7 s | 10.1, 14.5, 15.3 s | 41.3 s |
+| now, on loopback | 2.8, 2.2, 2.0 s | 2.9, 2.7, 2.9 s | 8.6 s |
+| now, with 30 ms more and 200 Mbit/s | 21.8, 22.0, 21.9 s | 25.0, 24.9, 25.0 s | 31.6 s |
+
+The aim was 80% of the copy's speed. On the capped link, whose own limit is 20.9 s, it is 88%. On loopback it is 97, 81 and 69%, and a backup to a folder takes 2.5 s there, so
+the one node that gives the space is the limit. The backup peaked at 127 MiB of memory, and the restore at 382.
+
+Two changes lie between the rows, and were not timed apart. A first run used to scrub all that it had just written, which cost a further request for each payload. And a restore made a
+request for each chunk and for each list of hashes, where it now reads a mebibyte at a time. Fetching one space's payloads from all three owners was not tried.
 
 With 50 ms more for each request, a kill of everything at a random instant lost the last 0.24 s.
 

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Times a large backup into a bucket against a plain copy of the same files, with its memory, and with no local disk.
 
-    unshare --net --pid --mount-proc --kill-child tools/bucket-speed.py INSTEP [PHOTOS] [VIDEOS] [ORDERS] [DELAY_MS]
+    unshare --net --pid --mount-proc --kill-child tools/bucket-speed.py INSTEP [PHOTOS] [VIDEOS] [ORDERS] [DELAY_MS] [MBIT_S]
 
-It needs root, and `weed` and `rclone` on PATH. All data is in memory. With a delay, each request goes through a relay.
+It needs root, and `weed` and `rclone` on PATH. All data is in memory. With a delay, each request goes through a relay,
+which can also cap the rate.
 """
 
 import asyncio
@@ -21,11 +22,16 @@ bucket_server, rigs, backups = map(importlib.import_module, ("bucket", "rig", "c
 RELAY_PORT = 8500
 
 
-async def relay(delay_s: float) -> None:
-    """Holds back each answer."""
+async def relay(delay_s: float, mbit_s: int) -> None:
+    """Holds back each answer. All connections share the rate, each way."""
+    free_at = {True: 0.0, False: 0.0}
 
     async def pipe(source: asyncio.StreamReader, sink: asyncio.StreamWriter, delay_s: float) -> None:
-        while data := await source.read(1 << 20):
+        while data := await source.read(1 << 16 if mbit_s else 1 << 20):
+            if mbit_s:
+                is_answer, now = delay_s > 0, time.monotonic()
+                free_at[is_answer] = max(free_at[is_answer], now - 0.05) + len(data) / (mbit_s * 125_000)
+                await asyncio.sleep(free_at[is_answer] - now)
             if delay_s and re.match(rb"HTTP/1.1 [2-5]", data):
                 await asyncio.sleep(delay_s)
             sink.write(data)
@@ -56,11 +62,11 @@ def measure(name: str, *words: object) -> None:
 
 def main() -> None:
     given = [int(word) for word in sys.argv[2:]]
-    photos, videos, orders, delay_ms = given + [1200, 1, 100_000, 0][len(given) :]
+    photos, videos, orders, delay_ms, mbit_s = given + [1200, 1, 100_000, 0, 0][len(given) :]
     subprocess.run("ip link set lo up && mount -t tmpfs own /dev/shm && mkdir /dev/shm/rig", shell=True, check=True)
     rig = rigs.Rig(Path(sys.argv[1]).resolve(), Path("/dev/shm/rig"), False)
     bucket_server.Bucket(rig)
-    threading.Thread(target=asyncio.run, args=(relay(delay_ms / 1000),), daemon=True).start()
+    threading.Thread(target=asyncio.run, args=(relay(delay_ms / 1000, mbit_s),), daemon=True).start()
     os.environ.update(bucket_server.KEYS | bucket_server.endpoint(RELAY_PORT if delay_ms else bucket_server.S3_PORT))
     os.environ.pop("AWS_CA_BUNDLE", None)
     rig.start()
