@@ -3,11 +3,17 @@
 # shellcheck source=.ci/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 
-# Runs cargo of the oldest Rust that instep supports. conda-forge has other systems' standard libraries for it.
+# Installs the oldest Rust that instep supports, in $cross. conda-forge has other systems' standard libraries for it.
+install_cross_rust() {
+  local packages=({rust,rust-src,rust-std-{wasm32-unknown-unknown,aarch64-{unknown-linux-gnu,linux-android,apple-ios}}}"=1.93.1")
+  cross=$target/cross
+  installing sh -c '[ -d "$0/lib/rustlib/wasm32-unknown-unknown" ] || micromamba create -q -y -p "$0" -c conda-forge "$@"' \
+    "$cross" "${packages[@]}" >&2
+}
+
 cross_cargo() {
-  local home=$target/cross packages=({rust,rust-src,rust-std-aarch64-{unknown-linux-gnu,linux-android,apple-ios}}"=1.93.1")
-  installing sh -c '[ -x "$0/bin/cargo" ] || micromamba create -q -y -p "$0" -c conda-forge "$@"' "$home" "${packages[@]}" >&2
-  PATH=$home/bin:$PATH nice cargo --quiet "$@"
+  install_cross_rust
+  PATH=$cross/bin:$PATH nice cargo --quiet "$@"
 }
 
 # Builds tests, and lists their programs.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use instep_disk::{Disk, ImpatientDisk};
-use instep_model::{ClusterMap, DeviceId, Enrolment, SecretKey, SpaceId};
+use instep_model::{ClusterMap, DeviceId, SecretKey, SpaceId};
 use instep_net::{Dialer, Endpoint, NetworkSettings, TcpDialer};
 use instep_replica::{Config, Now, Replica};
 
@@ -63,7 +63,7 @@ pub struct Device {
     pub(crate) driver: Handle,
     pub(crate) id: DeviceId,
     pub(crate) admin: DeviceId,
-    key: SecretKey,
+    pub(crate) key: SecretKey,
     /// Until the whole folder has been synced.
     unsynced: Arc<Mutex<Option<Arc<dyn Disk>>>>,
 }
@@ -170,16 +170,6 @@ impl Device {
         let driver = Handle::new(Driver::start(replica, endpoint, cluster_file, waiting, derivations, options)?);
         driver.derivations.belong_to(&driver);
         Ok(Self { driver, id, admin, key, unsynced })
-    }
-
-    /// A new nonce for the user's sign-in with OpenID Connect, whose ID token then admits this device alone.
-    pub fn sign_in_nonce(&self) -> String {
-        Enrolment::nonce(self.admin, self.id, instep_net::fresh_random())
-    }
-
-    /// The JSON to post to the enrolment service, for the ID token of that sign-in.
-    pub fn enrolment_request(&self, id_token: &str) -> String {
-        serde_json::json!(Enrolment::sign(self.admin, &self.key, id_token)).to_string()
     }
 
     /// See [`Options::puts_off_sync`].

@@ -3,8 +3,12 @@
 use std::fmt;
 
 use instep_calls::{Host, changed_in_all_spaces, check_limit};
-use instep_model::{DeviceId, Selection, SpaceId};
+use instep_model::{DeviceId, Enrolment, Selection, SpaceId};
+#[cfg(not(target_family = "wasm"))]
+use instep_net::fresh_random;
 use instep_replica::{Pace, Replica};
+#[cfg(target_family = "wasm")]
+use rand::random as fresh_random;
 
 use crate::{
     ChangedPage, ChangedQuery, Device, Result, Space,
@@ -15,6 +19,16 @@ impl Device {
     /// The public key, which a space's admin grants access to.
     pub fn id(&self) -> DeviceId {
         self.id
+    }
+
+    /// A new nonce for the user's sign-in with OpenID Connect, whose ID token then admits this device alone.
+    pub fn sign_in_nonce(&self) -> String {
+        Enrolment::nonce(self.admin, self.id, fresh_random())
+    }
+
+    /// The JSON to post to the enrolment service, for the ID token of that sign-in.
+    pub fn enrolment_request(&self, id_token: &str) -> String {
+        serde_json::json!(Enrolment::sign(self.admin, &self.key, id_token)).to_string()
     }
 
     /// The id of the space called `name` in this device's cluster.

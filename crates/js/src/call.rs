@@ -40,6 +40,8 @@ impl Opening {
 pub(crate) enum DeviceCall {
     SpaceId { name: String },
     Spaces {},
+    SignInNonce {},
+    EnrolmentRequest { id_token: String },
     Join { space: SpaceId, types: Option<Vec<String>>, on_demand: Vec<String> },
     Pace {},
     SetPace { pace: Pace },

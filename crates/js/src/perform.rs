@@ -28,6 +28,8 @@ impl DeviceCall {
     pub(crate) fn perform(self, device: &Device) -> Result<Answer> {
         match self {
             Self::SpaceId { name } => answer(device.space_id(&name)),
+            Self::SignInNonce {} => answer(device.sign_in_nonce()),
+            Self::EnrolmentRequest { id_token } => answer(device.enrolment_request(&id_token)),
             Self::Spaces {} => answer(device.spaces()?),
             Self::Join { space, types: names, on_demand } => {
                 answer(device.join_with_on_demand(space, names.map_or(Ok(Selection::All), types)?, &on_demand)?.id())

@@ -87,6 +87,7 @@ pub(crate) fn status(it: Status) -> Value {
     json!({
         "name": it.name, "role": it.role, "digest": it.digest, "connected": it.connected, "in_step": it.in_step,
         "index_complete": it.index_complete, "deleted": it.deleted, "types": types, "on_demand": it.on_demand,
+        "forbidden": it.forbidden,
         "present": it.present, "pending": it.pending, "skipped": it.skipped, "by_type": by_type,
         "unsaved": it.unsaved, "unsaved_bytes": it.unsaved_bytes, "refused": it.refused,
         "bytes_received": it.bytes_received, "bytes_sent": it.bytes_sent, "progress": it.progress,

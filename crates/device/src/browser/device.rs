@@ -32,6 +32,7 @@ pub struct Device {
     pub(crate) driver: Handle,
     pub(crate) id: DeviceId,
     pub(crate) admin: DeviceId,
+    pub(crate) key: SecretKey,
 }
 
 impl Device {
@@ -43,7 +44,7 @@ impl Device {
         let config = Config {
             reserve_bytes: RESERVE_BYTES,
             clock_began_ms: crate::time_of_day_ms(),
-            ..Config::new(key, cluster)
+            ..Config::new(key.clone(), cluster)
         };
         let disk = Arc::new(Subfolder::new(Arc::new(volume.clone()), FOLDER));
         let replica = Replica::open(disk, config, rand::random(), Now::ZERO)?;
@@ -57,7 +58,7 @@ impl Device {
         let driver = Handle::new(Driver { core, gates, started, stager, put_turns, moments, events, derivations });
         driver.derivations.belong_to(&driver);
         DRIVER.get_or_init(|| driver.downgrade());
-        Ok(Self { driver, id, admin })
+        Ok(Self { driver, id, admin, key })
     }
 
     /// Takes in an event of one of its [`Sockets`].

@@ -1,0 +1,324 @@
+import { type Calls, encode, type Sending, unlessAborted } from "./calls.js";
+import { closed, InstepError } from "./error.js";
+import { Payload, Uploads } from "./payloads.js";
+import type * as t from "./types.js";
+
+const LIMIT = 1000;
+
+interface Table {
+  columns: string[];
+  rows: t.Cell[][];
+  complete: boolean;
+}
+
+/** What the spaces of one device share. @internal */
+export interface Shared {
+  calls: Calls;
+  offlineWrites: boolean;
+  /** For each object that is being written, when the last of those writes is stored. */
+  turns: Map<string, Promise<unknown>>;
+  /** The writes that have been sent, and have no answer yet. Closing waits for them, so that each is told the truth. */
+  writing: Set<Promise<unknown>>;
+  isClosing: boolean;
+}
+
+/**
+ * A space that the device has joined. `Schema` gives the value of each type.
+ *
+ * A write resolves once it is saved on two nodes, or with `offlineWrites` once it is stored here. Reads show it from then on at
+ * the latest. Changes to one object take effect in the order of their calls, and so do puts under one name.
+ */
+export class Space<Schema = t.AnySchema> {
+  readonly id: string;
+  readonly #shared: Shared;
+
+  /** @internal */
+  constructor(shared: Shared, id: string) {
+    this.#shared = shared;
+    this.id = id;
+  }
+
+  /** Starts an object. A `key` makes the call safe to repeat: it then gives the same object again, and writes nothing. */
+  async create<Type extends keyof Schema & string>(
+    type: Type,
+    content: Schema[Type] | t.Bytes,
+    { key, ...options }: { key?: string } & t.CallOptions = {},
+  ): Promise<t.Written> {
+    if (key === undefined) return only(this.batch([{ create: type, content } as t.Write<Schema>], options));
+    const uploads = new Uploads(this.#shared.calls, this.id);
+    const json = this.#encode({ createKeyed: { type, key, content: uploads.content(content) } });
+    return only(this.#write(json, [], uploads, { ...options, isRepeatable: uploads.isEmpty }));
+  }
+
+  /** Changes an object as it was shown. If a change that has arrived since writes the same field, that is a conflict. */
+  edit<T>(shown: t.Shown<T>, content: t.Patch<NoInfer<T>> | t.Bytes, options?: t.CallOptions): Promise<t.Written> {
+    return only(this.batch([{ change: shown.id, parents: shown.heldHeads, content: content as object }], options));
+  }
+
+  /** Changes an object as it is now. That overwrites, with no conflict, whatever has arrived since the app read it. */
+  change<T = object>(id: string, content: t.Patch<NoInfer<T>> | t.Bytes, options?: t.CallOptions): Promise<t.Written> {
+    return only(this.batch([{ change: id, content: content as object }], options));
+  }
+
+  delete(id: string, options?: t.CallOptions): Promise<t.Written> {
+    return only(this.batch([{ delete: id }], options));
+  }
+
+  /** Makes all of the writes or none. */
+  async batch(writes: readonly t.Write<Schema>[], options?: t.CallOptions): Promise<t.Written[]> {
+    const uploads = new Uploads(this.#shared.calls, this.id);
+    const objects: string[] = [];
+    const requests = (writes as t.Write[]).map((write) => {
+      if ("create" in write) return { create: { type: write.create, content: uploads.content(write.content) } };
+      objects.push("delete" in write ? write.delete : write.change);
+      if ("delete" in write) return { change: { id: write.delete, content: "tombstone" } };
+      return { change: { id: write.change, parents: write.parents, content: uploads.content(write.content) } };
+    });
+    const json = this.#encode({ batch: { writes: requests } });
+    return this.#write(json, objects, uploads, { ...options, isRepeatable: false });
+  }
+
+  /**
+   * Starts or updates the object with this type and name, which has the same id on every device. Only the fields that differ from
+   * the earlier puts are written, so putting a row again undoes no edit. With `overwrite` it does.
+   */
+  async put<Type extends keyof Schema & string>(
+    type: Type,
+    name: string,
+    row: Schema[Type],
+    { overwrite = false, ...options }: { overwrite?: boolean } & t.CallOptions = {},
+  ): Promise<t.PutRow> {
+    const json = this.#encode({ put: { type, name, row, overwrite } });
+    return only(this.#write<t.PutRow>(json, [`${type}/${name}`], undefined, options));
+  }
+
+  /** `put` for each name and row, as one batch. A deleted object does not fail the others. */
+  async putAll<Type extends keyof Schema & string>(
+    type: Type,
+    named: Iterable<readonly [string, Schema[Type]]>,
+    { overwrite = false, ...options }: { overwrite?: boolean } & t.CallOptions = {},
+  ): Promise<t.PutRow[]> {
+    const rows = [...named];
+    const objects = rows.map(([name]) => `${type}/${name}`);
+    return this.#write(this.#encode({ putAll: { type, rows, overwrite } }), objects, undefined, options);
+  }
+
+  /** The id of the object with this type and name, whether or not it exists. */
+  namedId(type: keyof Schema & string, name: string): Promise<string> {
+    return this.#call({ namedId: { type, name } });
+  }
+
+  /** Resolves once these writes are on two nodes, and rejects if one is refused. */
+  async waitSaved(written: t.Written | readonly t.Written[], options?: t.CallOptions): Promise<void> {
+    const all = ([written].flat() as Partial<t.PutRow>[]).filter((write) => !write.passedOver);
+    await this.#call({ waitSaved: { writes: all.map(({ id, change }) => ({ id, change })) } }, options);
+  }
+
+  /** Resolves once the device has all that was saved before the call, and its own earlier writes are saved or refused. */
+  sync(options?: t.CallOptions): Promise<{ refused: t.RefusedChange[] }> {
+    return this.#call({ sync: {} }, options);
+  }
+
+  /** An object as the device holds it. */
+  get<T = t.Json>(id: string, options?: t.CallOptions): Promise<t.ObjectView<T>> {
+    return this.#call({ get: { id } }, options);
+  }
+
+  /** Gets an object ahead of all other content, with all that was saved before the call. One of a skipped type is pinned. */
+  fetch<T = t.Json>(id: string, options?: t.CallOptions): Promise<t.ObjectView<T>> {
+    return this.#call({ fetch: { id } }, options);
+  }
+
+  /** Keeps one object of a skipped type, and keeps it current. */
+  async pin(id: string, options?: t.CallOptions): Promise<void> {
+    await this.#call({ pin: { id } }, options);
+  }
+
+  async unpin(id: string): Promise<void> {
+    await this.#call({ unpin: { id } });
+  }
+
+  /** The object's last opaque content, or null if none is held. With `change`, that change's payload, even if it is refused. */
+  async payload(id: string, { change, ...options }: { change?: string } & t.CallOptions = {}): Promise<Payload | null> {
+    const found = await this.#call<{ change: string; size: number } | null>({ payload: { id, change } }, options);
+    const read = (offset: number, signal?: AbortSignal) =>
+      this.#call<Uint8Array>({ read: { id, change: found?.change, offset } }, { signal });
+    return found && new Payload(found.change, found.size, read);
+  }
+
+  /** Lists objects, in order of type and id. */
+  list(query: { type?: keyof Schema & string; state?: t.State } & t.PageOptions = {}): Promise<t.Page<t.Entry>> {
+    return this.#page("list", query);
+  }
+
+  conflicted<T = t.Json>(
+    query: { type?: keyof Schema & string } & t.PageOptions = {},
+  ): Promise<t.Page<t.ObjectView<T>>> {
+    return this.#page("conflicted", query);
+  }
+
+  /** An object's held changes, parents first. With `since`, only those that these heads do not cover. */
+  history(id: string, query: { since?: string[] } & t.PageOptions = {}): Promise<t.Page<t.Change>> {
+    return this.#page("history", { id, ...query, since: query.since ?? [] });
+  }
+
+  /** The changes that wait to be saved, in the order of writing. */
+  unsaved(query: t.PageOptions = {}): Promise<t.Page<t.UnsavedChange>> {
+    return this.#page("unsaved", query);
+  }
+
+  /** This device's changes that the cluster has refused. */
+  refused(query: t.PageOptions = {}): Promise<t.Page<t.RefusedChange>> {
+    return this.#page("refused", query);
+  }
+
+  /** Offers all refused changes again. `asNew` also makes a new object of each one that was refused as expired. */
+  async retryRefused({ asNew = false } = {}): Promise<void> {
+    await this.#call({ retryRefused: { asNew } });
+  }
+
+  async discardRefused(change: string): Promise<void> {
+    await this.#call({ discardRefused: { change } }, { isRepeatable: false });
+  }
+
+  /** The kept objects that have changed since `after`, or else all of them. The cursor `next` outlasts restarts. */
+  changed(query: t.PageOptions = {}): Promise<t.Page<t.ChangedObject> & { next: string }> {
+    return this.#page("changed", query);
+  }
+
+  async status(options?: t.CallOptions): Promise<t.Status> {
+    return this.#withStorage(await this.#call({ status: {} }, options));
+  }
+
+  /** The status, and again whenever it changes. */
+  async *watchStatus({ signal }: t.CallOptions = {}): AsyncGenerator<t.Status, void> {
+    const statuses = this.#shared.calls.latest<t.Status>(this.#encode({ watchStatus: {} }), signal);
+    for await (const status of statuses) yield await this.#withStorage(status);
+  }
+
+  /** Resolves to all events from then on. They end with `events_missed` if the reader falls far behind, or another tab takes over. */
+  async events(options?: t.CallOptions): Promise<AsyncGenerator<t.SpaceEvent, void>> {
+    const read = (after: string | null) => this.#call<t.Page<t.SpaceEvent>>({ events: { after } }, options);
+    async function* from(page: t.Page<t.SpaceEvent>) {
+      for (; ; page = await read(page.next)) yield* page.items;
+    }
+    return from(await read(null));
+  }
+
+  /** Keeps a SQL table of the type's live objects. Asking again for the same table costs nothing. */
+  async keepTable(
+    type: keyof Schema & string,
+    { indexes = [], search = [], ...options }: { indexes?: string[][]; search?: string[] } & t.CallOptions = {},
+  ): Promise<void> {
+    await this.#call({ keepTable: { type, indexes, search } }, options);
+  }
+
+  async dropTable(type: keyof Schema & string): Promise<void> {
+    await this.#call({ dropTable: { type } });
+  }
+
+  /** Runs one statement that only reads. `params` fill its `?`s. Each row has its columns' names as fields. */
+  async query<Row = Record<string, t.Cell>>(
+    sql: string,
+    params: readonly t.Json[] = [],
+    options?: t.CallOptions,
+  ): Promise<t.Rows<Row>> {
+    return rowsOf(await this.#call({ query: { sql, params } }, options));
+  }
+
+  /** A query's result, and again whenever it changes. A slow reader gets only the latest. */
+  async *watch<Row = Record<string, t.Cell>>(
+    sql: string,
+    params: readonly t.Json[] = [],
+    { signal }: t.CallOptions = {},
+  ): AsyncGenerator<t.Rows<Row>, void> {
+    const tables = this.#shared.calls.latest<Table>(this.#encode({ watch: { sql, params } }), signal);
+    for await (const table of tables) yield rowsOf(table);
+  }
+
+  /** Forgets the space, and frees its storage. It fails while there are unsaved or refused writes. */
+  async leave(): Promise<void> {
+    await this.#call({ leave: {} }, { isRepeatable: false });
+  }
+
+  #encode(call: object): string {
+    return encode({ space: [this.id, call] });
+  }
+
+  async #call<Answer>(call: object, sending?: Sending): Promise<Answer> {
+    return this.#shared.calls.call(this.#encode(call), sending);
+  }
+
+  #page<Page, Query extends t.PageOptions>(name: string, { signal, limit = LIMIT, ...query }: Query): Promise<Page> {
+    return this.#call({ [name]: { ...query, limit } }, { signal });
+  }
+
+  async #withStorage(status: t.Status): Promise<t.Status> {
+    return { ...status, storage: await this.#shared.calls.port.storage() };
+  }
+
+  async #write<Result extends t.Written>(
+    json: string,
+    objects: string[],
+    uploads: Uploads | undefined,
+    sending: Sending,
+  ): Promise<Result[]> {
+    const { calls, offlineWrites, writing } = this.#shared;
+    let isSafeHere: Promise<boolean> | undefined;
+    const write = async () => {
+      if (this.#shared.isClosing) throw closed();
+      // The two run side by side. Storage that is cleared between them might as well have been cleared just after both.
+      if (offlineWrites) isSafeHere = calls.port.isIntact();
+      const answer = calls.call<Result[]>(json, sending);
+      writing.add(answer);
+      return answer.finally(() => writing.delete(answer));
+    };
+    const store = () => (uploads ? uploads.during(write, sending.signal) : write());
+    const written = await unlessAborted(this.#inTurn(objects, store), sending.signal);
+    if (!(await isSafeHere)) {
+      await this.waitSaved(written, { signal: sending.signal }).catch((error: unknown) => {
+        const isVerdict = !(error instanceof InstepError) || error.code === "refused" || error.code === "erased";
+        if (isVerdict) throw error;
+        throw new InstepError("unconfirmed", `the write is made, but is not known to be saved: ${error.message}`);
+      });
+    }
+    return written;
+  }
+
+  /** Does `work` after the earlier writes to these objects. */
+  #inTurn<T>(objects: string[], work: () => Promise<T>): Promise<T> {
+    const { turns } = this.#shared;
+    const earlier = objects.flatMap((object) => turns.get(object) ?? []);
+    const done = earlier.length > 0 ? Promise.all(earlier).then(work) : work();
+    const forget = () => objects.forEach((object) => turns.get(object) === ended && turns.delete(object));
+    const ended: Promise<unknown> = done.then(forget, forget);
+    for (const object of objects) turns.set(object, ended);
+    return done;
+  }
+}
+
+async function only<T>(results: Promise<T[]>): Promise<T> {
+  return (await results)[0] as T;
+}
+
+function rowsOf<Row>({ columns, rows, complete }: Table): t.Rows<Row> {
+  const twice = columns.find((name, at) => columns.indexOf(name) !== at);
+  if (twice !== undefined) {
+    throw new InstepError("invalid", `two columns are named ${JSON.stringify(twice)}: rename one with AS`);
+  }
+  const named = (cells: t.Cell[]) => Object.fromEntries(columns.map((name, at) => [name, cells[at]])) as Row;
+  return { rows: rows.map(named), complete };
+}
+
+/** Parses a row of `SELECT *` on a type's table. The result can be passed to `edit`. */
+export function objectOf<T = t.Json>({
+  id,
+  name,
+  value,
+  held_heads,
+  conflicted,
+  unsaved,
+}: t.TableRow): t.TableObject<T> {
+  const [parsed, heldHeads] = [JSON.parse(value) as T, JSON.parse(held_heads) as string[]];
+  return { id, name, value: parsed, heldHeads, conflicted: conflicted !== 0, unsaved: unsaved !== 0 };
+}
