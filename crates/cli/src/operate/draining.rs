@@ -1,7 +1,7 @@
 //! `instep space revoke --when-drained`: waiting until devices say that they have nothing unsaved.
 //!
-//! A device tells of unsaved writes when it connects, and otherwise once they have waited 10 s. So it counts as drained only
-//! when it has been connected with none for longer than that.
+//! A device tells of unsaved writes when it connects, and otherwise once they have waited 10 s. So only what it says later
+//! than that covers all that it had written when the command began.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -9,26 +9,28 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use instep_api::Code;
 use instep_model::{DeviceId, Members, SpaceId};
-use instep_net::Client;
-use instep_survey::seen_in;
+use instep_net::{Client, clock_ms};
+use instep_survey::{Seen, seen_in};
 
 use super::device_list::name_some;
 use super::survey::{Depth, Survey};
 use crate::exit::{bad_input, failure};
 use crate::output::{count, note};
 
-const QUIET_MS: u64 = 12_000;
+const FIRST_PAUSE: Duration = Duration::from_secs(12);
 const PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Draining<'a> {
     client: &'a Client,
     space: SpaceId,
     began: Instant,
+    began_ms: u64,
     patience: Duration,
     /// Those that are no members need not wait.
     drained: BTreeSet<DeviceId>,
-    /// Each with the first and the last time at which it was seen with nothing unsaved, since it last had something.
-    waiting: BTreeMap<DeviceId, Option<(u64, u64)>>,
+    waiting: BTreeSet<DeviceId>,
+    /// What the nodes had seen at the first look. Their clocks may be ahead of this machine's.
+    earlier: Option<BTreeMap<DeviceId, Seen>>,
 }
 
 impl<'a> Draining<'a> {
@@ -42,14 +44,22 @@ impl<'a> Draining<'a> {
         ensure!(client.id() == client.map().admin, bad_input("--when-drained takes the cluster's admin key"));
         let (waiting, drained): (BTreeSet<_>, _) = devices.iter().partition(|device| members.role(device).is_some());
         note(format_args!("waiting for {} to connect and save all writes", count(waiting.len() as u64, "device")));
-        let waiting = waiting.into_iter().map(|device| (device, None)).collect();
-        Ok(Self { client, space, began: Instant::now(), patience, drained, waiting })
+        Ok(Self {
+            client,
+            space,
+            began: Instant::now(),
+            began_ms: clock_ms(),
+            patience,
+            drained,
+            waiting,
+            earlier: None,
+        })
     }
 
     /// Waits for the next that are drained. It gives `None` after the last.
     pub async fn next(&mut self) -> Result<Option<Vec<DeviceId>>> {
         while self.drained.is_empty() && !self.waiting.is_empty() {
-            let left = || name_some(&Vec::from_iter(self.waiting.keys().copied()));
+            let left = || name_some(&Vec::from_iter(self.waiting.iter().copied()));
             ensure!(
                 self.began.elapsed() < self.patience,
                 failure(
@@ -57,8 +67,8 @@ impl<'a> Draining<'a> {
                     format!("still members, since they are away, have unsaved writes or run 0.10.0: {}", left())
                 )
             );
+            tokio::time::sleep(if self.earlier.is_some() { PAUSE } else { FIRST_PAUSE.min(self.patience) }).await;
             self.look().await;
-            tokio::time::sleep(PAUSE).await;
         }
         Ok(Some(Vec::from_iter(std::mem::take(&mut self.drained))).filter(|drained| !drained.is_empty()))
     }
@@ -66,15 +76,13 @@ impl<'a> Draining<'a> {
     async fn look(&mut self) {
         let survey = Survey::take(self.client, Depth::Spaces).await;
         let all = seen_in(self.client, &survey, self.space).await;
-        let is_drained = |device: &DeviceId, quiet: &mut Option<(u64, u64)>| {
-            let seen = all.get(device).filter(|seen| seen.reported.unsaved == Some(0));
-            // One that has been away may have written anything meanwhile.
-            *quiet = seen.and_then(|seen| seen.last_seen_ms).map(|at| match *quiet {
-                Some((first, last)) if at < last + QUIET_MS => (first, at),
-                _ => (at, at),
-            });
-            seen.is_some_and(|seen| seen.has_left) || quiet.is_some_and(|(first, last)| last >= first + QUIET_MS)
+        let earlier = self.earlier.get_or_insert_with(|| all.clone());
+        let is_drained = |device: &DeviceId| {
+            // A node that was away at the first look can bring an old report.
+            let since = earlier.get(device).and_then(|it| it.last_seen_ms).max(Some(self.began_ms));
+            let is_new = |seen: &Seen| seen.last_seen_ms > since;
+            all.get(device).is_some_and(|seen| seen.reported.unsaved == Some(0) && (seen.has_left || is_new(seen)))
         };
-        self.drained.extend(self.waiting.extract_if(.., is_drained).map(|(device, _)| device));
+        self.drained.extend(self.waiting.extract_if(.., is_drained));
     }
 }

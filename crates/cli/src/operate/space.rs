@@ -53,9 +53,9 @@ pub enum Command {
     Revoke {
         #[command(flatten)]
         whom: grants::Whom,
-        /// Take each out only once it is connected with nothing unsaved, and wait this long for that [default: 1h]. It takes
+        /// Take each out only once it is connected with nothing unsaved, and wait this long for that [default: 2h]. It takes
         /// the cluster's admin key
-        #[arg(long, value_name = "DURATION", num_args = 0..=1, require_equals = true, default_missing_value = "1h",
+        #[arg(long, value_name = "DURATION", num_args = 0..=1, require_equals = true, default_missing_value = "2h",
             value_parser = humantime::parse_duration)]
         when_drained: Option<Duration>,
         #[command(flatten)]

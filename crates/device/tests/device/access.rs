@@ -100,3 +100,34 @@ fn the_objects_of_a_roster_stay_pinned_as_it_changes_and_across_a_restart() {
     let _following = space.follow_roster(roster, &["order"]).unwrap();
     await_held(&space, &[c, new]);
 }
+
+#[test]
+#[ignore = "a measurement"]
+fn a_hundred_thousand_edits_of_the_members() {
+    let site = Site::start();
+    let (operator, members) = (site.cluster.client(), instep_model::Members::new(site.space, site.cluster.map().admin));
+    let rights = instep_model::TypeRights { types: ["order".parse().unwrap()].into(), ..Default::default() };
+    for _ in 0..100 {
+        let shift = |device| {
+            let label = instep_model::Extension::Label(vec![(device, "Van 3".into())]);
+            [members.edits_by_type(&[device], &rights).remove(0), label]
+        };
+        let edits = Vec::from_iter((0..500).flat_map(|_| shift(generate_key().id())));
+        block_on(operator.extend_by_all(site.space, &edits)).unwrap();
+    }
+    let (tablet, space) = site.open("tablet", Selection::All);
+    space.sync(10 * WAIT).unwrap();
+    tablet.close().unwrap();
+    for _ in 0..4 {
+        let began = std::time::Instant::now();
+        let tablet = Device::open(site.folder("tablet")).unwrap();
+        println!("opened in {:?}", began.elapsed());
+        tablet.space(site.space).unwrap().sync(WAIT).unwrap();
+    }
+    let (tablet, space) = site.open("tablet", Selection::All);
+    space.sync(WAIT).unwrap();
+    let cursor = &mut space.event_cursor();
+    site.cluster.revoke(site.space, &[tablet.id()]);
+    next_of_access(&space, cursor);
+    println!("{:?}", space.status().unwrap());
+}

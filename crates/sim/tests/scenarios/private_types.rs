@@ -122,7 +122,8 @@ fn a_tablet_uses_a_box_only_while_that_may_read_all_that_it_selects() {
 
     story.let_read(&[PAY]);
     story.assert_pay_is(State::Present);
-    assert_eq!(story.world.run_until(secs(120), at_the_box), None);
+    story.world.run_for(secs(5));
+    assert_eq!(story.world.run_until(secs(120), |world| world.source_of(tablet) == Some(host)), None);
     assert_eq!(story.world.files_with(story.world.disk(host), &story.pay), [""; 0]);
 
     story.world.grant_rights(Tablet { host, ..tablet }, [&[], &[], &[PAY]]);
