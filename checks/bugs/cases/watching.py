@@ -5,6 +5,7 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import time
 from typing import Any
@@ -12,9 +13,9 @@ from typing import Any
 from catalogue import HERE, Seen, case
 from disks import Disk
 from network import Link
-from processes import Device, Json, Process
+from processes import FIRST_NODE_PORT, HOST, Device, Json, Process
 from rig import Ran, Rig
-from waits import Repeating, after, aside, need, now, shell, side_by_side, until, waited
+from waits import NEVER, Repeating, after, aside, need, now, shell, side_by_side, until, waited
 
 SERVICE_USER = 64_000
 
@@ -321,3 +322,25 @@ def late_relay_lists_its_tablets_as_in_step(rig: Rig) -> Seen:
         time.sleep(2)
         lacking = sum(not tablet.has(order) for tablet in listed)
     return lacking > 0, f"{lacking} of {len(listed)} that are listed as in step lack an order saved 10 s ago"
+
+
+@case(5)
+def a_proxy_that_sends_the_proxy_protocol_leaves_no_trace(rig: Rig) -> Seen:
+    nodes, greetings = rig.start(), (b"PROXY TCP4 10.0.0.1 10.0.0.2 1 7400\r\n", b"\r\n\r\n\0\r\nQUIT\n")
+    for node, greeting in zip(nodes, greetings, strict=False):
+        with socket.create_connection((HOST, FIRST_NODE_PORT + node.index)) as caller:
+            caller.sendall(greeting)
+    took = waited(lambda: all(node.has_logged("PROXY protocol") for node in nodes[:2]), 20)
+    return took == NEVER, f"both versions are logged {after(took)}"
+
+
+@case(30)
+def a_disk_without_inodes_is_only_said_to_have_no_room(rig: Rig) -> Seen:
+    disk = rig.disk(Disk, 300, rig.init()[0])
+    rig.start()
+    office, used = rig.device("office"), os.statvfs(disk.path)
+    shell("mount", "-o", f"remount,nr_inodes={used.f_files - used.f_ffree + 20}", disk.path)
+    for _ in range(30):
+        office.save("photo", os.urandom(20_000))
+    took = waited(lambda: "inodes" in rig.attempt("cluster", "status", rig.cluster).out, 40, 1)
+    return took == NEVER, f"the status names inodes {after(took)}"

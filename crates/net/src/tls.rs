@@ -165,7 +165,13 @@ impl Endpoint {
     pub async fn accept(&self, stream: Stream) -> Result<Connection, LinkError> {
         let mut stream = Metered::new(stream, self.traffic.clone());
         in_time(async {
-            let is_websocket = stream.peek().await? == Some(websocket::FIRST_BYTE);
+            let first_byte = stream.peek().await?;
+            // Those of its two versions.
+            if matches!(first_byte, Some(b'P' | b'\r')) {
+                let why = "it begins like the PROXY protocol, which a proxy before a node must not send";
+                return Err(LinkError::Handshake(io::Error::new(io::ErrorKind::Unsupported, why)));
+            }
+            let is_websocket = first_byte == Some(websocket::FIRST_BYTE);
             if is_websocket {
                 let tunnel = websocket::accept(Box::new(stream)).await.map_err(LinkError::Handshake)?;
                 // Its bytes have been counted on the socket.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use foldhash::HashMap;
 use instep_model::{ClusterMap, DeviceId, NodeInfo};
-use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent, Mismatch};
+use instep_net::{Connection, Dialer, Endpoint, Link, LinkError, LinkEvent};
 use instep_node::{DialId, Memory, Sides};
 use instep_wire::{
     ConnId, Hello, Protocol,
@@ -93,8 +93,8 @@ pub(crate) struct Links {
     admin: DeviceId,
     /// The peers whose dials are failing in a way that has been logged.
     complained_of: Mutex<HashMap<DeviceId, Discriminant<LinkError>>>,
-    /// When a caller of another version was last logged, and how many have called since.
-    other_versions: Mutex<(Option<Instant>, u64)>,
+    /// When a caller of another version or protocol was last logged, and how many have called since.
+    misfits: Mutex<(Option<Instant>, u64)>,
     /// One thread each: the workers of a larger runtime wake each other for every frame.
     for_peers: Vec<Handle>,
     sockets: Arc<Sockets>,
@@ -134,7 +134,7 @@ impl Links {
             learnt_version: map.version.into(),
             admin: map.admin,
             complained_of: Mutex::default(),
-            other_versions: Mutex::default(),
+            misfits: Mutex::default(),
             for_peers,
             sockets,
             next_conn: AtomicU64::new(1),
@@ -219,7 +219,12 @@ impl Links {
         let (stream, mover) = Movable::new(stream);
         let connection = match self.endpoint.accept(Box::new(stream)).await {
             Ok(connection) => connection,
-            Err(LinkError::Version(mismatch)) => return self.note_other_version(from, mismatch),
+            Err(LinkError::Version(mismatch)) => {
+                return self.note_misfit(from, &mismatch, "a device or node of another version");
+            }
+            Err(LinkError::Handshake(error)) if error.kind() == std::io::ErrorKind::Unsupported => {
+                return self.note_misfit(from, &error, "a caller");
+            }
             Err(error) => return debug!(%from, %error, "turned a caller away"),
         };
         drop(handshake);
@@ -237,11 +242,11 @@ impl Links {
         }
     }
 
-    fn note_other_version(&self, from: SocketAddr, error: Mismatch) {
-        let (logged, calls) = &mut *self.other_versions.lock().unwrap_or_else(PoisonError::into_inner);
+    fn note_misfit(&self, from: SocketAddr, error: &dyn std::error::Error, whom: &str) {
+        let (logged, calls) = &mut *self.misfits.lock().unwrap_or_else(PoisonError::into_inner);
         *calls += 1;
         if logged.is_none_or(|logged| logged.elapsed() >= COMPLAINT_PAUSE) {
-            warn!(%from, %error, calls, "refused a device or node of another version");
+            warn!(%from, %error, calls, "refused {whom}");
             *logged = Some(Instant::now());
             *calls = 0;
         }

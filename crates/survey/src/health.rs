@@ -228,6 +228,10 @@ impl NodeRow {
         let harmless = state.len();
         if status.lacks_room {
             state += ", no room for large payloads";
+            let disk = status.payload_disk_bytes.or(status.disk_free_bytes.zip(status.disk_total_bytes));
+            if disk.is_some_and(|(free, total)| free > total / 2) {
+                state += " (its disk is mostly free, so check its inodes and quota)";
+            }
         }
         if let count @ 1.. = status.strain.stopped_spaces.len() {
             state += &format!(", no room for its {count} largest spaces");
