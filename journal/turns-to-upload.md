@@ -60,6 +60,20 @@ The saves are those until 90% of the crowd were in step. With turns, no later on
 - **That waking too early was the fault.** The rules for rests changed nothing until new comers listened.
 - **That a device in a crowd can ignore how long its frames take.** Four devices on 0.5 Mbit/s then used 0.6 of it.
 - **That two empty probes should always be needed.** A crowd of 24 then lost 8% of the link, and one device on a poor radio nearly all.
+- **That a first turn should last until it has carried a photo.** It made the line of new comers slower. One photo beside 19 uploaders took 3 to 20 s, against 2.2 to 4.3 s without.
+
+## Sites with no box
+
+These are single runs with real packets, on a machine whose cores were full, so they are no benchmarks.
+
+| | before | now | target |
+|---|---|---|---|
+| thin-depot: bystanders' saves, p99 | 0.59 s | 0.45 s | 0.5 s |
+| time to step: p99; the last | 41; 44 s | **40; 47 s** | 34; 45 s |
+| all photos | 127 s | 130 s | 135 s |
+| box-dead: saves of tablets in step, p99 | 1.2 s | 0.59 s | 1 s |
+
+thin-depot's way down still idles for an eighth of the time. Nothing was tried against that.
 
 ## A path that becomes longer
 

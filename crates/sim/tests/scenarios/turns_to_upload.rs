@@ -75,15 +75,18 @@ fn p99(saves: &[Duration]) -> Duration {
     saves[saves.len() * 99 / 100]
 }
 
-/// The photos are 24 MB, which take 66 s of what the writers leave.
+/// The photos are 8 MB, which take 22 s of what the writers leave. Their tablets all come at once.
 #[test]
 fn a_crowds_photos_fill_the_uplink_and_a_steady_writers_saves_stay_quick() {
-    let mut depot = Depot::new(Uplink::new(20.0, 5.0, ms(500)), 60, PHOTOS);
+    let mut depot = Depot::new(Uplink::new(20.0, 5.0, ms(500)), 40, Backlog { objects: 1, ..PHOTOS });
     let began = depot.world.now();
+    for tablet in &depot.crowd {
+        depot.world.set_pace(*tablet, Pace::Live).unwrap();
+    }
     let saves = depot.work(secs(120));
     let figures = format!("{:?}, saves of {:?}, {:?}", depot.world.now() - began, p99(&saves), saves.last());
     println!("{figures}");
-    assert!(depot.world.now() < began + secs(80) && p99(&saves) <= ms(500), "{figures}");
+    assert!(depot.world.now() < began + secs(30) && p99(&saves) <= ms(500), "{figures}");
 }
 
 /// A round of turns takes 13 s.
@@ -91,7 +94,8 @@ fn a_crowds_photos_fill_the_uplink_and_a_steady_writers_saves_stay_quick() {
 fn one_photo_does_not_wait_for_a_crowds() {
     let mut depot = Depot::new(Uplink::new(20.0, 5.0, ms(500)), 20, Backlog { objects: 10, ..PHOTOS });
     let late = depot.crowd.pop().unwrap();
-    depot.work(secs(30));
+    // By then each of the others has had its first turn.
+    depot.work(ms(35_500));
     depot.world.set_pace(late, Pace::Live).unwrap();
     depot.world.wait_until("a photo is saved", secs(8), |world| world.status(late).unsaved < 10);
 }
@@ -112,9 +116,9 @@ fn a_broad_uplink_gets_more_places() {
 #[test]
 fn uploads_go_on_when_the_box_restarts_or_dies() {
     for is_back in [true, false] {
-        let mut depot = Depot::new(Uplink::new(20.0, 5.0, ms(500)), 30, PHOTOS);
+        let mut depot = Depot::new(Uplink::new(20.0, 5.0, ms(500)), 12, PHOTOS);
         let began = depot.world.now();
-        depot.work(secs(10));
+        depot.work(secs(4));
         depot.world.crash(depot.the_box, Crash::Kill);
         let mut saves = depot.work(secs(3));
         if is_back {
@@ -125,7 +129,7 @@ fn uploads_go_on_when_the_box_restarts_or_dies() {
         let figures =
             format!("{is_back}: {:?}, saves of {:?}, {:?}", depot.world.now() - began, p99(&saves), saves.last());
         println!("{figures}");
-        assert!(depot.world.now() < began + secs(50) && p99(&saves) <= secs(1), "{figures}");
+        assert!(depot.world.now() < began + secs(24) && p99(&saves) <= secs(1), "{figures}");
     }
 }
 
