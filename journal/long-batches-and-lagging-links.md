@@ -45,3 +45,33 @@ A first window of 256 KiB on the device would make moves nearly free, and is the
 
 A node takes 1.15 ms of processor time for a photo of 70 kB, and 46% of that is on the saving thread. So the roofline is 1,900 a second on these cores. A third of that thread's time is in opening and writing the files, and no function has over 6%.
 At a load of 60 on 32 cores, 620 a second were saved. With no delay in fsyncs it was 800, and with 24 devices in place of 6 it was 670. At a lower load the build from before these changes made 1,160. So processor time is the limit here, and 1,500 has not been shown.
+
+## On real processes
+
+These are from `checks/pressure`, but for the last two rows, which had a packet router. Other work kept the load at 55 to 120 on 32 cores, so each time is an upper bound. Each is one run unless it has two figures, and was made before the change under the table.
+
+| scene | longest save; `sync` (0.6; 1 s) | sent (1.1) | over the links' or disks' time (1.25) | that before |
+|---|---|---|---|---|
+| 100 Mbit/s | 0.36; 0.32 | 1.01 | 1.11; 1.09 | 1.87; 1.93 |
+| 20 Mbit/s | 0.40; 0.25 | 1.09 | **1.29** | 1.44 |
+| one space | 0.49; 0.41, and **a node was unready** in the first of two runs | 1.10; 1.05 | **2.37; 1.26** | 2.36 |
+| photos | **0.99**; 0.62 | 1.00 | **1.29** | 1.45 |
+| long batches | 0.47; 0.37 | 1.05 | **1.49** | 1.42 |
+| small changes | **1.11**; 0.95 | 0.93 | **6.6** | 6.6 |
+| disks of 125 MB/s | 0.36; 0.40 | 1.04 | **2.2**, and it takes as long without the cap | 2.5 |
+| loopback | 0.38; 0.33 | 1.05 | | |
+
+| scene | result | target |
+|---|---|---|
+| 512; 256 MiB of memory | peaks of 243 to 284; 217 MiB. Saves took up to **0.89; 0.65 s**, and **a node was unready** in one of three runs with 512 | within it |
+| a runaway space | none of 36 stops | none |
+| fsyncs of 10 ms | **400 to 690** photos a second; a refill in 1.8 to **3.3 s** | 1,500; 3 s |
+| a slow giver | 1.18 times the fast one's time | 1.5 |
+| a grey node: cut off in five ways, or with 1 Mbit/s | `sync` in 0.65 s. With up to 30% loss it was 0.64 s, before these changes. The status names 15% loss, but not 5% | 1.5 s |
+| regions 80; 300 ms apart | tablets that a far node serves save as fast as the others at the median: 219 against 218 ms; 668 against 659 | the nearest owner |
+
+The rows for small changes and slow disks are bound by the processors here, and have not been profiled. In the simulator, slow disks take 1.04 to 1.35 times their time.
+
+**Nodes that are starved of processor time have become slower.** Side by side at a load of 90, the scene with 512 MiB took 65 and 33 s, against 39 and 20 s before.
+One slow fsync made all batches count as long, so it now takes eight in a row. One more pair then gave 47 s against 34. **So most of the loss remains, and its cause is not known.**
+The other suspects are the slower co-owner's turn, which stops the quicker one wholly, and the slow growth of windows after a narrowing.

@@ -37,8 +37,9 @@ struct Unsaved {
 
 #[derive(Default)]
 pub(super) struct Writing {
-    /// What the disk writes in [`QUEUE`], besides the time that any fsync takes. A longer offer is *heavy*.
-    fitting_bytes: u64,
+    /// What the disk writes in [`QUEUE`], besides the time that any fsync takes, by its last long ones. An offer beyond them all is
+    /// *heavy*. A busy processor makes some of them seem slow, and taking turns would then only slow it further.
+    fitting_bytes: [u64; 8],
     fsync: Duration,
     /// The part of the log that is being timed, and since when.
     timed: Option<(Range<Offset>, Now)>,
@@ -54,7 +55,7 @@ pub(super) struct Writing {
 
 impl Writing {
     pub fn is_heavy(&self, bytes: u64) -> bool {
-        bytes > self.fitting_bytes.max(LEAST_HEAVY_BYTES)
+        bytes > LEAST_HEAVY_BYTES && self.fitting_bytes.iter().all(|fitting| bytes > *fitting)
     }
 
     /// Takes in what has become durable, and what a turn has logged, whose length it gives. `is_acked` says whether the peers
@@ -91,8 +92,8 @@ impl Writing {
             return;
         }
         let writing = took.saturating_sub(self.fsync).max(QUEUE / 3);
-        let shown_bytes = (bytes as f64 * QUEUE.div_duration_f64(writing)) as u64;
-        self.fitting_bytes = if writing > QUEUE { shown_bytes } else { shown_bytes.max(self.fitting_bytes) };
+        self.fitting_bytes.rotate_right(1);
+        self.fitting_bytes[0] = (bytes as f64 * QUEUE.div_duration_f64(writing)) as u64;
     }
 
     /// Until when no save is due, since a heavy batch is being written.
