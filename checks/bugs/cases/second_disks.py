@@ -83,3 +83,20 @@ def a_second_disk_that_is_not_mounted_goes_unnoticed(rig: Rig) -> Seen:
     shell("umount", mount)
     is_wrong = bool(unrefused) or not has_stopped or restored.code != 0 or lacking > 0
     return is_wrong, f"not refused: {unrefused}; it has stopped: {has_stopped}; {restored}; lacking: {lacking}"
+
+
+@case(20)
+def a_node_that_has_lost_its_second_disk_is_not_refilled(rig: Rig) -> Seen:
+    """As the manual has it: the link is removed, and the node starts on an empty disk."""
+    disk = _second_disk(rig, rig.init()[0], 100)
+    node, camera = rig.start()[0], rig.device("camera")
+    camera.fill("photo", 20, 100_000)
+    camera.flush()
+    need(rig.is_healthy(30), "all three have them")
+    camera.kill()
+    node.stop()
+    shutil.rmtree(disk.path / "payloads")
+    (node.data / "payloads").unlink()
+    node.start()
+    took = waited(lambda: len(list(disk.path.glob("payloads/*/*/*"))) == 20 and rig.is_healthy(1), 60)
+    return took == NEVER, f"it has its photos again {after(took)}"
