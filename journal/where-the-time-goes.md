@@ -233,3 +233,7 @@ Work orders took 12 s as a rule, where they had taken 2.7 s. The time to step is
 Real tablets' photos were saved three times as fast as light ones' in this run, so the two no longer put the same load on the way up. Light tablets make no small writes in this workload.
 
 **What stands in the way** is the way up. It is full for ten minutes with 150 flows, and small writes, which need 1.7 of its 5 Mbit/s, get no share of their own. Turns for uploads that the box hands out have not been tried at this size.
+
+## With turns to upload
+
+Do turns bring saves at the site within 0.5 s at full size, and does a box whose stream never yields bring work orders and content lag within their targets? The short form of the workload says nothing of ten minutes of photos, or of returns of 50 MB.
