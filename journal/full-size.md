@@ -152,3 +152,58 @@ In two samples, each owner answered pulls of 25,000 to 37,000 trees a second, an
 10. Do sites reach nodes on other machines at all, and what does a site's machine need? Their NAT has only been tested between namespaces. Five of the 50 sites beside six nodes answer that, with the busy space at full size, in two minutes of play.
 11. With a box at each of 50 depots, do Larkspur's crowds take 4 s, and do all nodes together send 0.7 Gbit/s in place of 21? Fifty boxes then follow three owners through a death, a change of map and a wipe, and 10,000 tablets can fall back on those.
     The boxes send 22 Gbit/s to their tablets, which one machine cannot play. It takes 31 machines for nodes, and one for each site.
+
+### Two false starts
+
+Five sites passed, and showed that a site's machine needs 3 cores, and 6 at its peaks. The first two runs of all 50 were stopped as play began, which cost 100 core-hours. Both faults were the runner's.
+
+| what was seen | cause | change |
+|---|---|---|
+| One part found that the start had passed | It had said that it was loaded, and then waited 20 s for its tablets to go to their box | It says so after that wait |
+| No light tablet went to its box | The members of a space with 10,000 tablets take several answers, and the boxes come last. Light tablets read only the first | They pull on from the heads that they have |
+
+The second was also why that part had waited, but its slow machine was blamed, and replaced. One look at another part's log would have saved the second start. A tenth has a tenth of the members too, so it could not show this.
+
+### The run
+
+The nodes and boxes were of b2278e4d, before a box's stream stopped yielding and before turns to upload. There were 31 machines of 4 cores for nodes, and 50 of 6 or 8 for the sites and all other devices. It took 185 core-hours.
+**It does not count.** The fleet's machines were short of cores, and 20 of them lost from 0.3 to 2.2 cores to other tenants. One tablet, on the worst of those, agreed only 189 s after the last write.
+Nothing was lost, and no answer was wrong, in 8.6 million changes and 170,000 listings.
+
+| measure | with a link each, 0.9.0 | measured | target |
+|---|---|---|---|
+| the six crowds' p99 | 5.3 to 6.5 s | **83 to 498 s** | 4 s |
+| the longest save | 8 s | **18 s**; 2.6 s for a tablet | 1.5 s |
+| all nodes send, between crowds and before the widening | 21 Gbit/s | 0.64 to 0.77 Gbit/s | 0.7 |
+| their CPU between crowds | 19 cores | **16.8 cores** | 10 |
+| a box: its mean; its most memory | | 0.5 cores; 1.2 GB | |
+
+The links allow a crowd 1.5 s at p99. These are the median, the p90 and the p99 in seconds:
+
+| crowd at | meanwhile | all 50 sites: median; p99 | the 30 whose machines lost under 0.3 of a core |
+|---|---|---|---|
+| 90 s | an owner is killed | 1.3; 83 | 1.3, 5.0, 7.0 |
+| 190 s | the widening begins | 1.3; 202 | 1.2, 2.6, 12.9 |
+| 290 s | five boxes restart | 6.8; 498 | 3.3, 15.1, 26.2 |
+| 390 s | an owner is wiped | 1.5; 397 | 1.4, 4.5, 11.7 |
+| 490 s | that owner refills | 5.7; 295 | 4.0, 86.6, 95.2 |
+| 590 s | writes stop | 8.0; 197 | 7.4, 15.8, 21.7 |
+
+**The boxes load the three owners, and the other nodes cannot help,** since only owners sign cuts. At 200 s the first tablets widen, and each box fetches the new type. The owners' serving threads went from 22, 27 and 91% busy to about 90, 90 and 100%, and the last stayed full to the end of play.
+It ran for half of that time, and waited for a core for a third. While the third owner was wiped and refilling, from 400 to 557 s, about 20 boxes got 0.2 to 2 Mbit/s where they need 2.4.
+Their tablets had what the box had within a second, and then waited 85 s for it to be current. The two writers of all types had the long saves, in the same spells.
+A box then still took a busy owner's delay for a queue, and yielded. How much of its starving came from that has not been measured.
+
+**A starved box loses its tablets, and they do not come back.** Four sites set the p99 of all 50. Their machines lost 0.9 to 2.2 cores, and tablets left their boxes for the owners. One that is in the middle of a round there stays,
+and a widening is 80 MB. At one site 16 such tablets still filled the uplink four minutes after the last write, beside an idle box.
+
+**A box that has restarted is slow.** In the run of five sites it had caught up within a second, and then gave each return 1 to 2 MB/s for 6 s, where 25 are usual. Those returns took 8 to 11 s. A tenth of the boxes restart in the workload, so that alone sets its p99.
+
+**Even calm returns wait for the box.** In the first two crowds a return spent 0.5 s receiving, and 1.0 to 1.2 s with room on its radio. The box shared its machine with 800 devices.
+
+**The CPU goes to the small spaces.** The 27 nodes that own no part of the busy space took 13.5 cores, for 9,400 changes a second and 30,000 devices. Boxes cannot change that, so the target of 10 needs cheaper small spaces.
+
+## Three times Larkspur
+
+It has not been run. Its 30,000 busy tablets have no boxes, so they take 66 Gbit/s. By the runs above, that needs about 100 machines of 4 cores for devices, beside 60 for nodes. The first six of those have the writers of all types, and should have 8 cores.
+With 18 minutes from the start to the last record, that is 200 core-hours.

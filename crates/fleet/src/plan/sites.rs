@@ -228,9 +228,9 @@ impl Plan {
             }
         }
         for device in &mut self.devices {
-            if let Some(site) = self.stays[device.number].iter().find_map(|stay| stay.place.site()) {
-                device.lot = self.sites[site].lot;
-            }
+            let site = self.stays[device.number].iter().find_map(|stay| stay.place.site());
+            // The others are dealt out after the sites, so that an office does not fall to its depot's machine.
+            device.lot = site.map_or(self.sites.len() + device.number, |site| self.sites[site].lot);
         }
     }
 
