@@ -77,9 +77,12 @@ function instep(words, input = "") {
   });
 }
 
-/** It ends with this process. */
+const running = [];
+
+/** It ends with this process at the latest. */
 function start(words) {
-  spawn("instep", [...words.split(" "), "--stop-with-stdin", "--log", "error"], { stdio: ["pipe", "ignore", "inherit"] });
+  const line = [...words.split(" "), "--stop-with-stdin", "--log", "error"];
+  running.push(spawn("instep", line, { stdio: ["pipe", "ignore", "inherit"] }));
 }
 
 let isBrief = false;
@@ -133,5 +136,6 @@ assert.equal((await enrolAs("van", "ada")).error, "revoked");
 await expiry;
 assert.equal((await enrol("spare", brief)).error, "expired");
 assert.equal(await instep(`space members north ${ADMIN}`), `${serviceId} admin`);
+await Promise.all(running.map((child) => (child.stdin.end(), once(child, "exit"))));
 console.log(`enrolment works with ${process.argv[2]}`);
 process.exit(0);
