@@ -151,10 +151,8 @@ impl Ring {
         if self.flushing.is_none() {
             // On a box, an idle space gets later signed cuts at the same offset. Only those include the answers to new challenges.
             let last = &self.stop.content;
-            let is_later = |cut: &&Arc<Mark>| {
-                cut.offset > last.offset
-                    || cut.offset == last.offset && cut.signed.get().is_some() && !Arc::ptr_eq(cut, last)
-            };
+            let is_later =
+                |cut: &&Arc<Mark>| cut.offset > last.offset || space.has_signed_source && cut.number > last.number;
             self.flushing = space.cuts.newest().filter(is_later).cloned();
         }
         if let Some(round) = &mut self.round {

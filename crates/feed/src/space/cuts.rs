@@ -23,6 +23,8 @@ const MOST_CUTS: usize = 1 << 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct Mark {
+    /// It grows from each cut of the space to the next. Several can have one offset.
+    pub number: u64,
     pub offset: Offset,
     pub cut: Cut,
     pub taken_at: Now,
@@ -44,7 +46,9 @@ struct Times {
 pub(crate) struct Cuts(VecDeque<(Arc<Mark>, Times)>);
 
 impl Cuts {
-    pub fn push(&mut self, mark: Mark) {
+    /// Adds one, and gives it its number.
+    pub fn push(&mut self, mut mark: Mark) {
+        mark.number = self.newest().map_or(0, |last| last.number + 1);
         let times = Times { used_at: mark.taken_at, current_at: self.current_at(mark.offset) };
         self.0.push_back((Arc::new(mark), times));
     }

@@ -133,6 +133,7 @@ impl Space {
             taken_at: now,
             earlier,
             signed: signed.map_or_else(OnceLock::new, Into::into),
+            ..Mark::default()
         });
         self.vouch(source.current_at(self.id).unwrap_or(now));
         Ok(())
