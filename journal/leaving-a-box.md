@@ -44,3 +44,18 @@ All with honest boxes.
 
 - **A box whose disk hung while its replica read excused itself for 150 s.** No fsync was pending, so nothing counted as stalled. It now says that it is catching up only if one of its stores has moved since the last answer. A `sync` there takes 12 s.
 - **A tablet asked a box that was behind for 80 rounds a second.** Each ended at once, short of the answer, and the box asked its owner for a barrier 50 times a second. It now asks once for each answer.
+
+## Coming back
+
+A tablet that had left did not come back while an owner was sending it anything, so that a liar could not interrupt it. But a crew that widens by a type which the box lacks leaves after 12 s, and each then fetched its own copy beside a box that had it by then.
+Now one whose heads are in step, and whose link yields, tries the box again after each pause.
+
+## A join's first bytes
+
+A new tablet learns of the box from the members, by when the owner has used its first credit of 64 KiB, or more.
+
+| option | |
+|---|---|
+| A smaller first credit, and no renewal while a box is dialled | Credit is for a connection, and is given before any space is known. Every join elsewhere would wait too |
+| The owner holds a join that comes from the address of a box that it serves | Built first. Tablets choose their owners by their keys, so two in three met one that had never seen the box |
+| **The same, and a box stays connected to all three owners** | It costs two idle connections. A tablet behind the same proxy as a box, and not at its site, loses 0.7 s once |

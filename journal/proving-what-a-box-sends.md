@@ -61,6 +61,6 @@ They live in one type, `SiteChoice`, which the runner's light devices share. The
 ## Not solved
 
 - A join at a site takes about 220 kB over the uplink, against a target of 50 kB. The tablet learns of the box from the members, and the owner's stream is on its way by then. Holding that stream would slow every join elsewhere, unless
-  the owner went by the tablet's public address, which it does not.
+  the owner went by the tablet's public address. [It now does](leaving-a-box.md#a-joins-first-bytes).
 - A tablet that has never reached its site's box cannot name the site, and so passes the owners' gate while that box is dead.
 - A pinned object of a skipped type comes from an owner, once for each tablet, and not at all while the uplink is down.

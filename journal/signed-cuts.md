@@ -93,3 +93,17 @@ seeds, and not in 200 s in a third, where the tablets were spread over the owner
 
 Both misses are expected failures in `dead_boxes.rs`. With one place and the links as they now are, in 24 seeds, the longest save was 0.4 to 2.3 s, and 1.5 s or more in three.
 The `sync` of a waiting tablet took 45 to 166 s in 17 seeds, and had not returned after 180 s in seven.
+
+### The `sync` at a gate, again
+
+A table of who was sent frames in each 5 s showed four causes. The holder of the place rested for a minute, and kept it meanwhile. Tablets that asked for a barrier to see their own writes passed for syncs.
+A sudden queue passed for a node's silence, and the move lost a tablet its place in line. And the streams in step took half of the uplink, and gave way to nothing. Each row has 24 seeds, and builds on the one before.
+
+| design | the `sync` | seeds with a save of 1.5 s or more |
+|---|---|---|
+| as above | 45 s to over 180 s, which 7 took | 3 |
+| a `sync` displaces another's turn, each turn begins small, and no stream with a place rests | 38 s to over 180 s, which 2 took | 5 |
+| only a `sync`'s stream does not rest, and it bears 150 ms more. No barriers for echoes, and no moves | 18 to 122 s | 11 |
+| **all feed yields once a tablet has been at the gate** | **8 to 32 s** | 13 |
+
+The last two rows also have the changes to yielding of the same day. **The saves have become worse,** probably since more streams now get far enough to fill the link. The longest is 2.1 s, where it was 2.3.

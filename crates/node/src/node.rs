@@ -37,6 +37,11 @@ impl Node {
         self.saver.connected(conn, peer, dial, now);
     }
 
+    /// [`Feed::note_address`].
+    pub fn note_address(&mut self, conn: ConnId, address: std::net::IpAddr) {
+        self.feed.note_address(conn, address);
+    }
+
     /// [`Saver::greeted`].
     pub fn greeted(&mut self, conn: ConnId, capabilities: instep_wire::Capabilities) {
         self.saver.greeted(conn, capabilities);

@@ -250,8 +250,8 @@ impl Source for Served<'_> {
         Some((instep_wire::Signer { key: self.key?, node, era }, self.clock_ms))
     }
 
-    fn is_site(&mut self, space: SpaceId, device: &DeviceId) -> bool {
-        self.membership(space).is_ok_and(|membership| membership.saved.site(device).is_some())
+    fn sites(&mut self, space: SpaceId) -> Vec<DeviceId> {
+        self.membership(space).map(|it| it.saved.sites().map(|site| site.device).collect()).unwrap_or_default()
     }
 
     fn locate(&self, _: SpaceId, cursor: &Cut) -> Option<Offset> {

@@ -184,7 +184,7 @@ impl Links {
         match outcome {
             Ok(connection) => {
                 self.complained_of.lock().unwrap_or_else(PoisonError::into_inner).remove(&node.id);
-                self.run(connection, Lane::Peers, Some(dial)).await;
+                self.run(connection, Lane::Peers, Some(dial), None).await;
             }
             Err(error) => {
                 // A refusal only means that the peer is not running. Anything else may be a mistake in the set-up.
@@ -231,11 +231,11 @@ impl Links {
         let is_node = connection.protocol() == Protocol::Node;
         if let Some(runtime) = self.runtime_for(&connection.peer()).filter(|_| is_node).cloned() {
             mover.move_to(runtime.clone());
-            runtime.spawn(async move { self.run(connection, Lane::Peers, None).await });
+            runtime.spawn(async move { self.run(connection, Lane::Peers, None, None).await });
         } else {
             let links = self.clone();
             let serving = async move {
-                links.run(connection, Lane::Devices, None).await;
+                links.run(connection, Lane::Devices, None, Some(from)).await;
                 drop(socket);
             };
             self.sockets.places.spawn(serving, mover);
@@ -252,7 +252,7 @@ impl Links {
         }
     }
 
-    async fn run(&self, mut connection: Connection, lane: Lane, dial: Option<DialId>) {
+    async fn run(&self, mut connection: Connection, lane: Lane, dial: Option<DialId>, from: Option<SocketAddr>) {
         connection.limit_frames(if lane == Lane::Peers { MESSAGE_BYTES } else { DEVICE_FRAME_BYTES });
         let (conn, peer) = (ConnId(self.next_conn.fetch_add(1, Relaxed)), connection.peer());
         let (mut link, outgoing) = Link::new();
@@ -265,6 +265,9 @@ impl Links {
         let socket = opened.as_ref().map(|opened| opened.socket.clone());
         if let Some(port) = socket.as_ref().map(|socket| socket.port.clone()) {
             serving.post(Lane::Peers, serving::Input::Connected { conn, peer, port, link: link.clone() });
+            if let Some(from) = from {
+                serving.post(Lane::Peers, serving::Input::CameFrom(conn, from.ip()));
+            }
         }
         saving.post(lane, saving::Input::Connected { conn, peer, dial, link });
         let bytes = Semaphore::new(CONNECTION_BYTES).into();

@@ -41,6 +41,8 @@ pub(crate) enum Input {
         port: Arc<Port>,
         link: SharedLink,
     },
+    /// It has connected from this address.
+    CameFrom(ConnId, std::net::IpAddr),
     /// With the release that the device runs.
     Greeted(ConnId, String),
     Notice(Notice),
@@ -169,6 +171,7 @@ impl Serving {
                 self.open.insert(conn, link);
                 self.feed.open(conn, peer, port);
             }
+            Input::CameFrom(conn, address) => self.feed.note_address(conn, address),
             Input::Greeted(conn, release) => self.feed.greeted(conn, &release),
             Input::Notice(notice) => {
                 if let Notice::Closed(conn) = &notice {

@@ -124,12 +124,12 @@ impl World {
         matches!(&self.machines[OPERATOR.0].process, Some(Process::Operator(it)) if !it.unsaved.is_empty())
     }
 
-    /// Whether it awaits one on an edit that takes a role away. `cluster open` repeats those before it opens.
+    /// Whether it awaits one on an edit that takes a role away, or gives it anew. `cluster open` repeats those before it opens.
     fn is_operator_revoking(&self) -> bool {
         let Some(Process::Operator(operator)) = &self.machines[OPERATOR.0].process else { return false };
         let steps = self.record.roles.values().flat_map(|roles| roles.windows(2));
         let mut revocations =
-            steps.filter(|step| step[1].1 < step[0].1).map(|step| step[1].0).chain(self.record.narrowings());
+            steps.filter(|step| step[1].1 <= step[0].1).map(|step| step[1].0).chain(self.record.narrowings());
         revocations.any(|revocation| operator.unsaved.iter().any(|(_, record)| record.change.id() == revocation))
     }
 

@@ -290,7 +290,7 @@ pub enum ToDevice {
     Gated {
         /// The subscription.
         channel: Channel,
-        /// How many streams wait at this node.
+        /// How many streams wait at this node. With 0, this one has the turn. That is repeated while a `sync` waits for it.
         waiting: u32,
     },
     /// The node holds this connection's offers in its line, and its co-owners would be no quicker. They will get their verdicts, so

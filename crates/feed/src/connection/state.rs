@@ -60,6 +60,8 @@ pub(crate) struct Connection {
     pub device: DeviceId,
     /// The release that it says it runs.
     pub release: Option<Arc<str>>,
+    /// The public address that it comes from, as far as a site's machines share that.
+    pub network: Option<std::net::IpAddr>,
     pub port: Arc<Port>,
     /// How that stood when it was last read.
     pub gauge: Gauge,
@@ -105,6 +107,7 @@ impl Connection {
             id,
             device,
             release: None,
+            network: None,
             port,
             gauge: Gauge::default(),
             depth: Depth::default(),

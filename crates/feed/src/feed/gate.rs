@@ -72,15 +72,18 @@ impl Feed {
     }
 
     fn tend_gate(&mut self, site: DeviceId) {
-        let (now, mut free, mut line) = (self.now, PLACES, Vec::new());
+        let (now, mut free, mut line, mut awaited) = (self.now, PLACES, Vec::new(), Vec::new());
         let mut streams = self.gates.0.remove(&site).unwrap_or_default();
         streams.retain(|&(conn, channel)| {
             let session = self.connections.get_mut(&conn).and_then(|it| it.sessions.get_mut(&channel));
             let Some(stream) = session.and_then(Session::following_mut).filter(|it| it.site() == Some(site)) else {
                 return false;
             };
+            awaited.extend(stream.take_notice_of_turn(now).then_some((conn, channel)));
             match self.spaces.peek(stream.space).map(|space| stream.review_passage(space, now)) {
-                Some(Claim::Holds) => free = free.saturating_sub(1),
+                Some(Claim::Holds { gives_way_as_of: None }) => free = free.saturating_sub(1),
+                // It has waited longer than all others for which no `sync` waits.
+                Some(Claim::Holds { gives_way_as_of: Some(since) }) => line.push((since + SYNC_LEAD, conn, channel)),
                 Some(Claim::Wants { since, is_awaited }) => {
                     line.push((if is_awaited { since } else { since + SYNC_LEAD }, conn, channel));
                 }
@@ -91,16 +94,20 @@ impl Feed {
         if !streams.is_empty() {
             self.gates.0.insert(site, streams);
         }
+        for (conn, channel) in awaited {
+            self.send(conn, &ToDevice::Gated { channel, waiting: 0 });
+        }
         line.sort_unstable();
         let waiting = line.len().saturating_sub(free) as u32;
-        if !line.is_empty() {
+        if !line.is_empty() || free < PLACES {
             self.flush_by(now);
         }
         for (number, (_, conn, channel)) in line.into_iter().enumerate() {
             let Some(stream) = self.session(conn, channel).and_then(Session::following_mut) else { continue };
             if number < free {
-                stream.admit(now);
-                self.schedule(conn);
+                if stream.admit(now) {
+                    self.schedule(conn);
+                }
             } else if stream.keep_waiting(now) {
                 self.send(conn, &ToDevice::Gated { channel, waiting });
             }

@@ -6,6 +6,7 @@ mod expiry;
 mod figures;
 mod gate;
 mod mail;
+mod neighbours;
 mod outcomes;
 mod pooling;
 mod questions;

@@ -29,7 +29,8 @@ impl Feed {
         }
         let Subscription { conn, device, channel, space, ref cursors, ref opening, .. } = subscription;
         let is_far = opening.is_far && self.keep_far_device(conn, channel);
-        let welcome = if subscription.needs_owner() {
+        let is_beside_a_box = self.joins_beside_a_box(source, &subscription);
+        let welcome = if subscription.needs_owner() || is_beside_a_box {
             Welcome::Serve
         } else if opening.is_at_home && !is_far && self.has_outgrown_home(space) {
             Welcome::Spread
@@ -59,6 +60,9 @@ impl Feed {
             Welcome::Serve | Welcome::Hold => {
                 let distance = if is_far { Distance::FarUnmatched } else { Distance::Near };
                 self.add_session(source, subscription, welcome, distance);
+                if let Some(session) = self.session(conn, channel).filter(|_| is_beside_a_box) {
+                    session.is_beside_a_box = true;
+                }
             }
         }
         Ok(())

@@ -143,6 +143,7 @@ impl Feed {
                 }
                 if !messages.is_empty() {
                     self.enter_gate(conn, channel);
+                    self.note_neighbour(conn, channel);
                     self.note_return(source, conn, channel);
                 }
             }

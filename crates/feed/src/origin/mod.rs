@@ -54,7 +54,7 @@ pub(crate) trait Origin {
         None
     }
 
-    /// [`Source::is_site`], if it has a gate.
+    /// Whether it is one of the [`Source::sites`], if there is a gate here.
     fn is_site(&mut self, _device: &DeviceId) -> bool {
         false
     }

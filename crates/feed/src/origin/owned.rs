@@ -65,7 +65,7 @@ impl Origin for Owned<'_> {
     }
 
     fn is_site(&mut self, device: &DeviceId) -> bool {
-        self.node.is_site(self.space, device)
+        self.node.sites(self.space).contains(device)
     }
 
     fn positions(&self, offset: Offset) -> Cut {

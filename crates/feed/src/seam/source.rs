@@ -119,9 +119,9 @@ pub trait Source {
     /// On a box: takes a device's challenge, which it answers itself with [`crate::Notice::Send`].
     fn pass_on_challenge(&mut self, _space: SpaceId, _asker: (ConnId, Channel, RequestId), _challenge: Challenge) {}
 
-    /// Whether the members of `space` have `device` as the box of a site.
-    fn is_site(&mut self, _space: SpaceId, _device: &DeviceId) -> bool {
-        false
+    /// The boxes among the members of `space`.
+    fn sites(&mut self, _space: SpaceId) -> Vec<DeviceId> {
+        Vec::new()
     }
 
     /// The offset that `cursor` gives for this node, if its boot is in this node's chain and got that far.

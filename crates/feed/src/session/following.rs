@@ -65,6 +65,8 @@ pub(crate) struct Following {
     pub(super) echoed: u64,
     pub(super) pause: Option<Pause>,
     pub(super) passage: Passage,
+    /// No round sends anything before then.
+    pub(super) lingers_until: Now,
     pub(super) signing: Option<Signing>,
     /// One for each place of the space, as of this layout.
     pub(super) tracks: Vec<Track>,
@@ -127,6 +129,7 @@ impl Following {
             echoed: 0,
             pause: None,
             passage: Passage::Free,
+            lingers_until: Now::ZERO,
             signing,
             tracks: Vec::new(),
             layout: Layout::default(),

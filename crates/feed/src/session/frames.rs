@@ -93,6 +93,11 @@ impl Following {
                 self.begin_round(turn.space, goal, turn.now)
             }
         };
+        if turn.now < self.lingers_until {
+            round.resumes_at = self.lingers_until;
+            self.round = Some(round);
+            return Ok(None);
+        }
         let mut frame = self.advance(turn, &mut round);
         if matches!(frame, Ok(None)) && round.walk.aim == Aim::Heads && round.walk.is_through {
             match turn.is_ready().and_then(|is_ready| Ok((is_ready, self.proof_for(turn, &round.walk.goal)?))) {

@@ -39,6 +39,10 @@ pub(super) enum Stage {
     },
     Placed {
         since: Now,
+        /// When it had begun to wait for that.
+        wanted_since: Now,
+        /// When the device is next told so, if a `sync` waits.
+        notice_at: Now,
     },
 }
 
@@ -52,8 +56,10 @@ impl Stage {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Claim {
     Nothing,
-    /// It has a place, and keeps it.
-    Holds,
+    /// It has a place. If no `sync` waits for it and it has had a while, it gives way to one, as if it had waited since then.
+    Holds {
+        gives_way_as_of: Option<Now>,
+    },
     /// It has waited for one since then.
     Wants {
         since: Now,
@@ -88,14 +94,18 @@ impl Following {
         let stage = match stage {
             Stage::Waiting { .. } => stage,
             Stage::Passing | Stage::Placed { .. } if !lacks_much() => Stage::Passing,
-            Stage::Placed { since } if now < since + TURN => stage,
-            Stage::Placed { since } if now < since + LONGEST_TURN && !has_begun_a_round_after(since + TURN) => stage,
+            Stage::Placed { since, .. } if now < since + TURN => stage,
+            Stage::Placed { since, .. } if now < since + LONGEST_TURN && !has_begun_a_round_after(since + TURN) => {
+                stage
+            }
             Stage::Passing | Stage::Placed { .. } => Stage::waiting(now),
         };
         self.passage = Passage::Shared(site, stage);
         match stage {
             Stage::Passing => Claim::Nothing,
-            Stage::Placed { .. } => Claim::Holds,
+            Stage::Placed { since, wanted_since, .. } => {
+                Claim::Holds { gives_way_as_of: (!self.is_awaited && now >= since + TURN).then_some(wanted_since) }
+            }
             Stage::Waiting { since, .. } => Claim::Wants { since, is_awaited: self.is_awaited },
         }
     }
@@ -118,10 +128,10 @@ impl Following {
         })
     }
 
-    /// Gives a stream that waits a place.
-    pub fn admit(&mut self, now: Now) {
-        let Passage::Shared(site, Stage::Waiting { since, .. }) = self.passage else { return };
-        self.passage = Passage::Shared(site, Stage::Placed { since: now });
+    /// Gives a stream a place. Says whether it was waiting for one.
+    pub fn admit(&mut self, now: Now) -> bool {
+        let Passage::Shared(site, Stage::Waiting { since, .. }) = self.passage else { return false };
+        self.passage = Passage::Shared(site, Stage::Placed { since: now, wanted_since: since, notice_at: now });
         // The wait is no part of the time after which a round lets its content trail, or be overtaken.
         if let Some(round) = &mut self.round {
             round.began = now.min(round.began + now.saturating_sub(since));
@@ -129,10 +139,14 @@ impl Following {
         } else {
             self.next_round = NextRound::irregular(now);
         }
+        true
     }
 
-    /// Keeps a stream waiting. Says whether the device is to be told.
+    /// Keeps a stream waiting, or sends it back to where it was in the line. Says whether the device is to be told.
     pub fn keep_waiting(&mut self, now: Now) -> bool {
+        if let Passage::Shared(site, Stage::Placed { wanted_since: since, .. }) = self.passage {
+            self.passage = Passage::Shared(site, Stage::Waiting { since, notice_at: now, is_turn_due: false });
+        }
         let Passage::Shared(_, Stage::Waiting { notice_at, is_turn_due, .. }) = &mut self.passage else { return false };
         let is_due = now >= *notice_at;
         if is_due {
@@ -140,6 +154,24 @@ impl Following {
             *is_turn_due = true;
         }
         is_due
+    }
+
+    /// Says whether the device is to be told that it has the turn: while a `sync` waits, and once if it has not had to wait.
+    pub fn take_notice_of_turn(&mut self, now: Now) -> bool {
+        let Passage::Shared(_, Stage::Placed { notice_at, since, wanted_since }) = &mut self.passage else {
+            return false;
+        };
+        let is_untold = since == wanted_since && notice_at == since;
+        let is_due = (self.is_awaited || is_untold) && now >= *notice_at;
+        if is_due {
+            *notice_at = now + NOTICE_EVERY;
+        }
+        is_due
+    }
+
+    /// Has its first round wait until then. The device still gets the members.
+    pub fn linger_until(&mut self, time: Now) {
+        self.lingers_until = time;
     }
 
     pub(super) fn has_members_turn_due(&self) -> bool {

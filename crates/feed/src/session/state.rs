@@ -75,6 +75,8 @@ pub(crate) struct Session {
     failed_relays: Vec<NodeIndex>,
     pub distance: Distance,
     needs_owner: bool,
+    /// Whether its device is new, and probably about to turn to a site's box.
+    pub is_beside_a_box: bool,
     pub(super) sighted: Option<Sighted>,
     /// What the device has last said of itself.
     pub(super) report: Option<DeviceReport>,
@@ -87,6 +89,7 @@ impl Session {
         let opening = &mut subscription.opening;
         Self {
             needs_owner,
+            is_beside_a_box: false,
             barriers: VecDeque::from([Barrier { token: opening.token, number: barrier }]),
             failed_relays: std::mem::take(&mut opening.failed_relays).iter().take(FAILED_RELAYS).copied().collect(),
             distance,

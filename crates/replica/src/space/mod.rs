@@ -444,7 +444,7 @@ impl Space {
         self.monitor.hear(&message, bytes);
         let is_first = self.stream.following().is_none() && self.stream.inbox().is_none_or(Inbox::is_empty);
         match message {
-            ToDevice::Gated { .. } => self.stream.note_gated(core.clock.now),
+            ToDevice::Gated { waiting, .. } => self.stream.note_gated(waiting == 0, core.clock.now),
             ToDevice::Ended { why, .. }
                 if is_first || self.stream.is_at_site() || why.is_denial() && core.room.level() == Level::Nothing =>
             {

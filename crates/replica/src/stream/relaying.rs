@@ -1,11 +1,14 @@
 //! What the stream of a site's box does besides: it takes signed cuts, and stands still at one while the box copies it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use instep_model::SpaceId;
-use instep_wire::{Answer, CutUpdate, RequestId, Seal, SignedCut, Signing, Unproven};
+use instep_wire::{Answer, CutUpdate, Now, RequestId, Seal, SignedCut, Signing, Unproven};
 
 use crate::core::Core;
+
+/// An owner that is not connected is dialled this often.
+const REDIAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 enum Hold {
@@ -23,6 +26,7 @@ pub(crate) struct Relay {
     /// Whether the box has yet to be given that, since the last beat.
     is_new: bool,
     hold: Hold,
+    redial_at: Now,
     /// That of the last cut that the box has been given.
     pub seal: Option<Seal>,
     pub answer: Option<(RequestId, Answer)>,
@@ -39,6 +43,20 @@ impl Relay {
         self.signed = Some(Arc::new(update.open(self.signed.as_deref(), space, &core.config.map)?));
         self.is_new = true;
         Ok(())
+    }
+
+    /// Stays connected to all owners. They tell by its address which new devices are at its site, and a failover needs no dial.
+    pub(super) fn keep_owners(&mut self, core: &mut Core, space: SpaceId) {
+        let may_dial = core.clock.now >= self.redial_at;
+        if may_dial {
+            self.redial_at = core.clock.now + REDIAL;
+        }
+        for owner in core.config.map.owners(&space) {
+            let conn = if may_dial { core.dial(owner) } else { core.links.to(owner).map(|(conn, _)| conn) };
+            if let Some(conn) = conn {
+                core.using(conn);
+            }
+        }
     }
 
     /// A beat shows that the last cut is still the latest, and content may have come since.

@@ -35,6 +35,9 @@ impl Stream {
             self.stop_for_good(core);
             return Ok(());
         }
+        if core.config.relays && !self.is_behind(core) {
+            self.relay.keep_owners(core, self.space);
+        }
         self.tend_visit(core, local);
         if !self.is_at_site() {
             let leeway = self.seek_box(core, local, is_awaited)?;
@@ -321,7 +324,8 @@ impl Stream {
     fn watch_for_stall(&mut self, core: &mut Core, local: &Local, is_awaited: bool) {
         let Some(subscription) = self.phase.subscription() else { return self.route.stall.suspend() };
         let is_flowing = self.following().is_none_or(Following::is_flowing);
-        if !is_flowing && !is_awaited {
+        // A sudden queue on a site's uplink would pass for the node's silence, and a move would lose the stream its place in line.
+        if !is_flowing && !is_awaited || self.is_at_gate(core.clock.now) {
             self.route.stall.end();
             return;
         }
@@ -334,8 +338,7 @@ impl Stream {
             Some(following) if following.awaits_only_barrier() => Debt::Barrier,
             Some(_) => Debt::Answers,
         };
-        let is_queued = self.following().is_some_and(|following| following.is_queued(core.clock.now))
-            || self.is_gated(core.clock.now);
+        let is_queued = self.following().is_some_and(|following| following.is_queued(core.clock.now));
         // A site's uplink is as slow from any node, and a move would lose the stream its turn.
         let shares_uplink = debt != Debt::Start && !self.is_at_site() && self.named_site(core, local).is_some();
         let debt = (is_flowing && has_room && !is_queued && !shares_uplink).then_some(debt);

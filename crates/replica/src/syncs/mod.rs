@@ -395,7 +395,9 @@ impl Syncs {
         let has_beat = stream.following().is_some_and(|following| following.beat().is_some());
         // A barrier brings all skipped heads, for which a thrifty device waits.
         let longer = if core.pace == Pace::Thrifty && !self.are_waiting() { core.beat() } else { Duration::ZERO };
-        let is_covering = has_beat && self.echoes.are_overdue(local.outbox(), longer, &mut core.clock);
+        let is_covering = has_beat
+            && !stream.shares_uplink_behind(core)
+            && self.echoes.are_overdue(local.outbox(), longer, &mut core.clock);
         let is_wanted = is_called || self.barriers.need(stream.next_token());
         if !std::mem::take(&mut self.is_hurried) && !is_wanted && !is_covering && !is_paused {
             return;

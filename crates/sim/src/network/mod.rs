@@ -182,6 +182,11 @@ impl World {
             });
             self.input(host, Input::Connected { conn, peer: self.machines[peer.0].key.id(), dial, protocol });
         }
+        if let Some(address) = self.site_of(from).map(shared::Site::address)
+            && let Some(crate::process::Process::Node(node)) = &mut self.machines[to.0].process
+        {
+            node.note_address(given, address);
+        }
     }
 
     pub(crate) fn send(&mut self, from: Host, conn: ConnId, frame: Bytes) {

@@ -62,6 +62,13 @@ pub struct Carried {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Site(usize);
 
+impl Site {
+    /// The one that nodes see for all its machines.
+    pub(super) fn address(self) -> std::net::IpAddr {
+        std::net::Ipv4Addr::from_bits(self.0 as u32).into()
+    }
+}
+
 /// A radio that some of a site's devices share.
 #[derive(Debug, Clone, Copy)]
 pub struct Radio(BothWays);

@@ -1,6 +1,6 @@
 //! What a tablet gets from an honest box without turning to the cluster, and what its status says meanwhile.
 
-use instep_model::{SpaceId, TreeId};
+use instep_model::{Role, SpaceId, TreeId};
 use instep_replica::{Link, PREPARE_JOB, Passage, Problem, State};
 use instep_sim::{Crash, Host, Options, Site, Tablet, Uplink, World, ms, secs};
 
@@ -211,6 +211,32 @@ fn so_does_one_that_starts_then() {
     depot.world.start(depot.tablet);
     depot.sync_at_the_box();
     depot.world.settle();
+}
+
+#[test]
+fn a_join_at_a_site_adds_little_to_its_uplink_and_one_elsewhere_does_not_wait() {
+    let mut depot = Depot::new(10);
+    fill(&mut depot.world, depot.office, "order", 600, Some(1000));
+    depot.sync_at_the_box();
+    depot.world.crash(depot.tablet, Crash::Kill);
+    depot.world.run_for(secs(100));
+    let Depot { world, space, site, the_box, .. } = &mut depot;
+    let elsewhere = world.add_site(Uplink::new(20.0, 5.0, ms(30)));
+    for place in [*site, *site, *site, elsewhere] {
+        let tablet = world.add_device(*space);
+        let grant = world.grant(&[tablet], Some(Role::Writer));
+        world.wait_saved(grant);
+        world.move_to(tablet, Some(place));
+        world.set_link(tablet, crate::link(100.0, 4));
+        world.run_for(secs(2));
+        let before = world.carried_down(place).bytes;
+        world.select(tablet, &["order"]);
+        let took = world.sync(tablet);
+        let bytes = world.carried_down(place).bytes - before;
+        assert_eq!(world.source_of(tablet) == Some(*the_box), place == *site);
+        assert!(place == elsewhere || bytes < 20_000, "{bytes} bytes");
+        assert!(took < ms(900), "{took:?}");
+    }
 }
 
 #[test]

@@ -90,6 +90,22 @@ fn a_box_that_is_down_for_three_seconds_fetches_only_what_it_has_missed() {
 }
 
 #[test]
+fn a_crew_that_widens_by_a_type_which_the_box_lacks_comes_back_once_it_has_that() {
+    let mut depot = Depot::new(Options::large(9), 6, 3);
+    depot.world.select(depot.office, &["order", "log"]);
+    fill(&mut depot.world, depot.office, "log", 2500, Some(OBJECT_BYTES));
+    depot.wait_for_the_crew();
+    let before = depot.bytes_down();
+    for tablet in &depot.crew {
+        depot.world.select(*tablet, &["order", "log"]);
+    }
+    let has_all = |world: &mut World| depot.crew.iter().all(|it| world.status(*it).counts.present > 2500);
+    let took = depot.world.wait_until("the crew has the logs", secs(300), has_all);
+    let copies = (depot.bytes_down() - before) as f64 / (2500 * OBJECT_BYTES) as f64;
+    assert!(copies < 3.5, "{copies} copies in {took:?}");
+}
+
+#[test]
 fn a_box_serves_a_signed_state_without_its_uplink_after_a_crash_at_any_write() {
     for writes in 0..24 {
         let mut depot = Depot::new(Options::small(writes), 1, 3);

@@ -40,6 +40,10 @@ const NARROW_BYTES_PER_S: f64 = 32e3;
 const BULK_BYTES: u64 = 32 << 10;
 /// An upload gets a frame at least this often, however many offers there are.
 const UPLOAD_PAUSE: Duration = Duration::from_secs(2);
+/// A stream that a `sync` waits for at a site's gate bears a queue so much longer, so that the others give way. It never rests.
+const AWAITED_LEEWAY_S: f64 = 0.15;
+/// Its node says so each second.
+const AWAITED_FOR: Duration = Duration::from_secs(3);
 /// A mark times the way down no more often than this.
 const SAMPLE_EVERY: Duration = Duration::from_millis(40);
 
@@ -68,6 +72,11 @@ struct Round {
 struct Bulk {
     round: Option<Round>,
     arrived_at: Now,
+    /// Whether it has had to take turns with a site's other devices. The gate lets in more until they no longer keep up, so all
+    /// its feed yields, or the first sign of that would be a full queue.
+    is_at_gate: bool,
+    /// Until when it counts as having its site's turn for a `sync`.
+    awaited_until: Now,
     /// The length of the last frame.
     last_bytes: usize,
     /// How much has come since the last beat, and between the two before.
@@ -321,12 +330,20 @@ impl Path {
                 bulk.recent_bytes = [0, bulk.recent_bytes[0]];
                 false
             }
+            ToDevice::Gated { waiting: 0, .. } => {
+                bulk.awaited_until = now + AWAITED_FOR;
+                bulk.is_at_gate = true;
+                self.down.resume();
+                false
+            }
+            ToDevice::Feed { .. } if bulk.is_at_gate => true,
             ToDevice::Feed { channel, behind: 1.., .. } => {
                 bulk.round.is_some_and(|round| round.channel == channel && (round.is_behind || is_long(round)))
             }
             ToDevice::Gated { waiting: 1.., .. } => {
                 // Its stream may begin at any time, on a link that others are known to fill.
                 self.down.start_again_from(FIRST_FRAMES * YIELDING_FRAME_BYTES_DOWN);
+                bulk.is_at_gate = true;
                 bulk.recent_bytes[0] = bulk.recent_bytes[0].max(YIELDING_FRAME_BYTES_DOWN);
                 false
             }
@@ -427,11 +444,16 @@ impl Path {
         let flight_bytes = (received - mark.received_bytes) as f64;
         let pace = flight_bytes / now.saturating_sub(mark.at).max(SAMPLE_EVERY).as_secs_f64();
         let leeway_s = self.bulk.leeway_s(pace, self.down.limit_bytes().is_some(), now);
+        let is_awaited = now < self.bulk.awaited_until;
+        let leeway_s = if is_awaited { leeway_s.max(AWAITED_LEEWAY_S) } else { leeway_s };
         // A busy node makes round trips longer too, but no queue can hide in one that is this near to the link's known base.
         let is_short = now.saturating_sub(mark.at) + 2 * STIR
             < self.empty_round_trip + Duration::from_secs_f64(TARGET_DOWN.queue_s);
         let (has_bulk, may_grow) = (self.has_bulk_down(), sample.may_grow || is_short);
         self.down.take(Sample { flight_bytes, new_bytes, leeway_s, has_bulk, may_grow, ..sample });
+        if is_awaited {
+            self.down.resume();
+        }
     }
 
     /// Takes in that an echo `took` so long, where the dial or earlier echoes had suggested the `guess`.

@@ -41,8 +41,8 @@ pub(in crate::stream) struct Visits {
     /// How much content had come by the last look, and how much of all spaces' large payloads had been checked.
     content_bytes: u64,
     payload_bytes: u64,
-    /// When an owner last said that the stream waits for its turn on the site's uplink.
-    gated_at: Option<Now>,
+    /// When an owner last spoke of the stream's turn on the site's uplink, and whether it had that.
+    gated: Option<(Now, bool)>,
 }
 
 impl Visits {
@@ -119,13 +119,23 @@ impl Stream {
         Some(SiteStatus { is_in_use, ..status.clone() })
     }
 
-    /// Takes in an owner's word that the stream waits for its turn on the site's uplink.
-    pub fn note_gated(&mut self, now: Now) {
-        self.visits.gated_at = Some(now);
+    /// Takes in an owner's word that the stream waits for its turn on the site's uplink, or `has_turn`.
+    pub fn note_gated(&mut self, has_turn: bool, now: Now) {
+        self.visits.gated = Some((now, has_turn));
+    }
+
+    /// Whether it has a place in an owner's line, or the turn for a `sync`.
+    pub fn is_at_gate(&self, now: Now) -> bool {
+        !self.is_at_site() && self.visits.gated.is_some_and(|(at, _)| now < at + GATED_FOR)
     }
 
     pub fn is_gated(&self, now: Now) -> bool {
-        !self.is_at_site() && self.visits.gated_at.is_some_and(|at| now < at + GATED_FOR)
+        self.is_at_gate(now) && self.visits.gated.is_some_and(|(_, has_turn)| !has_turn)
+    }
+
+    /// Whether it is catching up over a site's uplink, where a barrier would pass for a `sync` and go ahead of those.
+    pub fn shares_uplink_behind(&self, core: &Core) -> bool {
+        self.visits.gated.is_some() && !self.is_at_site() && self.is_behind(core)
     }
 
     /// Whether this is the channel on which it asks an owner, beside its box.
@@ -176,7 +186,10 @@ impl Stream {
         if !self.position.has_proven(era) && !is_new {
             return Ok(Leeway::Subscribe);
         }
-        let is_busy = following.is_some() && !is_served && !self.is_gated(core.clock.now);
+        // Content that comes over a full uplink is worth another try at the box, which may have fetched it meanwhile.
+        let link = self.conn().and_then(|conn| core.links.open.get(&conn));
+        let is_crowded = link.is_some_and(|link| link.path.is_yielding(core.clock.now)) && !self.is_behind(core);
+        let is_busy = following.is_some() && !is_served && !is_crowded && !self.is_gated(core.clock.now);
         let choice = &mut self.visits.choice;
         if is_served {
             choice.note_served_by_owner();
