@@ -48,7 +48,7 @@ All with honest boxes.
 ## Coming back
 
 A tablet that had left did not come back while an owner was sending it anything, so that a liar could not interrupt it. But a crew that widens by a type which the box lacks leaves after 12 s, and each then fetched its own copy beside a box that had it by then.
-Now one whose heads are in step, and whose link yields, tries the box again after each pause.
+Now one whose heads are in step, and whose link yields, tries the box again after each pause. With six tablets in the simulator, the uplink carried 2.7 copies in 60 s, where it had carried 6.3 in 130 s.
 
 ## A join's first bytes
 
@@ -59,3 +59,15 @@ A new tablet learns of the box from the members, by when the owner has used its 
 | A smaller first credit, and no renewal while a box is dialled | Credit is for a connection, and is given before any space is known. Every join elsewhere would wait too |
 | The owner holds a join that comes from the address of a box that it serves | Built first. Tablets choose their owners by their keys, so two in three met one that had never seen the box |
 | **The same, and a box stays connected to all three owners** | It costs two idle connections. A tablet behind the same proxy as a box, and not at its site, loses 0.7 s once |
+
+## A tablet with no box in reach
+
+Bytes both ways, as a proxy counted them, with real processes on loopback and records of two short fields. The tablet selects a ninth of them. In the last rows the members list a box that does not answer.
+
+| release | a join of 18,000 | a return for 9,000 | 30 s in step |
+|---|---|---|---|
+| 0.10.0 | 996,584; 995,522 | 592,557; 499,780 | 908,529; 909,361 |
+| 0.11.0 | 995,703 | 499,880 | 909,125 |
+| 0.11.0, with a box listed | 1,007,434; 995,989; 997,639 | 500,072; 592,783; 592,741 | 909,966; 911,785; 911,912 |
+
+That is at most 0.4% more, but for one join with 1.1%. Returns take one of two sizes in both releases, which has not been traced. The dials of the box's address are not in these figures.

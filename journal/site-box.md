@@ -53,6 +53,8 @@ Now the histories are attached beside the cuts, and the trees keep their stamps.
 - **That counting dead bytes would take expired content off the disk.** A file with under a fifth dead stays, and on a node the scrub finds it later. A box now searches after each cutoff. The simulator found this in 9 of 40 seeds.
 - **That a search of the log needs only the trees whose last record starts within it.** A search can begin in the middle of a record. On a node the tree's `changed` then gives it away, but an attached history lies after that.
   One change was missing from every later join, in one of 50 runs of a test with real processes. No tablet took the step, since its digest was not the signed one.
+- **That a search after a cutoff is needed only if the index loses a period.** A power cut can leave a period's only record in the log and in no index. Every cutoff now starts one.
+- **That a file can be packed once it is closed.** It has to be durable too. If a slice was waiting for its fsync just then, the box found nothing to do, and an erased record stayed until the next deletion.
 - **That the type to give up is the largest on the disk.** One whose first video was still on its way had no size, so the box gave up the work orders.
 
 ## What it costs

@@ -26,7 +26,7 @@ enum Step {
 #[derive(Debug, Default)]
 pub(crate) struct Packing {
     step: Step,
-    /// The store's deletions and the end of its closed files, when it was last counted.
+    /// The store's deletions and the end of its closed files, when it was last counted. A file is packed only once it is durable.
     counted: Option<(Option<u64>, Offset)>,
     /// When the next step of reading is due, and where it starts.
     sweep: (Now, Offset),
@@ -35,7 +35,7 @@ pub(crate) struct Packing {
 impl Packing {
     /// Takes in the last job, and gives the next.
     pub fn next_job(&mut self, store: &mut Store, unpacked_bytes: u64, now: Now) -> Result<Option<Job>> {
-        let occasion = Some((store.deletions_mark(), store.closed_log_end()));
+        let occasion = Some((store.deletions_mark(), store.closed_log_end().min(store.log_synced())));
         let pack = match &self.step {
             Step::Resting if self.counted == occasion => {
                 let (at, from) = self.sweep;

@@ -191,23 +191,22 @@ fn a_tablet_at_any_pace_soon_leaves_a_box_that_is_cut_off_or_whose_disk_hangs() 
 
 #[test]
 fn a_period_that_a_crash_has_kept_out_of_the_index_leaves_the_log_when_it_expires() {
-    let mut depot = Depot::new(Options::small(8), 1, 40);
-    let (world, space, relay) = (&mut depot.world, depot.space, depot.relay);
-    world.select(depot.office, &["order", "log"]);
-    retain(world, space, "order", true);
-    world.run_for(secs(3));
     // The index is fsynced once a second, and the log at once.
-    for _ in 0..2 {
-        world.try_create(depot.office, "log", None).unwrap();
+    for phase in [0, 300, 600] {
+        let mut depot = Depot::new(Options { overlay_bytes: None, ..Options::large(8) }, 1, 40);
+        let (world, space, relay) = (&mut depot.world, depot.space, depot.relay);
+        world.select(depot.office, &["order", "photo"]);
+        world.keep_on_box(relay, space, &["photo"]);
+        retain(world, space, "photo", true);
+        world.run_for(ms(3000 + phase));
+        fill(world, depot.office, "photo", 1, None);
         world.run_for(ms(200));
+        world.crash(relay, Crash::PowerLoss);
+        expire_all(world, space);
+        world.start(relay);
+        world.settle();
+        world.wait_until_expired_are_freed();
     }
-    fill(world, depot.office, "order", 1, None);
-    world.run_for(ms(200));
-    world.crash(relay, Crash::PowerLoss);
-    expire_all(world, space);
-    world.start(relay);
-    world.settle();
-    world.wait_until_expired_are_freed();
 }
 
 #[test]
