@@ -11,7 +11,9 @@ mod writes;
 
 pub use changes::{Change, Changed, ChangedInSpace, ChangedInSpaces, ChangedObjects, Changes};
 pub use instep_device::{Pace, State};
-pub use objects::{Conflict, Conflicted, Content, Contents, Entries, Entry, Listed, Object, Opaque, Pinned, Side};
+pub use objects::{
+    Conflict, Conflicted, Content, Contents, Entries, Entry, Listed, Object, ObjectWithValue, Opaque, Pinned, Side,
+};
 pub use scalars::{Base64, Id, Type};
 pub(crate) use scalars::{STATES, StateName};
 pub use sharing::{Countersign, Countersigned, CountersignedChanges, Proposal, Proposals, Received, Seen, Share};

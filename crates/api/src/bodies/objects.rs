@@ -93,6 +93,9 @@ pub struct Object {
     pub name: Option<String>,
 }
 
+/// What routes and other bodies call an [`Object`] for the description, whose generator takes that name for any JSON object.
+pub type ObjectWithValue = Object;
+
 /// An object that has been pinned.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Pinned {
@@ -145,7 +148,7 @@ impl From<device::Conflict> for Conflict {
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub struct Conflicted {
     /// The objects.
-    pub objects: Vec<Object>,
+    pub objects: Vec<ObjectWithValue>,
     /// The next `after`, or null at the end.
     #[schema(value_type = Option<Id>)]
     pub next: Option<TreeId>,

@@ -46,7 +46,7 @@ impl Overwrite {
 /// The answer names the fields that edits have overridden.
 #[utoipa::path(
     put, path = "/v1/spaces/{space}/named/{type}/{name}", tag = "objects", params(SpacePath, NamedPath, Overwrite, Wait, Patience),
-    request_body(content((Object = "application/json"))),
+    request_body(content((std::collections::BTreeMap<String, serde_json::Value> = "application/json"))),
     responses(
         (status = 200, description = "Fsynced, and saved if that was asked for. If nothing differs, this is the last put", body = Written),
         (status = 202, description = "Fsynced and queued, but not saved in time", body = Written),
@@ -71,7 +71,7 @@ pub async fn put_named(
 /// The state, heads, value and conflicts of the object with this type and name.
 #[utoipa::path(
     get, path = "/v1/spaces/{space}/named/{type}/{name}", tag = "objects", params(SpacePath, NamedPath),
-    responses((status = 200, description = "The object", body = bodies::Object)),
+    responses((status = 200, description = "The object", body = bodies::ObjectWithValue)),
 )]
 pub async fn get_named(space: Joined, Path(path): Path<NamedPath>) -> Result<Json<bodies::Object>> {
     space.call(move |space| Ok(Json(space.get(space.named_id(&path.ty, &path.name)?)?.into()))).await

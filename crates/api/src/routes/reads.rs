@@ -117,7 +117,7 @@ pub async fn list_conflicted(
 /// An object's state, heads, value and conflicts.
 #[utoipa::path(
     get, path = "/v1/spaces/{space}/objects/{object}", tag = "objects", params(SpacePath, ObjectPath),
-    responses((status = 200, description = "The object", body = bodies::Object)),
+    responses((status = 200, description = "The object", body = bodies::ObjectWithValue)),
 )]
 pub async fn get_object(space: Joined, Path(path): Path<ObjectPath>) -> Result<Json<bodies::Object>> {
     space.call(move |space| Ok(Json(space.get(path.object)?.into()))).await
@@ -127,7 +127,7 @@ pub async fn get_object(space: Joined, Path(path): Path<ObjectPath>) -> Result<J
 /// type is pinned. If no node can be reached, a present object comes as it is held, with `unchecked` set.
 #[utoipa::path(
     post, path = "/v1/spaces/{space}/objects/{object}/fetch", tag = "objects", params(SpacePath, ObjectPath, Patience),
-    responses((status = 200, description = "The object", body = bodies::Object)),
+    responses((status = 200, description = "The object", body = bodies::ObjectWithValue)),
 )]
 pub async fn fetch_object(
     space: Joined,
