@@ -141,9 +141,7 @@ export class Space<Schema = t.AnySchema> {
   /** The object's last opaque content, or null if none is held. With `change`, that change's payload, even if it is refused. */
   async payload(id: string, { change, ...options }: { change?: string } & t.CallOptions = {}): Promise<Payload | null> {
     const found = await this.#call<{ change: string; size: number } | null>({ payload: { id, change } }, options);
-    const read = (offset: number, signal?: AbortSignal) =>
-      this.#call<Uint8Array>({ read: { id, change: found?.change, offset } }, { signal });
-    return found && new Payload(found.change, found.size, read);
+    return found && this.#payload(id, found.change, found.size);
   }
 
   /** Lists objects, in order of type and id. */
@@ -184,6 +182,44 @@ export class Space<Schema = t.AnySchema> {
   /** The kept objects that have changed since `after`, or else all of them. The cursor `next` outlasts restarts. */
   changed(query: t.PageOptions = {}): Promise<t.Page<t.ChangedObject> & { next: string }> {
     return this.#page("changed", query);
+  }
+
+  /** A bundle of this device's unsaved writes of these types, to be moved to colleagues by any means. */
+  share(types: readonly (keyof Schema & string)[]): Promise<Uint8Array<ArrayBuffer>> {
+    return this.#call({ share: { types } });
+  }
+
+  /** Takes in a colleague's bundle, or none of it, and says how many changes were new. They show only as `proposals`. */
+  async receive(bundle: Uint8Array): Promise<number> {
+    if (!(bundle instanceof Uint8Array)) throw new InstepError("invalid", "a bundle is a Uint8Array");
+    return this.#call({ receive: {} }, { bytes: new Uint8Array(bundle) });
+  }
+
+  /** What colleagues have shared and is not known to be saved, of one type or of all. */
+  proposals<T = t.Json>(type?: keyof Schema & string): Promise<t.Proposal<T>[]> {
+    return this.#call({ proposals: { type } });
+  }
+
+  /** The payload of a proposed change, such as a photo. */
+  async proposedPayload(change: string): Promise<Payload> {
+    return this.#payload(undefined, change, await this.#call({ proposedPayload: { change } }));
+  }
+
+  /** Creates an ordinary object with these `fields`, whose field `countersigns` names the changes of these proposals. */
+  async countersign<Type extends keyof Schema & string>(
+    type: Type,
+    proposals: readonly Pick<t.Proposal, "object" | "changes">[],
+    fields: Omit<Schema[Type], "countersigns">,
+    options?: t.CallOptions,
+  ): Promise<t.Written> {
+    const seen = proposals.flatMap(({ object, changes }) => changes.map((change) => [object, change]));
+    const json = this.#encode({ countersign: { type, seen, fields } });
+    return only(this.#write(json, [], undefined, { ...options, isRepeatable: false }));
+  }
+
+  /** The changes that a countersignature with this value names. It counts as approval only of those that are saved. */
+  countersigned(value: unknown): Promise<t.Countersigned[]> {
+    return this.#call({ countersigned: { value } });
   }
 
   async status(options?: t.CallOptions): Promise<t.Status> {
@@ -239,6 +275,10 @@ export class Space<Schema = t.AnySchema> {
   /** Forgets the space, and frees its storage. It fails while there are unsaved or refused writes. */
   async leave(): Promise<void> {
     await this.#call({ leave: {} }, { isRepeatable: false });
+  }
+
+  #payload(id: string | undefined, change: string, size: number): Payload {
+    return new Payload(change, size, (offset, signal) => this.#call({ read: { id, change, offset } }, { signal }));
   }
 
   #encode(call: object): string {

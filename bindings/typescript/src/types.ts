@@ -157,6 +157,28 @@ export interface ChangedObject {
   gone: boolean;
 }
 
+/** What one colleague has written to one object, and has shared. It may never be saved. */
+export interface Proposal<T = Json> {
+  object: string;
+  type: string;
+  name: string | null;
+  author: string;
+  /** Oldest first. */
+  changes: string[];
+  timeMs: number;
+  /** What this device would show with those changes. Null if it lacks one that they follow. */
+  value: T | null;
+  /** The last of them that has opaque bytes. */
+  bytes: string | null;
+  deleted: boolean;
+}
+
+export interface Countersigned {
+  object: string;
+  change: string;
+  state: "proposed" | "saved" | "unknown";
+}
+
 export interface Counts {
   present: number;
   pending: number;

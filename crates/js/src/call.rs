@@ -53,35 +53,132 @@ pub(crate) enum DeviceCall {
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
 pub(crate) enum SpaceCall {
     Leave {},
-    Append { upload: String },
-    Batch { writes: Vec<Write> },
-    CreateKeyed { r#type: TypeName, key: String, content: Content },
-    Put { r#type: String, name: String, row: Box<RawValue>, overwrite: bool },
-    PutAll { r#type: String, rows: Vec<(String, Box<RawValue>)>, overwrite: bool },
-    NamedId { r#type: String, name: String },
-    WaitSaved { writes: Vec<Written> },
+    Append {
+        upload: String,
+    },
+    Batch {
+        writes: Vec<Write>,
+    },
+    CreateKeyed {
+        r#type: TypeName,
+        key: String,
+        content: Content,
+    },
+    Put {
+        r#type: String,
+        name: String,
+        row: Box<RawValue>,
+        overwrite: bool,
+    },
+    PutAll {
+        r#type: String,
+        rows: Vec<(String, Box<RawValue>)>,
+        overwrite: bool,
+    },
+    NamedId {
+        r#type: String,
+        name: String,
+    },
+    WaitSaved {
+        writes: Vec<Written>,
+    },
     Sync {},
-    Get { id: TreeId },
-    Fetch { id: TreeId },
-    Pin { id: TreeId },
-    Unpin { id: TreeId },
-    List { r#type: Option<TypeName>, state: Option<State>, after: Option<TreeId>, limit: usize },
-    Conflicted { r#type: Option<TypeName>, after: Option<TreeId>, limit: usize },
-    History { id: TreeId, since: Vec<ChangeId>, after: Option<ChangeId>, limit: usize },
-    Payload { id: TreeId, change: Option<ChangeId> },
-    Read { id: TreeId, change: ChangeId, offset: u64 },
-    Unsaved { after: Option<String>, limit: usize },
-    Refused { after: Option<ChangeId>, limit: usize },
-    RetryRefused { as_new: bool },
-    DiscardRefused { change: ChangeId },
+    Get {
+        id: TreeId,
+    },
+    Fetch {
+        id: TreeId,
+    },
+    Pin {
+        id: TreeId,
+    },
+    Unpin {
+        id: TreeId,
+    },
+    List {
+        r#type: Option<TypeName>,
+        state: Option<State>,
+        after: Option<TreeId>,
+        limit: usize,
+    },
+    Conflicted {
+        r#type: Option<TypeName>,
+        after: Option<TreeId>,
+        limit: usize,
+    },
+    History {
+        id: TreeId,
+        since: Vec<ChangeId>,
+        after: Option<ChangeId>,
+        limit: usize,
+    },
+    Payload {
+        id: TreeId,
+        change: Option<ChangeId>,
+    },
+    /// With no object, it reads a proposed payload.
+    Read {
+        id: Option<TreeId>,
+        change: ChangeId,
+        offset: u64,
+    },
+    Unsaved {
+        after: Option<String>,
+        limit: usize,
+    },
+    Refused {
+        after: Option<ChangeId>,
+        limit: usize,
+    },
+    RetryRefused {
+        as_new: bool,
+    },
+    DiscardRefused {
+        change: ChangeId,
+    },
+    Share {
+        types: Vec<String>,
+    },
+    Receive {},
+    Proposals {
+        r#type: Option<String>,
+    },
+    ProposedPayload {
+        change: ChangeId,
+    },
+    Countersign {
+        r#type: String,
+        seen: Vec<(TreeId, ChangeId)>,
+        fields: Box<RawValue>,
+    },
+    Countersigned {
+        value: Box<RawValue>,
+    },
     Status {},
     WatchStatus {},
-    Changed { after: Option<String>, limit: usize },
-    Events { after: Option<String> },
-    KeepTable { r#type: String, indexes: Vec<Vec<String>>, search: Vec<String> },
-    DropTable { r#type: String },
-    Query { sql: String, params: Vec<Value> },
-    Watch { sql: String, params: Vec<Value> },
+    Changed {
+        after: Option<String>,
+        limit: usize,
+    },
+    Events {
+        after: Option<String>,
+    },
+    KeepTable {
+        r#type: String,
+        indexes: Vec<Vec<String>>,
+        search: Vec<String>,
+    },
+    DropTable {
+        r#type: String,
+    },
+    Query {
+        sql: String,
+        params: Vec<Value>,
+    },
+    Watch {
+        sql: String,
+        params: Vec<Value>,
+    },
 }
 
 #[derive(Deserialize)]

@@ -106,7 +106,7 @@ impl SpaceCall {
                 }
             }
             Self::Read { id, change, offset } => {
-                let mut payload = space.payload(id, change)?;
+                let mut payload = id.map_or_else(|| space.proposed_payload(change), |id| space.payload(id, change))?;
                 let mut part = Vec::with_capacity(payload.size().min(READ_BYTES) as usize);
                 payload.seek(SeekFrom::Start(offset))?;
                 payload.take(READ_BYTES).read_to_end(&mut part)?;
@@ -120,6 +120,17 @@ impl SpaceCall {
             Self::RetryRefused { as_new: false } => space.retry_refused().and_then(answer),
             Self::RetryRefused { as_new: true } => space.retry_refused_as_new().and_then(answer),
             Self::DiscardRefused { change } => space.discard_refused(change).and_then(answer),
+            Self::Share { types } => space.share(&types).map(Answer::Bytes),
+            Self::Receive {} => answer(space.receive(&bytes)?),
+            Self::Proposals { r#type } => answer(space.proposals(r#type.as_deref())?),
+            Self::ProposedPayload { change } => answer(space.proposed_payload(change)?.size()),
+            Self::Countersign { r#type, seen, fields } => {
+                answer([calls.countersign(&r#type, &seen, fields.get()).await?])
+            }
+            Self::Countersigned { value } => {
+                let value = value.get().parse().map_err(|error| Error::Invalid(format!("not JSON: {error}")))?;
+                answer(space.countersigned(&value)?)
+            }
             Self::Status {} => answer(reply::status(space.status()?)),
             Self::WatchStatus {} => watch_status(space, caller).await,
             Self::Changed { after, limit } => {

@@ -236,6 +236,27 @@ export const scenarios: Record<string, (world: World) => Promise<void>> = {
     same(await device.spaces(), []);
   },
 
+  async "a colleague countersigns what is not saved yet"(world) {
+    const [[author, device], [colleague]] = [await member(world, "one"), await member(world, "other")];
+    await device.setPace("paused");
+    const { id, change } = await author.create("work_order", { title: "clip", site: { line_name: "up" } });
+    await author.create("photo", noise(1_500_000));
+    const [bundle, events] = [await author.share(["work_order", "photo"]), await colleague.events()];
+    same(await outcomeOf(colleague.receive(bundle.subarray(0, 500))), "invalid");
+    same(await colleague.receive(bundle), 2);
+    await until(events, ({ event }) => event === "proposals");
+    const [orders, [photo]] = [await colleague.proposals<Order>("work_order"), await colleague.proposals("photo")];
+    same([orders[0]?.author, orders[0]?.value?.site], [device.id, { line_name: "up" }]);
+    const pixels = await (await colleague.proposedPayload(photo!.bytes!)).bytes();
+    same(await hashOf(pixels), await hashOf(noise(1_500_000)));
+    const { value } = await colleague.get((await colleague.countersign("work_order", orders, { title: "seen" })).id);
+    same(await colleague.countersigned(value), [{ object: id, change, state: "proposed" }]);
+    await device.setPace("live");
+    await author.sync();
+    await colleague.sync();
+    same(await colleague.countersigned(value), [{ object: id, change, state: "saved" }]);
+  },
+
   async "bad input gets an error that names its cause"(world) {
     same(await outcomeOf(world.open("one", { cluster: "no cluster" })), "invalid");
     const [space, device] = await member(world, "one");
