@@ -39,11 +39,20 @@ The two that looked slower were run again, longer. There the processes' median C
 1.150 s and 1.146 s for batches. So no difference shows, but these runs could hide a few percent.
 Instructions could not be counted: the machine has no counters, and both programs crash under Valgrind where `rustix` looks for the vDSO.
 
-## What is not shared yet
+## Calls that suspend
 
-- Lists, `entries`, `resolve`, `conflicted` and the pages of unsaved and refused changes. They hold other threads' writes back
-  at a gate that blocks. A host with one thread needs no gate, so that should become a method of the host.
-- `status`, which has the links' traffic, and the calls that are a single step on the replica, such as `select`.
-- Large payloads are copied and fsynced inside a poll, from a blocking reader, and that cannot be cancelled. The reader also
-  keeps a write's future from being sent to another thread.
+Kotlin, Swift and Python get `AsyncSpace`, on the `Background` that [JavaScript](browser.md) uses.
+
+| option | verdict |
+|---|---|
+| Wrap the blocking calls in each language's pool of threads | Not built. It is what apps did: a cancelled live query kept its thread for 9.5 s, and 64 of them held a write up for 8.6 s. |
+| Let the language poll the call's own future | Not built. A step takes the replica's lock, and may fsync, on the app's main thread. A write's reader also keeps its future from being `Send`. |
+| **Make, poll and drop the future on the library's threads, and hand the language only its outcome** | Chosen. |
+
+UniFFI's Swift takes no notice of a task's cancellation, so `bindings/generate` routes each call through a function that does.
+A live query was first to remember its last result. A call that is cancelled just as it ends would then lose one, so the caller passes `after`.
+
+## What is not shared
+
+- Large payloads from a reader are copied and fsynced inside a poll, and that cannot be cancelled. JavaScript hands them over a part at a time.
 - The simulator's seeds still call the replica directly, with their own imitation of a put. Only scenarios use the shared calls.

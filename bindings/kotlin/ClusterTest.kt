@@ -6,6 +6,8 @@ import java.time.Duration
 import java.time.temporal.ChronoUnit
 import kotlin.io.path.createTempDirectory
 import kotlin.random.Random
+import kotlinx.coroutines.*
+import kotlinx.coroutines.flow.*
 
 val WAIT: Duration = Duration.ofSeconds(30)
 
@@ -84,6 +86,31 @@ fun aTabletWorksOfflineSkipsAPhotoAndFetchesIt(site: Site) {
     same(verifyDevice(folder), emptyList<String>())
 }
 
+// It all runs on one thread, and the waits that are cancelled would never end by themselves.
+suspend fun waitsHoldUpNothingAndEndWhenCancelled(site: Site) = coroutineScope {
+    val device = Device(site.enrol("suspending"))
+    device.setPace(Pace.PAUSED)
+    val space = device.join(device.spaceId("north"), listOf("note")).asynchronous()
+    space.keepTable("note")
+    val counts = space.watch("SELECT count(*) FROM note").map { it.rows }
+    val events = space.watchEvents()
+    val watching = List(200) { launch { counts.collect() } }
+    val one = async { counts.first { it == "[[1]]" } }
+    val note = space.create("note", Content.Json("{}"))
+    one.await()
+    val waits = watching + launch { space.sync() } + launch { space.waitSaved(note) } + launch { events.collect() }
+    same(withTimeoutOrNull(10) { space.waitSaved(note) }, null)
+    check(waits.all { it.isActive })
+    waits.forEach { it.cancelAndJoin() }
+
+    device.setPace(Pace.LIVE)
+    same(events.filterIsInstance<Event.Saved>().first().change, note.change)
+    same(space.sync().refused.size, 0)
+    fails<InstepException.Invalid> { space.watch("SELECT * FROM absent").first() }
+    device.shutdown()
+    fails<InstepException.Closed> { counts.collect() }
+}
+
 fun main() {
     val site = Site(createTempDirectory("instep").toFile())
     val nodes = ProcessBuilder("instep", "cluster", "up", "${site.scratch}/cluster")
@@ -92,6 +119,7 @@ fun main() {
         check(nodes.inputStream.bufferedReader().lineSequence().any { it.startsWith("ready") })
         site.admin("create", "north")
         aTabletWorksOfflineSkipsAPhotoAndFetchesIt(site)
+        runBlocking { withTimeout(300_000) { waitsHoldUpNothingAndEndWhenCancelled(site) } }
         println("the Kotlin test passed")
     } finally {
         nodes.destroy()

@@ -79,14 +79,47 @@ func aTabletWorksOfflineTakesAPhotoAndFetchesAnother() throws {
     try same(verifyDevice(folder: "tablet"), [])
 }
 
+/// The waits that are cancelled would never end by themselves.
+func waitsHoldUpNothingAndEndWhenCancelled() async throws {
+    let device = try Device(folder: enrol("suspending"))
+    try device.setPace(pace: .paused)
+    let space = try device.join(spaceId: device.spaceId(name: "north"), types: ["note"]).asynchronous()
+    try await space.keepTable(typeName: "note")
+    let (events, sql) = (space.watchEvents(), "SELECT count(*) FROM note")
+    var counts = try space.watch(sql: sql).makeAsyncIterator()
+    try same(await counts.next()?.rows, "[[0]]")
+    let note = try await space.create(typeName: "note", content: .json(text: "{}"))
+    try same(await counts.next()?.rows, "[[1]]")
+
+    var waits = [Task { _ = try await space.sync() }, Task { try await space.waitSaved(written: note) }]
+    for _ in 0..<200 {
+        let results = try space.liveQuery(sql: sql)
+        let first = try await results.next()
+        waits.append(Task { _ = try await results.next(after: first.next) })
+    }
+    try same(await space.status().unsaved, 1)
+    for wait in waits {
+        wait.cancel()
+        guard case .failure(is CancellationError) = await wait.result else {
+            throw Failure(line: #line, what: "a wait has not been cancelled")
+        }
+    }
+
+    try device.setPace(pace: .live)
+    for try await event in events where event == .saved(id: note.id, change: note.change) { break }
+    try same(await space.unsaved().items.count, 0)
+    try device.shutdown()
+}
+
 @main
 enum ClusterTest {
-    static func main() throws {
+    static func main() async throws {
         let nodes = try start(["cluster", "up", "cluster"])
         defer { nodes.terminate() }
         try run(["cluster", "status", "cluster", "--wait", "60"])
         try admin("create", "north")
         try aTabletWorksOfflineTakesAPhotoAndFetchesAnother()
+        try await waitsHoldUpNothingAndEndWhenCancelled()
         print("the Swift test passed")
     }
 }

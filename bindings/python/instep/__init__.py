@@ -1,11 +1,12 @@
 """An offline-first, selective replica of shared spaces.
 
 All of it is generated from crates/ffi. This file adds names that type checkers can follow for the generated errors
-and events, `patch`, `query`, and a `Device` that works in a `with`.
+and events, `patch`, `query`, the two `watch`es, and a `Device` that works in a `with`.
 """
 
 import json
 import os
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from datetime import timedelta
 from decimal import Decimal
@@ -14,6 +15,7 @@ from typing import TYPE_CHECKING, Any
 from . import _crossing, _mending
 from ._native import instep as _native
 from ._native.instep import (
+    AsyncSpace,
     ChangedObject,
     ChangedPage,
     ChangeInfo,
@@ -31,6 +33,7 @@ from ._native.instep import (
     FeedPage,
     InstepError,
     Kind,
+    LiveResults,
     ObjectPage,
     ObjectView,
     Pace,
@@ -94,10 +97,39 @@ class Rows:
 
 def query(space: Space, sql: str, *params: Any, after: str | None = None, timeout: timedelta | None = None) -> Rows:
     """`Space.query`, with Python values in place of JSON text."""
+    return _rows_of(space.query(sql, _parameters(params), after, timeout))
+
+
+async def watch(space: AsyncSpace, sql: str, *params: Any) -> AsyncIterator[Rows]:
+    """Yields a query's result, and again whenever it changes."""
+    results = space.live_query(sql, _parameters(params))
+    result = await results.next()
+    while True:
+        yield _rows_of(result)
+        result = await results.next(result.next)
+
+
+def watch_events(space: AsyncSpace, cursor: str | None = None) -> AsyncIterator[Event]:
+    """Yields the events after `cursor`, by default those after this call."""
+
+    async def follow(after: str) -> AsyncIterator[Event]:
+        while True:
+            page = await space.events(after)
+            for event in page.events:
+                yield event
+            after = page.cursor
+
+    return follow(cursor or space.event_cursor())
+
+
+def _parameters(params: tuple[Any, ...]) -> str:
     # `sqlite3` takes all parameters as one tuple. Here that would be one JSON array, which matches no row.
     if any(isinstance(param, tuple) for param in params):
         raise TypeError("give each parameter as an argument of its own, not in a tuple; for a JSON array, give a list")
-    result = space.query(sql, _as_json(params), after, timeout)
+    return _as_json(params)
+
+
+def _rows_of(result: QueryResult) -> Rows:
     return Rows(result.columns, json.loads(result.rows), result.complete, result.next)
 
 
@@ -163,6 +195,7 @@ SavedEvent = _native.UniffiEnumVariantEventSaved
 __all__ = [
     "AccessEndedEvent",
     "AccessRestoredEvent",
+    "AsyncSpace",
     "ChangeInfo",
     "ChangePage",
     "ChangeState",
@@ -194,6 +227,7 @@ __all__ = [
     "Io",
     "KeyReused",
     "Kind",
+    "LiveResults",
     "Locked",
     "NotFound",
     "NotHeld",
@@ -234,4 +268,6 @@ __all__ = [
     "patch",
     "query",
     "verify_device",
+    "watch",
+    "watch_events",
 ]

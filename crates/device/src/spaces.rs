@@ -69,9 +69,15 @@ impl Device {
     /// [`Space::changed`] over all spaces, those that are joined later included. The cursor's size, and the cost of a call
     /// that finds nothing, do not depend on their number.
     pub fn changed(&self, query: &ChangedQuery) -> Result<ChangedPage> {
+        block_on(self.next_changed(query))
+    }
+
+    /// [`Device::changed`], for [`Background`](crate::Background).
+    #[doc(hidden)]
+    pub async fn next_changed(&self, query: &ChangedQuery) -> Result<ChangedPage> {
         check_limit(query.limit)?;
         self.driver.ensure_unforked()?;
-        block_on(changed_in_all_spaces(&*self.driver, &self.driver.events, query))
+        changed_in_all_spaces(&*self.driver, &self.driver.events, query).await
     }
 
     /// How freely the device uses its link.

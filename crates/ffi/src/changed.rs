@@ -86,7 +86,13 @@ impl Device {
             limit: limit as usize,
             timeout: timeout.map(|it| it.0).unwrap_or_default(),
         })?;
+        Ok(page.into())
+    }
+}
+
+impl From<instep_device::ChangedPage> for FeedPage {
+    fn from(page: instep_device::ChangedPage) -> Self {
         let items = page.objects.into_iter().map(FeedItem::from).collect();
-        Ok(FeedPage { left: texts(&page.left), items, more: page.more, next: page.next.to_string() })
+        Self { left: texts(&page.left), items, more: page.more, next: page.next.to_string() }
     }
 }

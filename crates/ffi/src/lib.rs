@@ -3,6 +3,7 @@
 //! It only translates `instep-device`: ids are lowercase hex, JSON is text, and a selection is a list of type names,
 //! or null for all types. Its names avoid those languages' keywords and built-ins, such as `object`, `type` and `close`.
 
+mod asynchronous;
 mod changed;
 mod device;
 mod error;
@@ -13,6 +14,7 @@ mod sharing;
 mod space;
 mod tables;
 
+pub use asynchronous::{AsyncSpace, LiveResults};
 pub use changed::{FeedItem, FeedPage};
 pub use device::{Device, close_inherited_locks, init_device, verify_device};
 pub use error::InstepError;

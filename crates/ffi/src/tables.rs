@@ -48,12 +48,21 @@ impl Space {
         after: Option<String>,
         timeout: Option<TimeSpan>,
     ) -> Result<QueryResult> {
-        let params: Vec<Value> = serde_json::from_str(params)
-            .map_err(|error| Error::Invalid(format!("params must be a JSON array: {error}")))?;
-        let Rows { columns, rows, complete, next } = match after {
+        let params = parameters(params)?;
+        let rows = match after {
             Some(after) => self.0.query_after(sql, &params, &after, timeout.map_or(DEFAULT_WAIT, |it| it.0))?,
             None => self.0.query(sql, &params)?,
         };
-        Ok(QueryResult { columns, rows: Value::from(rows).to_string(), complete, next })
+        Ok(rows.into())
     }
+}
+
+impl From<Rows> for QueryResult {
+    fn from(Rows { columns, rows, complete, next }: Rows) -> Self {
+        Self { columns, rows: Value::from(rows).to_string(), complete, next }
+    }
+}
+
+pub(crate) fn parameters(json: &str) -> Result<Vec<Value>> {
+    Ok(serde_json::from_str(json).map_err(|error| Error::Invalid(format!("params must be a JSON array: {error}")))?)
 }
