@@ -37,7 +37,7 @@ The plan was also to key every forwarded write, so that it could be repeated aft
 | `opt-level = "s"`, with hashing, signing and zstd at 3 | 2.17 | 6.4 |
 | **`"z"`, with the store, the wire format and zstd at `"s"`** | 2.07 | 6.5 |
 
-With gzip the first is 3.0 MB. Compressed one by one, the replica has about 0.48 MB, SQLite 0.31, constants 0.22, the store 0.19, and copies of `BTreeMap` and of sorting 0.25.
+With bundles, private types and signing in, the chosen one has 2.13 MB. With gzip the first is 3.0 MB. Compressed one by one, the replica has about 0.48 MB, SQLite 0.31, constants 0.22, the store 0.19, and copies of `BTreeMap` and of sorting 0.25.
 
 ## A minute away
 
@@ -71,5 +71,6 @@ The target of 6.5 s is missed on this machine. Loopback takes nearly as long, so
 | read 3 MB | 6.2 / 6.7 | 24 / 24 |
 | open | 86 / 95 | 460 / 560 |
 
-The worst ratio was the stored write, at 7 to 12 times. It looked the storage up by name after each write, which goes through the browser's main process.
-That look now runs beside the write, and writes share it.
+The worst ratio is the stored write, at 7 to 12 times. The guess was the look-up of the storage by name after each write, which goes through the browser's
+main process. That look now runs beside the write, and writes share it, but a create still took 4.5 ms. The guess was wrong: a look takes 0.3 ms.
+With the link paused a create takes 0.9 to 1.4 ms, against 2.7 to 4.0 ms with it live. So writes in a row wait for the saving of the ones before, on the one thread. That gap is still open.

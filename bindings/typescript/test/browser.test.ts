@@ -105,16 +105,20 @@ describe("in Chromium", { concurrency: 3 }, () => {
     equal(await startWrite(last), false);
     await first.close();
     world.site.cut(false);
+    // A write to a leader that has gone would be unconfirmed, so each tab first makes a call that can be repeated.
+    await sync(third);
     ids.push((await last.evaluate(() => tab.later)) as string, await create(third, "c"));
     await second.evaluate(() => tab.device.close());
     await sync(third);
     ids.push(await create(third, "d"));
-    await (await devtools(third)).send("Page.setWebLifecycleState", { state: "frozen" });
+    // Chromium does not freeze a tab that is being driven, so this is only the notice of that.
+    const tell = (event: string) => third.evaluate((event) => document.dispatchEvent(new Event(event)), event);
+    await Promise.all([last.waitForEvent("worker"), tell("freeze")]);
     await sync(last);
     ids.push(await create(last, "e", 2));
     await last.getByText("crew 1: a,b,c,d; 0").click();
     await last.getByText("crew 2: e; 0").waitFor();
-    await (await devtools(third)).send("Page.setWebLifecycleState", { state: "active" });
+    await tell("resume");
     ids.push(await create(third));
     await world.assertSaved(ids);
     equal((await world.office.status()).present, ids.length);

@@ -92,7 +92,7 @@ test("the crew's app", { timeout: 900_000 }, async (context) => {
   await press(two, /Taken at/);
   await seePicture(two, /Taken/);
   await two.getByRole("button", { name: "started", pressed: true }).waitFor();
-  equal(await two.getByText("Conflict").count(), 0);
+  await two.getByText("Conflict").waitFor({ state: "detached" });
 
   // With the office and the cluster gone, it still opens, finds and writes.
   await one.evaluate(async () => void (await navigator.serviceWorker.ready));
