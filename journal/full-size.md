@@ -207,3 +207,5 @@ and a widening is 80 MB. At one site 16 such tablets still filled the uplink fou
 
 It has not been run. Its 30,000 busy tablets have no boxes, so they take 66 Gbit/s. By the runs above, that needs about 100 machines of 4 cores for devices, beside 60 for nodes. The first six of those have the writers of all types, and should have 8 cores.
 With 18 minutes from the start to the last record, that is 200 core-hours.
+
+12. Does a tenth of it hold its promises? Its 12,000 tablets need more sockets than one process is allowed, so that takes six machines for devices, beside six for nodes.

@@ -237,3 +237,21 @@ Real tablets' photos were saved three times as fast as light ones' in this run, 
 ## With turns to upload
 
 Do turns bring saves at the site within 0.5 s at full size, and does a box whose stream never yields bring work orders and content lag within their targets? The short form of the workload says nothing of ten minutes of photos, or of returns of 50 MB.
+
+This is one run of bfb79124. **It does not count:** its machine lost over half of the processor time that it asked for to other tenants, and the runner was up to 997 ms late. The office wrote only 3,100 changes a second, and fell 211 s behind,
+so a return had 40 MB in place of 50. No promise was broken.
+
+| seconds | before | with turns | target |
+|---|---|---|---|
+| saves at the site: median; p99; longest | 2.4; 90; 100 | **0.25; 0.45; 0.73** | 0.5 at p99 |
+| the longest wait in the queue up; packets dropped | 0.50; 4.8% | 0.31; none | |
+| all photos are saved | 615 | 657 | 700 |
+| content lag at the site: median; p99 | 1.9; 30 | 0.25; 8.6 | 1 at p99 |
+| all are current after the box's death | 45 | 11 | 15 |
+| work orders: median; p99 | 12; 33 | 2.7; 39 | 10 at p99 |
+| time to step, p99; the last | 61; 109 | 74; 135 | 60; 120 |
+
+**Turns mend the saves,** and cost the photos 7%. Real tablets' photos were still saved sooner than light ones', after 308 s against 532 at the median. The lag is that of the box's restart.
+The returns say little of the product, since the box waited for its cores: the radios were 66% busy, where they had been 85%. The three slowest were light tablets that left the box 18 s after they had come, and then took 55 s through the uplink.
+
+One large machine is the same slow machine for everything. Does the workload also fit three small ones for the nodes, one of 8 cores for the site and one for the office? Three runs could then be played side by side.
