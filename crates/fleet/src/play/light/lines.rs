@@ -120,6 +120,11 @@ impl Lines {
         self.serving.as_ref().filter(|_| self.is_told).map(|line| line.node)
     }
 
+    /// Whether its stream from that node gives way to others on the link.
+    pub fn is_yielding(&self) -> bool {
+        self.serving.as_ref().is_some_and(|line| line.connection.on_wire(|wire| wire.is_yielding()))
+    }
+
     /// Sends to that node, if there is one.
     pub fn send(&mut self, message: &ToNode) {
         for line in self.serving.iter_mut().filter(|_| self.is_told) {

@@ -388,9 +388,11 @@ impl Actor {
         if self.holdings.is_given_all || self.unplaced().next().is_some() {
             return self.lines.allow(Leeway::Subscribe);
         }
+        // Content that comes over a full uplink is worth another try at the box.
+        let is_crowded = self.stream.has_round && !self.holdings.is_whole() && self.lines.is_yielding();
         let at_owner = match self.stream.started && self.lines.node().is_some() {
             true if self.stream.covered && self.holdings.is_whole() => AtOwner::Served,
-            true if !self.is_gated() => AtOwner::Busy,
+            true if !self.is_gated() && !is_crowded => AtOwner::Busy,
             false if self.lines.has_every_owner_failed() => AtOwner::CutOff,
             _ => AtOwner::Waiting,
         };
@@ -416,8 +418,8 @@ impl Actor {
                 self.goal_at.get_or_insert(sent_at);
                 self.lines.started(self.catching_up && self.station.stage.is_playing());
             }
-            ToDevice::Gated { .. } => {
-                self.stream.gated_at = Some(Instant::now());
+            ToDevice::Gated { waiting, .. } => {
+                self.stream.gated_at = (waiting > 0).then(Instant::now);
                 self.lines.gated();
             }
             ToDevice::WantSamples { types, .. } => self.send_samples(&types),
