@@ -82,5 +82,6 @@ Whether answers are bulk now follows from their bytes between two beats, in plac
 
 ## Not done
 
+A new comer's first turn comes within seconds, but does not always carry a photo of 200 kB, and the rest then waits for a round. Why that turn is slow was not traced.
 A queue of 30 ms still loses packets before its delay shows. With turns, saves there took 0.8 s at p99 in the simulator. Backlogs of small changes take no turns, since a tablet's new writes would wait with them.
 This adds seven named durations and removes none.

@@ -89,15 +89,16 @@ fn a_crowds_photos_fill_the_uplink_and_a_steady_writers_saves_stay_quick() {
     assert!(depot.world.now() < began + secs(30) && p99(&saves) <= ms(500), "{figures}");
 }
 
-/// A round of turns takes 13 s.
+/// A round of turns takes 13 s. A photo that does not fit into its first turn waits for one.
 #[test]
-fn one_photo_does_not_wait_for_a_crowds() {
+fn a_new_comers_first_turn_does_not_wait_for_a_round() {
     let mut depot = Depot::new(Uplink::new(20.0, 5.0, ms(500)), 20, Backlog { objects: 10, ..PHOTOS });
     let late = depot.crowd.pop().unwrap();
     // By then each of the others has had its first turn.
     depot.work(ms(35_500));
     depot.world.set_pace(late, Pace::Live).unwrap();
-    depot.world.wait_until("a photo is saved", secs(8), |world| world.status(late).unsaved < 10);
+    let before = depot.world.traffic(late).bytes_up;
+    depot.world.wait_until("it uploads", secs(6), |world| world.traffic(late).bytes_up > before + 30_000);
 }
 
 /// The photos are 120 MB, which take 10 s. No device's radio carries more than a twentieth of the uplink.
