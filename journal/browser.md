@@ -3,7 +3,7 @@
 **Problem.** instep had no client for JavaScript. A prototype had run the bare replica in Chromium, without puts, fetches, lists, status, SQL or
 erasure from tables. All of those lived in `device` and `sql`, on threads and `std::fs`.
 
-All figures here are from a 32-core machine under a load average of 60 to 100, so they are noisy and rather too high.
+Unless they say otherwise, the figures here are from a 32-core machine under a load average of 60 to 100, so they are noisy and rather too high.
 
 ## Where the logic lives
 
@@ -50,7 +50,10 @@ With bundles, private types and signing in, the chosen one has 2.13 MB. With gzi
 | Node.js on loopback | 2.4 |
 | Chromium's first join on loopback, 168 MB | 63 |
 
-The target of 6.5 s is missed on this machine. Loopback takes nearly as long, so the one thread is the limit.
+That missed the target of 6.5 s. Loopback took nearly as long, so the one thread was the limit.
+
+A later run met it, with 5.3, 5.2 and 5.3 s. Loopback took 3.3 s, the join 38 s, and Node.js 0.6 s. It had the replica's quicker intake of frames, and the load
+average had fallen to about 30. The runs cannot tell those two causes apart. A tablet with half this speed would be limited by its processor again.
 
 ## Calls
 
