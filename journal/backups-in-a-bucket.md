@@ -38,6 +38,10 @@ The plan was one numbered list. Two folders could then each sign number 5, or a 
 key back. So each admission and revocation is signed by itself, and lists merge as sets. That needs no number and no quorum.
 Nodes also pass the list to their peers. Otherwise a node that was down would admit a revoked key until the next repair.
 
+At first a revocation was only in those lists, and neither is in the backup. So a rebuild from an older copy of the cluster's folder admitted the key again,
+while a device that was revoked at the same moment stayed out. Now the journal has it too, as a revocation in all spaces, which 0.10.0 can read.
+Ending all keys at a rebuild would not have covered nodes whose disks are put back. A copy of the list in the backup would have been a second way for the same thing.
+
 ## Measured
 
 `tools/bucket-speed.py` backs up one space of 498 MiB (1,200 photos, a video and 100,000 small objects) into SeaweedFS, with no local disk. It alternates that with `rclone copy` of the same files, 64 at a time.

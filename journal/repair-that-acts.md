@@ -25,6 +25,9 @@ Progress is a fall, since the last run, in the spaces, bytes or payloads that th
 would not do: a node that falls ever further behind still adds to it. Comparing with the best run so far would not either, since a refill first finds
 out how much it lacks. A node whose figures jump about is thus left alone, and the repair fails for a person to look.
 
+At first a run that got no answer went on with an earlier run's count, for the sake of crash loops. So one brief fault, and then a cut between the node and the
+operator alone, replaced a sound node. Now silence ends the count if a peer has a link with the node, and the count is acted on only in a run that the node answers.
+
 A node that answers goes only if both co-owners of each of its spaces work. When one writer fills three disks, no node is at fault.
 
 With `--after 5s`, on three nodes with writes going on, a full node was replaced at the third run, one that was cut off at the third, and a hung one at the fifth. A

@@ -81,3 +81,55 @@ def a_revoked_backup_key_still_reads(rig: Rig) -> Seen:
     other = _back_up(rig, other_keys)
     is_wrong = not is_told or answered != [3, 3] or objects > 0 or other.code != 0
     return is_wrong, f"refusing nodes: {answered}; it has got {objects} objects; told: {is_told}; another key: {other}"
+
+
+def _outlives_its_revocation(rig: Rig, nodes_are_put_back: bool) -> Seen:
+    """The copy of the cluster's folder is from before the revocation, and the backup is from after it."""
+    nodes = rig.start()
+    tablet = rig.device("tablet")
+    tablet.save("order", {"n": 1})
+    tablet.kill()
+    shutil.copytree(rig.cluster, outdated := rig.folder / "outdated")
+    (keys, key), (other_keys, _) = _add(rig, "leaked"), _add(rig, "other")
+    if nodes_are_put_back:
+        for node in nodes:
+            node.stop()
+        for node in nodes:
+            shutil.copytree(node.data, rig.folder / f"{node.name}-copy")
+            node.start()
+        need(rig.is_healthy(60), "the nodes are back")
+    else:
+        shutil.copytree(rig.cluster, outdated, dirs_exist_ok=True)
+    rig.instep("cluster", "backup-key", "revoke", rig.cluster, key)
+    repair = rig.attempt("cluster", "repair", rig.cluster)
+    need(_back_up(rig, other_keys).code == 0, "the other key makes a backup")
+    if not rig.is_control:
+        shutil.rmtree(rig.cluster)
+        shutil.copytree(outdated, rig.cluster)
+    if nodes_are_put_back:
+        for node in nodes:
+            node.wipe()
+        for node in nodes:
+            shutil.copytree(rig.folder / f"{node.name}-copy", node.data, dirs_exist_ok=True)
+            node.start()
+        rig.ready()
+    else:
+        _rebuild(rig)
+    need(_restore(rig).code == 0, "the backup is restored")
+    _open(rig)
+    for folder in (keys, other_keys):
+        shutil.copy(rig.map, folder)
+    revoked, other = (rig.attempt("cluster", "backup", it, it / "read") for it in (keys, other_keys))
+    is_wrong = revoked.error.count("is revoked") != 3 or other.code != 0 or repair.code != 0
+    return is_wrong, f"the revoked key got {revoked}; the other got {other}; a repair gave {repair}"
+
+
+@case(30)
+def a_rebuild_from_an_older_folder_admits_a_revoked_backup_key(rig: Rig) -> Seen:
+    return _outlives_its_revocation(rig, nodes_are_put_back=False)
+
+
+@case(30)
+def a_restore_onto_older_disks_admits_a_revoked_backup_key(rig: Rig) -> Seen:
+    """Here only the nodes know the key."""
+    return _outlives_its_revocation(rig, nodes_are_put_back=True)

@@ -11,9 +11,9 @@ from cases.backups import _lacking
 from catalogue import Seen, case
 from disks import Disk
 from network import Link
-from processes import Json, Node
+from processes import FIRST_NODE_PORT, Json, Node
 from rig import Ran, Rig
-from waits import NEVER, Repeating, need, until, waited
+from waits import NEVER, Repeating, need, shell, until, waited
 
 
 def _spare(rig: Rig) -> Node:
@@ -143,3 +143,25 @@ def a_repair_replaces_a_full_node_whose_co_owner_is_full_too(rig: Rig) -> Seen:
     last = _repair(rig)
     is_wrong = _in_map(rig, spare) or "co-owners" not in last.error or spare.address not in without_spare.error
     return is_wrong, f"the repair gave {last}; without the spare it gave {without_spare}"
+
+
+@case(50)
+def a_repair_replaces_a_sound_node_that_only_it_cannot_reach(rig: Rig) -> Seen:
+    """An earlier run has seen the node with a full disk."""
+    disk = rig.disk(Disk, 300, rig.init()[0])
+    nodes, spare = rig.start(), _spare(rig)
+    tablet = rig.device("tablet")
+    disk.fill()
+    with Repeating(0.2, lambda: tablet.save("order", {"n": 1})):
+        until(lambda: not nodes[0].is_ready(), "the node notices")
+        first = rig.attempt("cluster", "repair", rig.cluster, limit=90)
+    need("node 0 " in first.error, f"the first run sees it ail: {first}")
+    disk.unfill()
+    need(rig.is_healthy(60), "the node is sound again")
+    if not rig.is_control:
+        # The nodes have groups of their own.
+        rule = f"meta skgid {os.getgid()} tcp dport {FIRST_NODE_PORT + nodes[0].index} reject with tcp reset"
+        shell("nft", f"table ip blind {{ chain out {{ type filter hook output priority -160; {rule}; }}; }}")
+    time.sleep(5)
+    last = _repair(rig)
+    return _in_map(rig, spare), f"the repair gave {last}"

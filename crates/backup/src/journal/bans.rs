@@ -25,6 +25,12 @@ impl Journal {
         self.filed_bans().into_iter().map(|(device, (ban, _))| (device, ban)).collect()
     }
 
+    /// Whether an entry has ever revoked a key in all spaces without banning it. That is how a backup key's revocation is recorded.
+    pub fn has_revoked_everywhere(&self, key: &DeviceId) -> bool {
+        let revokes = |it: &Intent| matches!(it, Intent::Limit { devices, role: None, .. } if devices.contains(key));
+        self.entries_of(ALL_SPACES).any(|entry| revokes(&entry.intent))
+    }
+
     /// The bans and lifts that a space with these `members` lacks.
     pub(super) fn lacking_bans(&self, members: &Members) -> Vec<Gap> {
         let mut by_ban = BTreeMap::new();

@@ -1,6 +1,7 @@
 //! `instep cluster backup-key`: keys that can only make backups, so that the backup's machine needs no admin key.
 //!
 //! The nodes and the cluster's folder each have the list. Every exchange leaves both with all that either had.
+//! A revocation is in the journal too, and so in the backup, which may outlive both.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -8,13 +9,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use instep_api::Code;
+use instep_backup::Entry;
 use instep_model::{DeviceId, NodeIndex};
-use instep_net::{Client, ClusterFolder, generate_key, read_cluster, read_key, write_cluster, write_key};
+use instep_net::{Client, ClusterFolder, clock_ms, generate_key, read_cluster, read_key, write_cluster, write_key};
 use instep_node::journal_protocol::Issuer;
 use instep_node::{AdminReply, AdminRequest, BackupKeys};
 
 use super::{Folder, admin_client, notes};
 use crate::exit::{bad_input, failure};
+use crate::operate::journal::{self, JournalFolder};
 use crate::operate::survey::{Depth, Survey, ask_each};
 use crate::output::{note, print};
 
@@ -54,7 +57,11 @@ pub async fn run(command: Command) -> Result<()> {
     let client = &admin_client(folder)?;
     let survey = &Survey::take(client, Depth::Nodes).await;
     survey.require_newest()?;
-    let (known, _) = exchange(folder, client, survey, &BackupKeys::default()).await?;
+    let known = match command {
+        // A damaged journal must not hold that up.
+        Command::Revoke { .. } => exchange(folder, client, survey, &BackupKeys::default()).await?.0,
+        Command::Add { .. } | Command::List { .. } => keep_in_step(folder, client, survey).await?,
+    };
     match command {
         Command::Add { new_folder, .. } => {
             let path = new_folder.join(KEY_FILE);
@@ -76,13 +83,22 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Revoke { key, .. } => {
             let unknown = format!("{key} is no backup key; `instep cluster backup-key list` shows them");
             ensure!(known.is_revoked(&key).is_some(), failure(Code::NotFound, unknown));
+            let recorded = record_revocation(folder, key);
             rule(folder, client, survey, key, true).await?;
+            recorded?;
             print(format_args!("revoked {key}"))
         }
         Command::List { .. } => known.iter().try_for_each(|(key, is_revoked)| {
             print(format_args!("{key} {}", if is_revoked { "revoked" } else { "valid" }))
         }),
     }
+}
+
+fn record_revocation(folder: &ClusterFolder, key: DeviceId) -> Result<()> {
+    if journal::read(folder).is_ok_and(|journal| journal.has_revoked_everywhere(&key)) {
+        return Ok(());
+    }
+    JournalFolder::At(folder.0.clone()).record_all(&[Entry::revoking_everywhere(vec![key], clock_ms())])
 }
 
 /// Admits or revokes a key. It is in force once two owners of each space have that, since no node gives a backup any change
@@ -105,9 +121,23 @@ async fn rule(folder: &ClusterFolder, client: &Client, survey: &Survey, key: Dev
     Ok(())
 }
 
-/// Gives the nodes the folder's list, and takes in theirs. Nodes that have all lost their disks admit no key until then.
-pub async fn keep_in_step(folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<()> {
-    exchange(folder, client, survey, &BackupKeys::default()).await.map(drop)
+/// Gives the nodes the folder's list, takes in theirs, and repeats the journal's revocations that either lacks. Returns the merged
+/// list. Nodes that have all lost their disks admit no key until then.
+pub async fn keep_in_step(folder: &ClusterFolder, client: &Client, survey: &Survey) -> Result<BackupKeys> {
+    let (journal, admin, issuer) = (journal::read(folder)?, read_key(&folder.admin_key())?, Issuer::of(&client.map()));
+    let lost_by = |keys: &BackupKeys| {
+        let mut lost = BackupKeys::default();
+        for (key, _) in keys.iter().filter(|(key, is_revoked)| !is_revoked && journal.has_revoked_everywhere(key)) {
+            lost.merge(&BackupKeys::of_one(&admin, issuer, key, true), issuer);
+        }
+        lost
+    };
+    let (keys, _) = exchange(folder, client, survey, &lost_by(&notes::read(&folder.0.join(LIST_FILE))?)).await?;
+    let lost = lost_by(&keys);
+    if lost == BackupKeys::default() {
+        return Ok(keys);
+    }
+    Ok(exchange(folder, client, survey, &lost).await?.0)
 }
 
 /// Returns the merged list, and the nodes that have the folder's with the `news`.

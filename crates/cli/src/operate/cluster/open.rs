@@ -47,7 +47,7 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
     }
     repeat_in_open_spaces(folder, &client, &survey).await?;
     // A backup can read a space as soon as that is open, so the revocations go first.
-    backup_keys::keep_in_step(folder, &client, &survey).await?;
+    let backup_keys = backup_keys::keep_in_step(folder, &client, &survey).await?;
     if !closure.is_empty() {
         ensure_no_replaced_key(folder, survey.require_newest()?)?;
         ensure_no_stray_node(folder, survey.require_newest()?)?;
@@ -74,6 +74,9 @@ pub async fn run(folder: &ClusterFolder, accept_loss: bool) -> Result<()> {
         ensure!(is_open, "nothing was opened: no node answers");
         for space in &closed {
             note(format_args!("opened {}", space.label()));
+        }
+        for (key, _) in backup_keys.iter().filter(|(_, is_revoked)| !is_revoked) {
+            note(format_args!("The backup key {key} is valid. If it was revoked since the backup, revoke it again."));
         }
         for node in map.nodes.iter().filter(|node| Retirement::of(folder, node.index).is_some()) {
             note(format_args!("Node {} had been removed, and the restore has brought it back.", node.index));

@@ -85,7 +85,8 @@ impl Sighting {
     }
 }
 
-/// Notes which nodes of the map in force are of no use now, and returns for how long each has been seen so. The first sighting gives `None`.
+/// Notes which nodes of the map in force are of no use now, and returns for how long each has been seen so. The first sighting gives `None`,
+/// and so does a node that does not answer, since the fault may be this machine's. Only its peers' timers can tell.
 pub fn review(
     folder: &ClusterFolder,
     survey: &Survey,
@@ -100,7 +101,7 @@ pub fn review(
         let symptoms = survey.answer(node).map(|answer| Symptoms::of(&answer.status, spaces));
         let earlier = earlier.get(&node).copied();
         // Its peers' timers tell of one that only ever is silent. One in a crash loop is silent and of no use by turns.
-        if symptoms.map_or(earlier.is_some(), |symptoms| symptoms.is_some()) {
+        if symptoms.map_or(earlier.is_some() && !has_a_link(survey, node), |symptoms| symptoms.is_some()) {
             sightings.insert(node, Sighting::after(earlier, symptoms.flatten(), now_ms, LONGEST_GAP.max(after)));
         }
     }
@@ -108,7 +109,11 @@ pub fn review(
         notes::write(&path, &sightings)?;
     }
     let length = |it: &Sighting| (it.last_ms > it.since_ms).then(|| Duration::from_millis(it.last_ms - it.since_ms));
-    Ok(sightings.iter().map(|(node, sighting)| (*node, length(sighting))).collect())
+    Ok(sightings.iter().map(|(node, sighting)| (*node, survey.answer(*node).and(length(sighting)))).collect())
+}
+
+fn has_a_link(survey: &Survey, node: NodeIndex) -> bool {
+    survey.answers().flat_map(|answer| &answer.status.peers).any(|peer| peer.index == node && peer.connected)
 }
 
 /// Whether both co-owners have a working copy of each of a node's spaces. Otherwise the fault may not be this node's, and its copy may
