@@ -21,3 +21,13 @@
 A later change names its type without proof. A writer of orders could have called a sign-off an order, passed the check of rights, and been shown as editing it. So a change is shown only beside a stub or a first change of that type.
 
 A device that skips a type sees only heads. It can miss the moment at which a shared change is one. Two facts narrow that: a batch is saved whole, and a saved change has saved parents. What is left shows as proposed for up to seven days, which claims nothing false.
+
+## What a tester found
+
+A model that had not written it broke the first version on real processes in five minutes.
+
+- Patches were applied in the order of their arrival. A batch that came late made a checklist read "passed" where its author had "FAILED". They now go in replay order.
+- They were laid over the held value, so a proposal always beat a concurrent edit, and lost to it six times in eight once saved. Showing the future merge would have been right only until the next edit. The value is now the author's own, which is also what a countersignature approves.
+- A photo that was edited after sharing was never seen as a head, and filled the pouch. A first change now goes once its skipped object exists.
+- The sweep asked only whether the author could still write the type at all, so an edit outlived a grant that had become create-only. Arrival and sweep now share one check.
+- A file that a power cut had left short kept its statement out for good. Its length is checked at opening.

@@ -8,7 +8,7 @@ to=${1:?name a new folder} programs=${PROGRAMS:-$root/target/release}
 
 mkdir "$to"
 mkdir -p "$to/target/release" "$to/lib"
-cp -r "$root/tools" "$root/workloads" "$to/"
+cp -R "$root/tools" "$root/workloads" "$to/"
 for program in instep instep-fleet; do
   strip --strip-debug -o "$to/target/release/$program" "$programs/$program"
 done

@@ -114,7 +114,7 @@ def importing(bench: Bench) -> list[Figure]:
 
 
 def explained(bench: Bench) -> list[Figure]:
-    """Four devices upload 8 MB each over links of 10 Mbit/s, and then one node's fsyncs take 300 ms. People are told of both."""
+    """Four devices upload 8 MB each at 10 Mbit/s, and then one node's fsyncs take 300 ms. People are told of both."""
     links = bench.links_between_nodes()
     ailing = bench.start_slow(2)[2]
     crowd, each = bench.crowd(4, True), Backlog(800, 10_000, 10)

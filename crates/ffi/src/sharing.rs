@@ -21,7 +21,7 @@ pub struct Proposal {
     pub changes: Vec<String>,
     /// When the last was written, by its author's clock.
     pub time_ms: u64,
-    /// The value that this device holds, with the changes laid over it. Null if it lacks one that they follow.
+    /// The value as the changes leave it, without any edit that they have not seen. Null if this device lacks one that they follow.
     pub json: Option<String>,
     /// The last of them that has opaque bytes.
     pub bytes_change: Option<String>,

@@ -386,7 +386,7 @@ pub struct Proposal {
     pub changes: Vec<ChangeId>,
     /// When the last was written, by its author's clock.
     pub time_ms: u64,
-    /// The value that this device holds, with the changes laid over it. `None` if it lacks one that they follow.
+    /// The value as the changes leave it, without any edit that they have not seen. `None` if this device lacks one that they follow.
     pub value: Option<instep_model::Json>,
     /// The last of them that has opaque bytes.
     pub bytes: Option<ChangeId>,

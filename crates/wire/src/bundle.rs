@@ -111,13 +111,21 @@ impl Statement {
         if input.is_empty() { Ok(statement) } else { Err(Malformed("a batch has bytes after its end")) }
     }
 
+    /// Its length, with the large payloads.
+    pub fn whole_bytes(&self) -> u64 {
+        self.head_bytes as u64 + self.records.iter().map(large_bytes).sum::<u64>()
+    }
+
     /// Each change, with where its payload begins if that is large.
     pub fn changes(&self) -> impl Iterator<Item = (&Record, u64)> {
-        self.records.iter().scan(self.head_bytes as u64, |at, record| {
-            let len = if let Payload::Large { len, .. } = record.change.payload { len } else { 0 };
-            Some((record, std::mem::replace(at, *at + len)))
-        })
+        self.records
+            .iter()
+            .scan(self.head_bytes as u64, |at, record| Some((record, std::mem::replace(at, *at + large_bytes(record)))))
     }
+}
+
+fn large_bytes(record: &Record) -> u64 {
+    if let Payload::Large { len, .. } = record.change.payload { len } else { 0 }
 }
 
 /// Whether these bytes are a change's large payload.

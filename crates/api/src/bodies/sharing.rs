@@ -46,7 +46,7 @@ pub struct Proposal {
     pub time_ms: u64,
     /// Whether this device holds all that the changes follow. If not, `value` is null.
     pub has_value: bool,
-    /// The value that this device holds, with the changes laid over it.
+    /// The value as the changes leave it, without any edit that they have not seen.
     #[schema(value_type = Value)]
     pub value: JsonText,
     /// The last of them that has opaque bytes.

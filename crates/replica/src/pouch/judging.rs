@@ -2,7 +2,7 @@
 
 use std::{collections::HashSet, time::Duration};
 
-use instep_model::{ChangeId, Heads, NeededRights, Right, TreeId, TypeName};
+use instep_model::{ChangeId, DeviceId, Heads, NeededRights, Right, TreeId, TypeName};
 use instep_wire::{Now, Record, bundle::Statement};
 
 use super::{KEPT_FOR, Pouch, time_of_day};
@@ -19,18 +19,35 @@ pub(crate) struct Outline {
     pub tree: TreeId,
     pub id: ChangeId,
     pub parents: Heads,
+    has_name: bool,
+    /// Whether the right to create will do, as long as the object does not exist.
+    creates: bool,
 }
 
 impl Outline {
-    pub fn of(Record { ty, change, .. }: &Record) -> Self {
-        Self { ty: ty.clone(), tree: change.tree(), id: change.id(), parents: change.parents.clone() }
+    pub fn all_of(statement: &Statement) -> Vec<Self> {
+        let mut needs = NeededRights::default();
+        let outline = |Record { ty, change, .. }: &Record| Self {
+            ty: ty.clone(),
+            tree: change.tree(),
+            id: change.id(),
+            parents: change.parents.clone(),
+            has_name: change.has_name(),
+            creates: needs.next(change, false) == Right::Create,
+        };
+        statement.records.iter().map(outline).collect()
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.parents.has(&self.tree.as_change())
     }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Verdict {
     Open,
-    /// One of its objects has been erased or has expired, or the space is deleted.
+    /// One of its objects has been erased or has expired, or the space is deleted. Or it starts an object that exists by now, and
+    /// whose history is not here to tell more.
     Dead,
     /// A batch is saved whole, so one saved change stands for all.
     Saved,
@@ -48,32 +65,42 @@ pub(crate) fn is_saved(core: &Core, local: &Local, ty: &TypeName, tree: TreeId, 
 
 fn verdict(core: &Core, local: &Local, changes: &[Outline]) -> Result<Verdict> {
     let (members, mut verdict) = (local.trees().members(), Verdict::Open);
-    for Outline { ty, tree, id, .. } in changes {
-        let is_erased = core.store.stub(local.id(), ty, *tree)?.is_some_and(|stub| stub.known.has_purge_of(*tree));
-        if is_erased || members.is_deleted() || members.has_expired(ty) {
-            verdict = Verdict::Dead;
-        } else if is_saved(core, local, ty, *tree, *id)? {
+    for change @ Outline { ty, tree, id, .. } in changes {
+        let stub = core.store.stub(local.id(), ty, *tree)?;
+        let is_erased = stub.as_ref().is_some_and(|stub| stub.known.has_purge_of(*tree));
+        let has_begun = change.is_first() && !change.has_name && stub.is_some_and(|stub| stub.held.heads.is_empty());
+        if !is_erased && is_saved(core, local, ty, *tree, *id)? {
             return Ok(Verdict::Saved);
+        } else if is_erased || has_begun || members.is_deleted() || members.has_expired(ty) {
+            verdict = Verdict::Dead;
         }
     }
     Ok(verdict)
 }
 
-/// What has become of a statement that arrives. It fails if its author may not make those changes, as far as is known here.
-pub(crate) fn judge(core: &Core, local: &Local, statement: &Statement) -> Result<Verdict> {
-    let verdict = verdict(core, local, &Vec::from_iter(statement.records.iter().map(Outline::of)))?;
-    let (members, author, mut needs) = (local.trees().members(), statement.author, NeededRights::default());
-    for Record { ty, change, .. } in statement.records.iter().filter(|_| verdict == Verdict::Open) {
-        let is_known = core.store.stub(local.id(), ty, change.tree())?.is_some();
+/// Fails if the `author` may not make these changes, as far as is known here.
+fn check_rights(core: &Core, local: &Local, author: DeviceId, changes: &[Outline]) -> Result<()> {
+    let members = local.trees().members();
+    for Outline { ty, tree, creates, .. } in changes {
         let what = match members.right(&author, ty) {
-            right if right >= needs.next(change, is_known) => continue,
-            _ if members.role(&author).is_none() => "is no member of the space".into(),
+            Right::Write => continue,
+            Right::Create if *creates && core.store.stub(local.id(), ty, *tree)?.is_none() => continue,
             Right::Create => format!("may only create objects of the type {:?}", ty.plain()),
-            _ => format!("may not write objects of the type {:?}", ty.plain()),
+            Right::None if members.role(&author).is_none() => "is no member of the space".into(),
+            Right::None => format!("may not write objects of the type {:?}", ty.plain()),
         };
         return Err(Error::AuthorNotPermitted(author, what));
     }
-    Ok(verdict)
+    Ok(())
+}
+
+/// What has become of a statement that arrives. It fails if that is open, and beyond its author's rights.
+pub(crate) fn judge(core: &Core, local: &Local, statement: &Statement) -> Result<Verdict> {
+    let changes = Outline::all_of(statement);
+    match verdict(core, local, &changes)? {
+        Verdict::Open => check_rights(core, local, statement.author, &changes).map(|()| Verdict::Open),
+        ended => Ok(ended),
+    }
 }
 
 #[derive(Debug, Default)]
@@ -100,7 +127,7 @@ impl Pouch {
         let not_before = core.clock.now + PAUSE + PAUSE_PER_CHANGE * changes as u32;
         self.sweep = Sweep { commit: None, not_before };
         local.check_loaded()?;
-        let (me, now_ms, members) = (core.config.key.id(), time_of_day(core, core.clock.now), local.trees().members());
+        let (me, now_ms) = (core.config.key.id(), time_of_day(core, core.clock.now));
         let (mut ended, mut saved_parents) = (Vec::new(), HashSet::new());
         for (number, kept) in self.kept.iter().rev() {
             let has_saved_child = kept.changes.iter().any(|it| saved_parents.contains(&it.id));
@@ -108,12 +135,14 @@ impl Pouch {
             if verdict == Verdict::Saved {
                 saved_parents.extend(kept.changes.iter().flat_map(|it| it.parents.iter().copied()));
             }
-            let may_be_saved = |it: &Outline| match kept.author == me {
-                true => local.outbox().is_unsaved(&it.id),
-                false => members.right(&kept.author, &it.ty) > Right::None,
+            let may_be_saved = || match kept.author == me {
+                true => kept.changes.iter().all(|it| local.outbox().is_unsaved(&it.id)),
+                false => {
+                    !matches!(check_rights(core, local, kept.author, &kept.changes), Err(Error::AuthorNotPermitted(..)))
+                }
             };
             let is_too_old = Duration::from_millis(now_ms.abs_diff(kept.received_ms)) >= KEPT_FOR;
-            if verdict != Verdict::Open || is_too_old || !kept.changes.iter().all(may_be_saved) {
+            if verdict != Verdict::Open || is_too_old || !may_be_saved() {
                 ended.push(*number);
             }
         }

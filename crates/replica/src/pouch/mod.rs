@@ -107,11 +107,15 @@ impl Pouch {
         let mut head = vec![0; Statement::head_bytes(first.try_into().expect("4 are left")).min(STATEMENT_BYTES)];
         file.read_at(LABEL_BYTES as u64, &mut head)?;
         let statement = Statement::read_head(&head, self.space).map_err(|_| Error::Damaged)?;
-        Ok((statement, [label[0], label[1]].map(u64::from_le_bytes), file.len()? as usize - LABEL_BYTES))
+        let bytes = file.len()? - LABEL_BYTES as u64;
+        let is_whole = bytes == statement.whole_bytes();
+        is_whole
+            .then_some((statement, [label[0], label[1]].map(u64::from_le_bytes), bytes as usize))
+            .ok_or(Error::Damaged)
     }
 
     fn note(&mut self, statement: &Statement, [number, received_ms]: [u64; 2], bytes: usize) {
-        let changes = statement.records.iter().map(Outline::of).collect();
+        let changes = Outline::all_of(statement);
         self.kept.insert(number, Kept { id: statement.id, author: statement.author, received_ms, bytes, changes });
         self.numbers.insert(statement.id, number);
         self.next_number = self.next_number.max(number.saturating_add(1));

@@ -5,7 +5,7 @@ use std::{
     io,
 };
 
-use instep_model::{ChangeId, Heads, Json, Kind, Mark, Payload, SpaceId, TreeId, TypeName, merge_patch, parse_patch};
+use instep_model::{ChangeId, Kind, Payload, SpaceId, TreeId, TypeName};
 use instep_wire::{
     Channel, ConnId, Now, Record, ToNode,
     bundle::{self, BUNDLE_BYTES, Mail, STATEMENT_BYTES, STATEMENT_CHANGES, Statement},
@@ -13,7 +13,7 @@ use instep_wire::{
 
 use super::Replica;
 use crate::{
-    ChangeState, Error, Event, Exchange, PayloadReader, Proposal, Result,
+    ChangeState, Error, Event, Exchange, PayloadReader, Result,
     core::Core,
     outbox::{Local, read_record},
     pouch::{Pouch, is_saved},
@@ -44,7 +44,7 @@ fn too_large() -> Error {
 
 impl Replica {
     /// A space's pouch, with nothing in it that should have gone.
-    fn swept_pouch(&mut self, space: SpaceId, now: Now) -> Result<(&mut Pouch, &Core, &Local)> {
+    pub(super) fn swept_pouch(&mut self, space: SpaceId, now: Now) -> Result<(&mut Pouch, &Core, &Local)> {
         self.stir(now);
         let local = self.spaces.get(&space).ok_or(Error::NotJoined(space))?.local();
         let pouch = self.pouches.entry(space).or_insert_with(|| Pouch::new(&self.core, space));
@@ -58,6 +58,12 @@ impl Replica {
             return Err(Error::Invalid(format!("the type {ty:?} is not for every member, so it cannot be shared")));
         }
         let (pouch, core, local) = self.swept_pouch(space, now)?;
+        let has_writes = |ty: &TypeName| local.outbox().trees.values().any(|it| it.ty.plain() == *ty);
+        if let Some(ty) =
+            types.iter().find(|ty| !local.trees().selects(ty) && !local.trees().is_on_demand(ty) && !has_writes(ty))
+        {
+            return Err(Error::TypeNotSelected(ty.clone()));
+        }
         let (outbox, mut batches) = (local.outbox(), BTreeMap::<_, Vec<_>>::new());
         for &seq in outbox.unsaved.iter().filter(|seq| types.contains(outbox.type_of(**seq).plain_str())) {
             let last = outbox.last_of(seq);
@@ -97,73 +103,6 @@ impl Replica {
         let statements = bundle::split(bundle, space).map_err(|why| refuse(why.0))?;
         let (pouch, core, local) = self.swept_pouch(space, now)?;
         pouch.take(core, local, statements)
-    }
-
-    /// What colleagues have shared and is not known to be saved, by object and author, in the order of arrival.
-    pub fn proposals(&mut self, space: SpaceId, only: Option<&TypeName>, now: Now) -> Result<Vec<Proposal>> {
-        let (pouch, core, _) = self.swept_pouch(space, now)?;
-        let mut drafts = Vec::<(Proposal, Vec<(Heads, Option<Json>)>)>::new();
-        let (mut places, mut seen, mut started, mut damaged) =
-            (BTreeMap::new(), HashSet::new(), HashSet::new(), Vec::new());
-        let is_asked = |ty: &TypeName| only.is_none_or(|only| only.plain_str() == ty.plain_str());
-        for (number, kept) in &pouch.kept {
-            if kept.author == core.config.key.id() || !kept.changes.iter().any(|it| is_asked(&it.ty)) {
-                continue;
-            }
-            let read = pouch.statement(&kept.id).and_then(|statement| {
-                let patch_of = |(record, at): (&Record, u64)| {
-                    let patch =
-                        (record.change.kind == Kind::Patch).then(|| pouch.payload(&kept.id, &record.change, at));
-                    Ok((record.clone(), patch.transpose()?.and_then(|patch| parse_patch(&patch).ok())))
-                };
-                statement.changes().filter(|(record, _)| is_asked(&record.ty)).map(patch_of).collect::<Result<Vec<_>>>()
-            });
-            let Ok(changes) = read.inspect_err(|_| damaged.push(*number)) else { continue };
-            for (Record { ty, change, .. }, patch) in changes {
-                let object = change.tree();
-                started.extend(change.is_first().then(|| (ty.clone(), object)));
-                // Only a root proves an object's type, and the author's rights were checked for that type.
-                let has_type =
-                    started.contains(&(ty.clone(), object)) || core.store.stub(space, &ty, object)?.is_some();
-                if !has_type || !seen.insert(change.id()) {
-                    continue;
-                }
-                let place = *places.entry((object, kept.author)).or_insert(drafts.len());
-                if place == drafts.len() {
-                    drafts.push((Proposal::new(object, ty.plain(), kept.author), Vec::new()));
-                }
-                let (proposal, steps) = &mut drafts[place];
-                proposal.changes.push(change.id());
-                proposal.time_ms = change.time_ms;
-                proposal.deleted |= change.kind == Kind::Tombstone;
-                if change.kind == Kind::Opaque {
-                    proposal.bytes = Some(change.id());
-                }
-                if let Some(Mark::Name(name)) = &change.mark {
-                    proposal.name = Some(name.to_string());
-                }
-                steps.push((change.parents.clone(), patch));
-            }
-        }
-        for number in damaged {
-            pouch.remove(core, number);
-        }
-        Ok(drafts.into_iter().map(|(proposal, steps)| self.with_value(space, proposal, steps)).collect())
-    }
-
-    /// Lays a proposal's patches over what the device holds, if that has all that they follow.
-    fn with_value(&self, space: SpaceId, mut proposal: Proposal, steps: Vec<(Heads, Option<Json>)>) -> Proposal {
-        let own = HashSet::<ChangeId>::from_iter(proposal.changes.iter().copied().chain([proposal.object.as_change()]));
-        let parents = steps.iter().flat_map(|(parents, _)| parents.iter().copied());
-        let needed = Heads::from_iter(parents.filter(|parent| !own.contains(parent)));
-        let held = self.object(space, proposal.object).ok();
-        if needed.is_empty() || held.is_some() && self.holds(space, proposal.object, &needed).unwrap_or(false) {
-            let value = proposal.value.insert(held.map_or(Json::Null, |held| held.value));
-            for patch in steps.into_iter().filter_map(|(_, patch)| patch) {
-                merge_patch(value, patch);
-            }
-        }
-        proposal
     }
 
     /// The payload of a change that a colleague has shared.

@@ -5,6 +5,7 @@ mod bundles;
 mod drive;
 mod heal;
 mod leave;
+mod proposals;
 mod reads;
 mod relaying;
 mod wiping;

@@ -188,7 +188,9 @@ impl Run {
         if !is_at_hand(&self.world, tablet) {
             return false;
         }
-        let Ok(bundle) = self.world.share(tablet, &super::TYPES) else { return false };
+        let may_write = |ty: &&str| self.world.apps[&tablet].may_create(&crate::app::type_name(ty));
+        let types = Vec::from_iter(super::TYPES.into_iter().filter(may_write));
+        let Ok(bundle) = self.world.share(tablet, &types) else { return false };
         if self.chance(50) && is_at_hand(&self.world, colleague) {
             let received = self.world.receive(colleague, &bundle);
             assert!(!matches!(received, Err(instep_replica::Error::Invalid(_))), "{received:?}");

@@ -102,7 +102,17 @@ fn no_change_in_a_bundle_has_a_signature_and_no_changed_bundle_is_taken() {
     }
     assert!(matches!(world.receive(ben, &vec![0; BUNDLE_BYTES + 1]), Err(Error::TooLarge(_))));
     assert!(matches!(world.share(ada, &["private/cad"]), Err(Error::Invalid(_))));
+    assert!(matches!(world.share(ada, &["odrer"]), Err(Error::TypeNotSelected(_))));
     assert!(!has_files(&world, ben));
+
+    // A power cut may leave a file short, which must not keep its statement out.
+    world.receive(ben, &sound).unwrap();
+    world.crash(ben, Crash::Kill);
+    let (path, bytes) =
+        world.disk(ben).files().into_iter().find(|it| it.0.starts_with("pouch/") && it.1 > 17_000).unwrap();
+    world.disk(ben).shared().open(&path).unwrap().truncate(bytes - 1).unwrap();
+    world.start(ben);
+    assert_eq!(world.receive(ben, &sound).unwrap(), 1);
 }
 
 /// The bundle in which the holder of `key` says that it has made this edit, in an object of that type.
@@ -136,7 +146,7 @@ fn nobody_proposes_what_it_may_not_write_or_in_anothers_name() {
 
 #[test]
 fn a_proposal_leaves_the_disk_with_its_erased_object_its_revoked_author_or_after_seven_days() {
-    for way in 0..3 {
+    for way in 0..4 {
         let (mut world, space, _) = cluster(Options::small(4));
         // Ben keeps only the stubs of orders.
         let crew @ [ada, ben] = [TYPES, &["photo"]].map(|types| world.join(space, types));
@@ -150,6 +160,7 @@ fn a_proposal_leaves_the_disk_with_its_erased_object_its_revoked_author_or_after
         assert_eq!(world.proposals(ben).unwrap()[0].value, None);
         match way {
             0 => drop(world.erase(order)),
+            2 => drop(world.grant_types(ada, &[], &["order"])),
             1 => drop(world.grant(&[ada], Some(Role::Reader))),
             _ => {
                 world.crash(ben, Crash::Kill);
@@ -198,4 +209,37 @@ fn a_box_passes_shared_work_on_within_a_second_while_its_uplink_is_down() {
     world.run_for(secs(2));
     assert!(!crew.iter().any(|it| has_files(&world, *it)));
     assert!(!world.disk(the_box).files().iter().any(|(path, _)| path.starts_with("pouch/")));
+}
+
+#[test]
+fn a_proposal_has_its_authors_value_whatever_the_order_of_arrival_and_the_edits_beside_it() {
+    let (mut world, space, _) = cluster(Options::small(6));
+    let crew @ [ada, ben] = [(); 2].map(|()| world.join(space, TYPES));
+    let order = world.create(ada, "order").object;
+    enter_tunnel(&mut world, crew);
+    let edits = [r#"{"v":"passed"}"#, r#"{"v":"failed"}"#].map(|it| world.patch(ada, order, None, it.into()));
+    world.patch(ben, order, None, r#"{"v":"unchecked","ben":true}"#.into());
+    world.run_for(secs(2));
+    let bundle = world.share(ada, TYPES).unwrap();
+    let last = bundle::split(&bundle, space).unwrap()[1].1.to_vec();
+    world.receive(ben, &bundle::join(space, &[last])).unwrap();
+    assert_eq!(world.proposals(ben).unwrap()[0].value, None);
+    world.receive(ben, &bundle).unwrap();
+    let [proposal] = world.proposals(ben).unwrap().try_into().unwrap();
+    assert_eq!(proposal.changes, edits);
+    assert_eq!(proposal.value, Some(world.replica(ada).object(space, order).unwrap().value));
+}
+
+#[test]
+fn a_new_object_of_a_skipped_type_is_proposed_no_more_once_it_exists() {
+    let (mut world, space, _) = cluster(Options::small(7));
+    let crew @ [ada, ben] = [TYPES, &["order"]].map(|types| world.join(space, types));
+    enter_tunnel(&mut world, crew);
+    let photo = world.create(ada, "photo").object;
+    hand_over(&mut world, crew).unwrap();
+    world.edit(ada, photo);
+    world.reconnect(ada);
+    world.sync(ada);
+    world.settle();
+    assert_eq!(world.proposals(ben).unwrap(), []);
 }
