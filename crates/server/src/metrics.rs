@@ -107,7 +107,7 @@ fn register_labelled(registry: &Registry, status: &Status, figures: &Figures) ->
     let maps = [&status.map].into_iter().chain(status.transition.as_ref().map(|change| &change.target));
     let zone = maps.filter_map(|map| map.node(status.index)).next().map_or("", |node| &node.zone);
     let info = gauge("node_info", "Always 1. Its labels have the node's number and zone.", &["node", "zone"])?;
-    info.with_label_values(&[&status.index.to_string(), zone]).set(1);
+    info.with_label_values(&[status.index.to_string().as_str(), zone]).set(1);
 
     let spaces = gauge("group_spaces", "Its spaces that have these owners under this map.", &["owners", "map"])?;
     let unavailable =

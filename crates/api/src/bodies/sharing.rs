@@ -92,6 +92,7 @@ pub struct Countersign {
     #[schema(value_type = Type)]
     pub ty: String,
     /// The changes that it names.
+    #[schema(min_items = 1)]
     pub seen: Vec<Seen>,
     /// Its other fields.
     #[schema(value_type = Object)]

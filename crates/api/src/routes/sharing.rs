@@ -19,7 +19,7 @@ use super::{
 use crate::{
     bodies::{self, Countersign, Countersigned, CountersignedChanges, Proposals, Received, Share, Written},
     error::Result,
-    extract::{Joined, ObjectPath, Path, Query, SpacePath},
+    extract::{Joined, ObjectPath, Path, Query, SpacePath, optional},
     limits,
 };
 
@@ -53,9 +53,9 @@ pub async fn receive(space: Joined, headers: HeaderMap, body: Body) -> Result<Js
 #[into_params(parameter_in = Query)]
 pub struct OfType {
     /// Only those of this type.
-    #[serde(rename = "type")]
+    #[serde(rename = "type", default, deserialize_with = "optional")]
     #[param(value_type = Option<bodies::Type>)]
-    ty: Option<String>,
+    ty: Option<device::TypeName>,
 }
 
 /// What colleagues have shared, and is not known to be saved. The event `proposals` tells when that changes.
@@ -64,7 +64,7 @@ pub struct OfType {
     responses((status = 200, description = "All of them", body = Proposals)),
 )]
 pub async fn list_proposals(space: Joined, Query(OfType { ty }): Query<OfType>) -> Result<Json<Proposals>> {
-    let proposals = space.call(move |space| Ok(space.proposals(ty.as_deref())?)).await?;
+    let proposals = space.call(move |space| Ok(space.proposals(ty.as_ref().map(device::TypeName::as_str))?)).await?;
     Ok(Json(Proposals { proposals: proposals.into_iter().map(Into::into).collect() }))
 }
 
