@@ -52,8 +52,8 @@ pub(crate) enum Refusal {
     Superseded,
     #[error("the user is in no group that has a space")]
     NoGroup,
-    #[error("an operator has revoked this device, and only an operator can let it in again")]
-    Revoked,
+    #[error("an operator has revoked this device in {0:?}, and only an operator can let it in again")]
+    Revoked(String),
     #[error("the service cannot do it now; try again")]
     Unavailable,
 }
@@ -71,7 +71,7 @@ impl Refusal {
             Self::Nonce => (401, "wrong_nonce"),
             Self::Superseded => (401, "superseded"),
             Self::NoGroup => (403, "no_group"),
-            Self::Revoked => (403, "revoked"),
+            Self::Revoked(_) => (403, "revoked"),
             Self::Unavailable => (503, "unavailable"),
         }
     }

@@ -47,9 +47,6 @@ impl Desk {
             return Err(Refusal::Nonce);
         }
         let grants = self.rules.grants(&self.groups(&claims));
-        if grants.is_empty() {
-            return Err(Refusal::NoGroup);
-        }
         let (reply, outcome) = oneshot::channel();
         let sign_in = self.sign_in(request, &claims)?;
         self.queue
@@ -67,7 +64,9 @@ impl Desk {
     }
 
     fn sign_in(&self, request: &Enrolment, claims: &Claims) -> Result<SignIn, Refusal> {
-        let (token, time_ms) = (blake3::hash(request.id_token.as_bytes()), claims.iat * 1000);
+        // One token can have several valid signatures.
+        let signed = request.id_token.rsplit_once('.').map_or("", |(signed, _)| signed);
+        let (token, time_ms) = (blake3::hash(signed.as_bytes()), claims.iat * 1000);
         // No member can guess the token's hash, so the record's stub confirms no guess at the rest.
         let mut record =
             json!({"device": request.device, "subject": claims.sub, "time_ms": time_ms, "token": token.to_string()});

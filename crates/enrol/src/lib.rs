@@ -1,7 +1,7 @@
 //! The enrolment service: it admits a device to spaces when its user has signed in with OpenID Connect.
 //!
-//! It is an ordinary admin of its spaces, so no node knows of it. Its edits of the members replace only its own. So whatever an
-//! operator has granted stays a limit, and no sign-in undoes an operator's revocation.
+//! It is an ordinary admin of its spaces, so no node knows of it. Its edits of the members are marked, and replace only
+//! marked ones. So whatever an operator has granted stays a limit, and no sign-in undoes an operator's revocation.
 //!
 //! | part | does |
 //! |---|---|
@@ -10,7 +10,7 @@
 //! | `http` | takes requests, and checks that token and device belong together |
 //! | `registrar` | decides on all waiting requests at once, and lets idle devices lapse |
 //! | `space` | reads and edits one space |
-//! | `last_seen` | stores when each device last had a sign-in |
+//! | `last_seen` | stores when each device last had a sign-in, and which spaces the rules have had |
 
 mod error;
 mod http;

@@ -94,9 +94,23 @@ impl Provider {
                 break;
             }
         }
-        // Its time would outrank those of all sign-ins until then.
-        let is_early = |claims: &Claims| claims.iat > jsonwebtoken::get_current_timestamp() + LEEWAY_S;
-        outcome.and_then(|claims| if is_early(&claims) { Err(Refusal::Expired) } else { Ok(claims) })
+        outcome.and_then(|claims| self.check_further(claims))
+    }
+
+    /// What OpenID Connect asks beyond the rules for any token.
+    fn check_further(&self, claims: Claims) -> Result<Claims, Refusal> {
+        let claim = |name| claims.others.get(name);
+        let has_one_audience = claim("aud").and_then(Value::as_array).is_none_or(|all| all.len() == 1);
+        if claim("iss").is_none_or(|issuer| *issuer != self.issuer) {
+            Err(Refusal::Issuer)
+        } else if !claim("azp").map_or(has_one_audience, |party| *party == self.audience) {
+            Err(Refusal::Audience)
+        } else if claims.iat > jsonwebtoken::get_current_timestamp() + LEEWAY_S {
+            // Its time would outrank those of all sign-ins until then.
+            Err(Refusal::Expired)
+        } else {
+            Ok(claims)
+        }
     }
 
     /// The key decides which algorithms count, and not the token.

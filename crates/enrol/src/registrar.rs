@@ -7,7 +7,7 @@ use std::{
 };
 
 use futures_util::future::try_join_all;
-use instep_model::{ClusterMap, DeviceId, SecretKey};
+use instep_model::{ClusterMap, DeviceId, Grant, SecretKey, SpaceId};
 use instep_net::{Client, clock_ms};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -19,7 +19,7 @@ use crate::{
     error::Refusal,
     last_seen::LastSeen,
     rules::Grants,
-    space::{Admission, Office, SignIn, Space, View, Wish},
+    space::{Admission, Census, Office, SignIn, Space, View, Wish},
 };
 
 const WAITING: usize = 4096;
@@ -55,11 +55,25 @@ impl Registrar {
     ) -> Result<(Self, mpsc::Sender<Request>), Error> {
         let office = Office { client: Client::new(key.clone(), map), key, record_type: rules.record_type.clone() };
         let mut last_seen = LastSeen::open(folder)?;
-        let opening = rules.spaces().into_iter().map(|name| Space::open(&office, name, rules.private_types(name)));
-        let (spaces, admitted): (_, Vec<_>) = try_join_all(opening).await?.into_iter().unzip();
-        last_seen.adopt(&admitted.concat(), clock_ms())?;
+        let id_of = |name: &str| name.parse().unwrap_or_else(|_| SpaceId::named(&office.client.map().admin, name));
+        let named = BTreeMap::from_iter(rules.spaces().into_iter().map(|name| (id_of(name), name)));
+        if named.len() < rules.spaces().len() {
+            return Err(Error::Rules("the rules give one space both by its name and by its id".into()));
+        }
+        let open = |(id, name)| Space::open(&office, id, name, named.get(&id).map(|name| rules.private_types(name)));
+        let (spaces, censuses) =
+            try_join_all(last_seen.add_spaces(&named)?.into_iter().map(open)).await?.into_iter().unzip();
         let (sender, queue) = mpsc::channel(WAITING);
-        Ok((Self { office, spaces, last_seen, lapse_after: rules.lapse_after, queue }, sender))
+        let mut registrar = Self { office, spaces, last_seen, lapse_after: rules.lapse_after, queue };
+        registrar.adopt(censuses)?;
+        Ok((registrar, sender))
+    }
+
+    /// A restore, a grant by hand or another key may have let in a device that the file lacks.
+    fn adopt(&mut self, censuses: Vec<Census>) -> Result<(), Error> {
+        let signed_in = BTreeSet::from_iter(censuses.iter().flat_map(|census| &census.signed_in));
+        let members = censuses.iter().flat_map(|census| &census.members).filter(|device| signed_in.contains(device));
+        Ok(self.last_seen.adopt(&Vec::from_iter(members.copied()), clock_ms())?)
     }
 
     pub async fn run(mut self) {
@@ -88,23 +102,26 @@ impl Registrar {
 
     async fn admit(&mut self, batch: &[Request]) -> Result<Vec<Outcome>, Error> {
         let views = self.look(&Vec::from_iter(batch.iter().map(|request| request.device))).await?;
-        let (mut outcomes, mut passed) = (BTreeMap::new(), Vec::new());
-        for request @ Request { device, sign_in, .. } in batch {
-            // A revocation may not have reached a space that is newer than it, so one in any space counts for all.
-            let outcome = if views.iter().flatten().any(|view| view.bars(device)) {
-                Err(Refusal::Revoked)
-            } else if sign_in.time_ms < self.last_seen.issued_ms(*device)? {
-                Err(Refusal::Superseded)
-            } else {
-                passed.push(request);
-                Ok(Vec::new())
+        let (mut outcomes, mut passed, mut noted) = (BTreeMap::new(), Vec::new(), Vec::new());
+        for Request { device, sign_in, grants, .. } in batch {
+            let Some(tokens) = self.last_seen.tokens(*device)?.after(sign_in) else {
+                outcomes.insert(*device, Err(Refusal::Superseded));
+                continue;
             };
-            outcomes.insert(*device, outcome);
+            // A user who gets nothing still takes the place of the last one.
+            let allowed = self.allow(&views, device, grants);
+            if allowed.is_ok() || views.iter().flatten().any(|view| view.has_named(device)) {
+                noted.push((*device, tokens));
+            }
+            outcomes.insert(*device, allowed.as_ref().map(|_| Vec::new()).map_err(Refusal::clone));
+            passed.push((*device, allowed.unwrap_or_default(), sign_in));
         }
-        // This comes first, so that no crash leaves a grant that cannot lapse.
-        self.last_seen.note(passed.iter().map(|it| (it.device, it.sign_in.time_ms)), clock_ms())?;
+        // This comes first, so that no token is taken twice after a crash.
+        self.last_seen.note(&noted, clock_ms())?;
         let wishes = |space: &str| {
-            Vec::from_iter(passed.iter().map(|it| (it.device, it.grants.get(space).map(|grant| (grant, &it.sign_in)))))
+            Vec::from_iter(
+                passed.iter().map(|(device, grants, sign_in)| (*device, grants.get(space).map(|it| (*it, *sign_in)))),
+            )
         };
         for (device, admission) in self.fulfil(&views, wishes).await? {
             if let Some(Ok(spaces)) = outcomes.get_mut(&device) {
@@ -114,8 +131,30 @@ impl Registrar {
         Ok(batch.iter().filter_map(|request| outcomes.remove(&request.device)).collect())
     }
 
+    /// Those of its user's `grants` that a device may have. A revoked one may have been stolen, so it enters no space. But it may
+    /// also have been moved, so it stays where it has been put by hand.
+    fn allow<'a>(
+        &self,
+        views: &[Option<View>],
+        device: &DeviceId,
+        grants: &'a Grants,
+    ) -> Result<BTreeMap<&'a str, &'a Grant>, Refusal> {
+        let present = || self.spaces.iter().zip(views).filter_map(|(space, view)| Some((&space.name, view.as_ref()?)));
+        let mut allowed = BTreeMap::from_iter(grants.iter().map(|(space, grant)| (&**space, grant)));
+        let mut refusal = Refusal::NoGroup;
+        if let Some((space, _)) = present().find(|(_, view)| view.bars(device)) {
+            // A ban may not have reached a space that is newer than it, so one in any space counts for all.
+            let is_banned = present().any(|(_, view)| view.bans(device));
+            allowed.retain(|name, _| !is_banned && present().any(|(it, view)| it == name && view.has_by_hand(device)));
+            refusal = Refusal::Revoked(space.clone());
+        }
+        if allowed.is_empty() { Err(refusal) } else { Ok(allowed) }
+    }
+
     async fn sweep(&mut self) -> Result<(), Error> {
         let Some(time) = self.lapse_after else { return Ok(()) };
+        let censuses = try_join_all(self.spaces.iter_mut().map(|space| space.census(&self.office))).await?;
+        self.adopt(censuses)?;
         let since_ms = clock_ms().saturating_sub(time.as_millis().try_into().unwrap_or(u64::MAX));
         let idle = self.last_seen.idle_since(since_ms, LAPSES.max(self.last_seen.count()? / 100))?;
         if !idle.is_empty() {

@@ -24,7 +24,7 @@ pub(crate) struct Office {
 /// The record of who has signed in on which device.
 pub(crate) struct SignIn {
     pub time_ms: u64,
-    token: blake3::Hash,
+    pub token: blake3::Hash,
     patch: Payload,
 }
 
@@ -36,7 +36,7 @@ impl SignIn {
     }
 }
 
-/// What a device is to have in a space. `None` takes away what the service has given it.
+/// What a device is to have in a space. `None` takes it out, even if it was let in by hand.
 pub(crate) type Wish<'a> = (DeviceId, Option<(&'a Grant, &'a SignIn)>);
 
 /// What a device is told of one space.
@@ -59,7 +59,9 @@ pub(crate) struct Admission {
 pub(crate) struct Space {
     pub name: String,
     id: SpaceId,
-    /// The edits of the members that the service knows, and those that it has made.
+    /// Whether the rules name it no longer. The service then only takes devices out, for as long as it is an admin there.
+    is_dropped: bool,
+    /// The edits of the members that the service knows, and those that sign-ins and lapses have made, under whichever key.
     known: BTreeSet<ChangeId>,
     own: BTreeSet<ChangeId>,
 }
@@ -72,53 +74,98 @@ pub(crate) struct View {
     heads: Heads,
 }
 
+/// The devices that can lapse in a space are those of its members that have ever signed in to any.
+#[derive(Default)]
+pub(crate) struct Census {
+    pub members: Vec<DeviceId>,
+    pub signed_in: Vec<DeviceId>,
+}
+
 impl View {
+    pub fn has_named(&self, device: &DeviceId) -> bool {
+        self.all.has_named(device)
+    }
+
+    pub fn bans(&self, device: &DeviceId) -> bool {
+        self.all.is_banned(device)
+    }
+
+    /// Whether it is a member now, and somebody else has made it one.
+    pub fn has_by_hand(&self, device: &DeviceId) -> bool {
+        self.all.role(device).is_some() && self.others.role(device).is_some()
+    }
+
+    /// Whether it takes an edit to give it this `grant`. A grant by hand may have replaced the service's.
+    fn differs(&self, device: &DeviceId, grant: Option<&Grant>) -> bool {
+        self.own.grant(device).as_ref() != grant || (grant.is_none() && self.all.role(device).is_some_and(can_lapse))
+    }
+
     /// Whether somebody else has revoked or banned it.
     pub fn bars(&self, device: &DeviceId) -> bool {
         self.others.has_named(device) && self.others.role(device).is_none()
     }
 }
 
+/// No sign-in makes an admin, so none unmakes one.
+fn can_lapse(role: Role) -> bool {
+    role != Role::Admin
+}
+
 impl Space {
-    /// Also gives the devices that have a grant from the service.
+    /// Only one that the rules name has `private_types`.
     pub async fn open(
         office: &Office,
-        name: &str,
-        private_types: BTreeSet<TypeName>,
-    ) -> Result<(Self, Vec<DeviceId>), Error> {
-        let id = name.parse().unwrap_or_else(|_| SpaceId::named(&office.client.map().admin, name));
-        let mut space = Self { name: name.into(), id, known: BTreeSet::new(), own: BTreeSet::new() };
-        let (members, is_marked) = match space.learn_edits(office).await {
-            Err(ClientError::Deleted(_)) => return Ok((space, Vec::new())),
-            learnt => learnt.map_err(|error| space.failure(office, error))?,
-        };
-        if members.role(&office.key.id()) != Some(Role::Admin) {
-            return Err(space.failure(office, ClientError::NoSuchSpace));
-        }
-        if !is_marked {
-            let reading = Grant::Types(TypeRights { read: private_types, ..TypeRights::default() });
+        id: SpaceId,
+        name: String,
+        private_types: Option<BTreeSet<TypeName>>,
+    ) -> Result<(Self, Census), Error> {
+        let is_dropped = private_types.is_none();
+        let mut space = Self { name, id, is_dropped, known: BTreeSet::new(), own: BTreeSet::new() };
+        let (census, is_marked) = space.learn_edits(office).await?;
+        if let Some(read) = private_types.filter(|_| !is_marked) {
+            let reading = Grant::Types(TypeRights { read, ..TypeRights::default() });
             office.client.guard_private_types(id, &reading).await.map_err(|error| space.failure(office, error))?;
         }
-        let [own, _] = members.split(&space.own);
-        Ok((space, own.iter().map(|(device, _)| device).collect()))
+        Ok((space, census))
     }
 
-    /// Gives the members, and whether they say that the space has private types.
-    async fn learn_edits(&mut self, office: &Office) -> Result<(Members, bool), ClientError> {
-        let (members, edits) = office.client.members_and_history(self.id).await?;
-        self.known.extend(edits.iter().map(Change::id));
-        self.own.extend(edits.iter().filter(|edit| edit.author == office.key.id()).map(Change::id));
-        Ok((members, edits.iter().any(|edit| matches!(Extension::of(edit), Some(Ok(Extension::PrivateTypes))))))
+    pub async fn census(&mut self, office: &Office) -> Result<Census, Error> {
+        Ok(self.learn_edits(office).await?.0)
     }
 
-    /// `None` if the space has been deleted.
-    pub async fn look(&mut self, office: &Office, devices: &[DeviceId]) -> Result<Option<View>, Error> {
-        let (all, heads) = match office.client.membership(self.id, devices).await {
-            Err(ClientError::Deleted(_)) => return Ok(None),
-            found => found.map_err(|error| self.failure(office, error))?,
+    /// Also says whether the space needs no mark for private types.
+    async fn learn_edits(&mut self, office: &Office) -> Result<(Census, bool), Error> {
+        let Some((members, edits)) = self.as_admin(office, office.client.members_and_history(self.id).await)? else {
+            return Ok((Census::default(), true));
         };
+        let (own, signed_in): (Vec<_>, Vec<_>) = Members::by_sign_in(&edits).unzip();
+        self.known.extend(edits.iter().map(Change::id));
+        self.own.extend(own);
+        let members = members.iter().filter(|(_, role)| can_lapse(*role)).map(|(device, _)| device).collect();
+        let is_marked = edits.iter().any(|edit| matches!(Extension::of(edit), Some(Ok(Extension::PrivateTypes))));
+        Ok((Census { members, signed_in: signed_in.concat() }, is_marked))
+    }
+
+    /// `None` if the service has nothing more to do in the space.
+    fn as_admin<T>(
+        &self,
+        office: &Office,
+        found: Result<(Members, T), ClientError>,
+    ) -> Result<Option<(Members, T)>, Error> {
+        let is_admin = |(members, _): &(Members, T)| members.role(&office.key.id()) == Some(Role::Admin);
+        match found.and_then(|found| Some(found).filter(is_admin).ok_or(ClientError::NoSuchSpace)) {
+            Err(ClientError::Deleted(_)) => Ok(None),
+            Err(ClientError::NoSuchSpace) if self.is_dropped => Ok(None),
+            found => found.map(Some).map_err(|error| self.failure(office, error)),
+        }
+    }
+
+    /// `None` if the space has been deleted, or is the service's no longer.
+    pub async fn look(&mut self, office: &Office, devices: &[DeviceId]) -> Result<Option<View>, Error> {
+        let found = office.client.membership(self.id, &[devices, &[office.key.id()]].concat()).await;
+        let Some((all, heads)) = self.as_admin(office, found)? else { return Ok(None) };
         if !all.stands_on(&self.known) {
-            self.learn_edits(office).await.map_err(|error| self.failure(office, error))?;
+            self.learn_edits(office).await?;
         }
         let [own, others] = all.split(&self.own);
         Ok(Some(View { all, own, others, heads }))
@@ -161,7 +208,7 @@ impl Space {
     fn edits(&mut self, office: &Office, view: &View, wishes: &[Wish<'_>]) -> Result<Vec<Record>, ClientError> {
         let mut groups = Vec::<(Option<&Grant>, Vec<DeviceId>)>::new();
         for (device, grant) in wishes.iter().map(|(device, wish)| (*device, wish.map(|(grant, _)| grant))) {
-            if view.own.grant(&device).as_ref() != grant {
+            if view.differs(&device, grant) {
                 match groups.iter_mut().find(|(other, _)| *other == grant) {
                     Some((_, devices)) => devices.push(device),
                     None => groups.push((grant, vec![device])),
@@ -169,7 +216,7 @@ impl Space {
             }
         }
         let (mut parents, mut records) = (Heads::from_iter(view.heads.iter().copied().take(PARENTS)), Vec::new());
-        for (kind, payloads) in groups.iter().map(|(grant, devices)| view.own.payloads(devices, *grant)) {
+        for (kind, payloads) in groups.iter().map(|(grant, devices)| view.own.payloads_by_sign_in(devices, *grant)) {
             for payload in payloads {
                 let change = Change::sign(&office.key, view.all.tree(), parents, clock_ms(), kind, payload)?;
                 parents = Heads::one(change.id());

@@ -89,6 +89,9 @@ pub enum Intent {
         /// Whether it ends a revocation. It is `None` in the entries of 0.9.0, which all did.
         #[serde(default)]
         reinstates: Option<bool>,
+        /// Whether sign-ins or lapses have set it. Such entries and the operator's stand beside each other, and undo only their own kind.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        by_sign_in: bool,
     },
     /// These devices have this ban in every space, unless they have a greater one.
     #[serde(skip)]
@@ -139,12 +142,31 @@ impl Intent {
     /// These devices have at most this grant, or none. One that has been revoked stays so.
     pub fn limit(devices: Vec<DeviceId>, grant: Option<&Grant>) -> Self {
         let rights = grant.and_then(Grant::types).cloned();
-        Self::Limit { devices, role: grant.map(Grant::role), rights, reinstates: Some(false) }
+        Self::Limit { devices, role: grant.map(Grant::role), rights, reinstates: Some(false), by_sign_in: false }
     }
 
     /// These devices have at most this grant, and are revoked no longer.
     pub fn reinstate(devices: Vec<DeviceId>, grant: &Grant) -> Self {
-        Self::Limit { devices, role: Some(grant.role()), rights: grant.types().cloned(), reinstates: Some(true) }
+        Self::Limit {
+            devices,
+            role: Some(grant.role()),
+            rights: grant.types().cloned(),
+            reinstates: Some(true),
+            by_sign_in: false,
+        }
+    }
+
+    /// The same limit, as one that sign-ins have set or as the operator's.
+    pub fn set_by_sign_in(mut self, is_so: bool) -> Self {
+        if let Self::Limit { by_sign_in, .. } = &mut self {
+            *by_sign_in = is_so;
+        }
+        self
+    }
+
+    /// Whether it is a limit that sign-ins have set.
+    pub fn is_by_sign_in(&self) -> bool {
+        matches!(self, Self::Limit { by_sign_in: true, .. })
     }
 
     /// The grant in an [`Intent::Limit`].

@@ -38,8 +38,14 @@ fn may_be_outdated(filed: &Filed) -> bool {
 }
 
 impl Journal {
+    /// The operator's.
     pub(super) fn limits(&self, space: SpaceId) -> BTreeMap<DeviceId, Limits<'_>> {
+        self.limits_set(space, false)
+    }
+
+    pub(super) fn limits_set(&self, space: SpaceId, by_sign_in: bool) -> BTreeMap<DeviceId, Limits<'_>> {
         let mut entries = Vec::from_iter(self.of(space).iter().chain(self.of(ALL_SPACES)));
+        entries.retain(|filed| filed.entry.intent.is_by_sign_in() == by_sign_in);
         entries.sort_by_key(|filed| filed.file);
         let mut all = BTreeMap::<_, Limits<'_>>::new();
         for filed in entries {
@@ -83,8 +89,9 @@ impl Journal {
         &self,
         space: SpaceId,
         devices: &[DeviceId],
+        by_sign_in: bool,
     ) -> Vec<(Vec<RangeInclusive<NodeIndex>>, Vec<DeviceId>)> {
-        let (all, mut groups) = (self.limits(space), BTreeMap::<_, Vec<_>>::new());
+        let (all, mut groups) = (self.limits_set(space, by_sign_in), BTreeMap::<_, Vec<_>>::new());
         for device in devices {
             let revocations = all.get(device).into_iter().flat_map(|limits| &limits.revocations);
             let clusters = revocations.filter_map(|filed| filed.entry.saved_by.clone());
@@ -103,7 +110,9 @@ impl Journal {
         reach: Reach,
     ) -> Vec<Gap> {
         let mut by_grant = BTreeMap::new();
-        for (device, Limits { revocation, grant, revocations }) in self.limits(space) {
+        for (device, Limits { revocation, grant, revocations }) in
+            [false, true].into_iter().flat_map(|it| self.limits_set(space, it))
+        {
             // The operator may have repeated a revocation by hand, which does not say who had saved it before.
             let is_revoked = reach != Reach::Open && members.role(&device).is_none();
             let unrepeated = revocations.into_iter().filter(|filed| {
@@ -121,22 +130,49 @@ impl Journal {
                 Reach::Open => !may_be_outdated(lost),
             };
             if counts {
-                by_grant.entry(lost.entry.intent.grant()).or_insert((lost, Vec::new())).1.push(device);
+                let intent = &lost.entry.intent;
+                by_grant.entry((intent.is_by_sign_in(), intent.grant())).or_insert((lost, Vec::new())).1.push(device);
             }
         }
-        by_grant.into_iter().map(|(grant, (lost, devices))| lost.gap(Intent::limit(devices, grant.as_ref()))).collect()
+        by_grant
+            .into_iter()
+            .map(|((by_sign_in, grant), (lost, devices))| {
+                lost.gap(Intent::limit(devices, grant.as_ref()).set_by_sign_in(by_sign_in))
+            })
+            .collect()
     }
 
     /// What a space's `members` say of roles, and the journal does not. The space must have lost none of its entries.
-    /// Each comes with those of its `edits` that have made it, and with `heads` that cover them all.
+    /// Each comes with those of its `edits` that have made it, and with `heads` that cover them all. What the edits `by_sign_in` say
+    /// is recorded apart from what all others do.
     pub fn unrecorded_limits(
         &self,
         space: SpaceId,
         members: &Members,
         edits: &BTreeSet<ChangeId>,
+        by_sign_in: &BTreeSet<ChangeId>,
         heads: &[ChangeId],
     ) -> Vec<(Intent, Vec<ChangeId>)> {
-        let (mut all, mut unrecorded) = (self.limits(space), Vec::new());
+        let of_share = |share: &Members, by_sign_in| {
+            let lowered = members.lowered().filter(|device| share.has_named(device));
+            let unrecorded = Self::unrecorded(self.limits_set(space, by_sign_in), share, lowered, edits, heads);
+            Vec::from_iter(unrecorded.into_iter().map(|(intent, edits)| (intent.set_by_sign_in(by_sign_in), edits)))
+        };
+        if by_sign_in.is_empty() {
+            return of_share(members, false);
+        }
+        let [signed_in, others] = members.split(by_sign_in);
+        [of_share(&others, false), of_share(&signed_in, true)].concat()
+    }
+
+    fn unrecorded(
+        mut all: BTreeMap<DeviceId, Limits<'_>>,
+        members: &Members,
+        lowered: impl Iterator<Item = DeviceId>,
+        edits: &BTreeSet<ChangeId>,
+        heads: &[ChangeId],
+    ) -> Vec<(Intent, Vec<ChangeId>)> {
+        let mut unrecorded = Vec::new();
         // An entry with no edits is never lost. So it keeps a restore from granting what the space has gone on without.
         for (device, limits) in all.extract_if(.., |device, _| !members.has_named(device)) {
             let outdated = limits.grant.filter(|filed| may_be_outdated(filed)).map(|filed| filed.entry.intent.grant());
@@ -144,7 +180,7 @@ impl Journal {
         }
         // One entry for all spaces covers a ban.
         let is_only_banned = |device: &DeviceId| members.ban(device).is_some() && !members.has_granted(device);
-        for device in members.lowered().filter(|device| !is_only_banned(device)) {
+        for device in lowered.filter(|device| !is_only_banned(device)) {
             all.entry(device).or_default();
         }
         let mut groups = BTreeMap::<_, Vec<_>>::new();

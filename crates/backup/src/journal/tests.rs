@@ -135,9 +135,44 @@ fn a_repeat_names_the_clusters_that_have_revoked_a_device_since_it_was_last_rein
     let revoked = |time, nodes| Entry { saved_by: Some(nodes), ..entry(time, Intent::limit(vec![DEVICE], None)) };
     let reinstated = entry(2, Intent::reinstate(vec![DEVICE], &WRITER));
     let journal = journal_of([revoked(1, 0..=2), reinstated, revoked(3, 3..=5), revoked(4, 6..=9)]);
-    assert_eq!(journal.by_revoking_clusters(SPACE, &[DEVICE]), [(vec![3..=5, 6..=9], vec![DEVICE])]);
+    assert_eq!(journal.by_revoking_clusters(SPACE, &[DEVICE], false), [(vec![3..=5, 6..=9], vec![DEVICE])]);
     // The last was made by hand in the closed space, which has lost the one before.
     assert_eq!(lacking_grants(&journal, &[4], Reach::Closed), [None]);
     assert_eq!(lacking_grants(&journal, &[4], Reach::Open), []);
     assert_eq!(lacking_grants(&journal, &[3, 4], Reach::Closed), []);
+}
+
+#[test]
+fn what_sign_ins_have_taken_is_repeated_as_theirs_and_hides_nothing_of_the_operators() {
+    use instep_model::{Change, Heads, SecretKey};
+
+    let (key, reader) = (SecretKey::from_seed([9; 32]), Grant::Role(Role::Reader));
+    let [lapsed, narrowed, stolen] = [4, 5, 6].map(|byte| DeviceId([byte; 32]));
+    let blank = Members::new(SPACE, key.id());
+    let (mut members, mut history) = (blank.clone(), Vec::new());
+    for (kind, mut payloads) in [
+        blank.payloads_by_sign_in(&[stolen], Some(&WRITER)),
+        blank.payloads_by_sign_in(&[lapsed, narrowed], None),
+        blank.payloads(&[narrowed], Some(&reader)),
+        blank.payloads(&[stolen], None),
+    ] {
+        let tree = blank.tree();
+        history.push(Change::sign(&key, tree, Heads::one(tree.as_change()), 1, kind, payloads.remove(0)).unwrap());
+    }
+    history.iter().for_each(|edit| members.apply(edit));
+    let edits = history.iter().map(Change::id).collect();
+    let by_sign_in = Members::by_sign_in(&history).map(|(edit, _)| edit).collect();
+    let unrecorded = |journal: &Journal| journal.unrecorded_limits(SPACE, &members, &edits, &by_sign_in, &[]);
+    let copies = unrecorded(&Journal::default()).into_iter();
+    let journal = journal_of(copies.map(|(intent, edits)| Entry::new(SPACE, "north", 1, intent, edits)));
+    assert_eq!(unrecorded(&journal), []);
+
+    let gaps = journal.lacking_limits(SPACE, &blank, &BTreeSet::new(), Reach::Closed);
+    let expected = [
+        Intent::limit(vec![stolen], None),
+        Intent::limit(vec![narrowed], Some(&reader)),
+        Intent::limit(vec![lapsed, narrowed], None).set_by_sign_in(true),
+        Intent::limit(vec![stolen], Some(&WRITER)).set_by_sign_in(true),
+    ];
+    assert_eq!(Vec::from_iter(gaps.into_iter().map(|gap| gap.intent)), expected);
 }

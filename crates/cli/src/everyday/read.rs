@@ -19,7 +19,7 @@ use super::{Action, Space, space::parse_timeout};
 use crate::{
     exit::failure,
     output::{Format, byte_bar, note},
-    transfer::{FileLabel, write_output},
+    transfer::{FileLabel, holdings::ensure_readable, write_output},
 };
 
 pub const GET_EXAMPLES: &str = "\
@@ -71,6 +71,7 @@ impl Action for Get {
             }
             State::Pending => fetch(space, id, self.timeout)?,
             State::Skipped => {
+                ensure_readable(&space.status()?, object.entry.ty.as_str())?;
                 let message = format!("{id} is skipped: the type {:?} is not selected", object.entry.ty);
                 return Err(failure(Code::NotHeld, message));
             }

@@ -27,6 +27,13 @@ pub struct Holdings<'a> {
     moment: u64,
 }
 
+/// No sync, selection or pin brings in a type that the device may not read.
+pub fn ensure_readable(status: &Status, ty: &str) -> Result<()> {
+    let message = || format!("this device may not read the type {ty:?}");
+    ensure!(!status.forbidden.iter().any(|it| it == ty), failure(Code::NotPermitted, message()));
+    Ok(())
+}
+
 impl<'a> Holdings<'a> {
     /// The objects of the types that are wanted. Fails unless all of them are present.
     pub fn of(space: &'a Space, status: &'a Status, is_wanted: impl Fn(&str) -> bool) -> Result<Self> {
@@ -43,6 +50,7 @@ impl<'a> Holdings<'a> {
     fn listed(space: &'a Space, status: &'a Status, is_wanted: impl Fn(&str) -> bool) -> Result<Self> {
         let mut types = Vec::new();
         for (ty, counts) in status.by_type.iter().filter(|(ty, _)| is_wanted(ty)) {
+            ensure_readable(status, ty)?;
             for (missing, state) in [(counts.skipped, "skipped"), (counts.pending, "pending")] {
                 let message = || format!("{} of type {ty:?} {state}", count(missing, "object"));
                 ensure!(missing == 0, failure(Code::NotHeld, message()));

@@ -5,7 +5,7 @@ mod export;
 mod exported;
 mod file_label;
 mod folder_writer;
-mod holdings;
+pub mod holdings;
 mod id_paths;
 mod import_files;
 mod import_objects;

@@ -21,7 +21,9 @@ fn content_follows_the_grant_and_reaches_no_other_folder() {
 
     assert_eq!(tablet.sync()["forbidden"], json!(["private/pay"]));
     tablet.run(&format!("pin {slip}")).fails(5, "private");
-    tablet.run("export copy").fails(4, "private/pay");
+    for command in ["export copy", "export copy --type private/pay", &format!("get {slip}")] {
+        tablet.run(command).fails(5, "may not read the type \"private/pay\"");
+    }
     let files = read_files(&cluster.path("tablet"));
     let has_secret = |bytes: &Vec<u8>| bytes.windows(32).any(|it| it == &secret[..32] || it.starts_with(b"\"rate\""));
     assert!(!files.values().any(has_secret));

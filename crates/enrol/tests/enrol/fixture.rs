@@ -1,6 +1,9 @@
 //! A cluster with two spaces, a provider that signs whatever it is given, and the service between them.
 
-use std::sync::{Arc, Mutex};
+use std::{
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
 
 use axum::{Json, Router, routing::get};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
@@ -30,6 +33,8 @@ pub struct Firm {
     pub signing: Arc<Mutex<SecretKey>>,
     pub key: SecretKey,
     pub folder: TempDir,
+    /// The table in the rules.
+    pub table: String,
     issuer: String,
     url: String,
     http: reqwest::Client,
@@ -61,7 +66,20 @@ impl Firm {
         _ = tls.install_default();
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         let (operator, folder, url) = (cluster.client(), TempDir::new().unwrap(), String::new());
-        let mut firm = Self { cluster, operator, north, south, signing, key, folder, issuer, url, http, running: None };
+        let mut firm = Self {
+            cluster,
+            operator,
+            north,
+            south,
+            signing,
+            key,
+            folder,
+            table: GRANTS.into(),
+            issuer,
+            url,
+            http,
+            running: None,
+        };
         firm.start(settings).await.unwrap();
         firm
     }
@@ -71,7 +89,7 @@ impl Firm {
         if let Some((_, task)) = self.running.take().map(|(stop, task)| (drop(stop), task)) {
             task.await.unwrap();
         }
-        let rules = format!("issuer = {:?}\naudience = 'app'\n{settings}{GRANTS}", self.issuer).parse()?;
+        let rules = format!("issuer = {:?}\naudience = 'app'\n{settings}{}", self.issuer, self.table).parse()?;
         let service = Service::start(self.key.clone(), self.cluster.map().clone(), rules, self.folder.path()).await?;
         let ((listener, url), (stop, stopped)) = (listen().await, oneshot::channel());
         self.url = url;
@@ -108,6 +126,14 @@ impl Firm {
     pub async fn grants(&self, tablet: &SecretKey) -> [String; 2] {
         let of = async |space| self.operator.members(space).await.unwrap().grant(&tablet.id());
         [of(self.north).await, of(self.south).await].map(|it| it.as_ref().map(Grant::to_string).unwrap_or_default())
+    }
+
+    pub async fn wait_for_lapse(&self, tablet: &SecretKey) {
+        let began = Instant::now();
+        while self.grants(tablet).await != ["", ""] {
+            assert!(began.elapsed() < Duration::from_secs(120), "it does not lapse");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
 
     pub async fn edits(&self) -> usize {

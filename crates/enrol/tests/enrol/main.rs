@@ -1,6 +1,7 @@
 //! The service, between a real cluster and a stand-in for a provider. `checks/enrol` has a real provider.
 
 mod fixture;
+mod taking_away;
 
 use std::time::{Duration, Instant};
 
@@ -51,6 +52,9 @@ async fn each_wrong_request_is_told_why_and_changes_nothing() {
     for (claim, value, code) in [
         ("iss", json!("http://127.0.0.1:1"), "wrong_issuer"),
         ("aud", json!("payroll"), "wrong_audience"),
+        ("iss", json!([claims["iss"], "another"]), "wrong_issuer"),
+        ("aud", json!(["payroll", "app"]), "wrong_audience"),
+        ("azp", json!("payroll"), "wrong_audience"),
         ("exp", json!(now - 100), "expired"),
         ("nbf", json!(now + 500), "expired"),
         ("iat", json!(now + 500), "expired"),
@@ -103,9 +107,7 @@ async fn an_idle_tablet_lapses_until_its_next_sign_in_even_if_the_services_file_
     firm.sign_in(&idle, &["crew", "audit"]).await;
     let _lost = std::mem::replace(&mut firm.folder, tempfile::TempDir::new().unwrap());
     firm.start("lapse_after = '1s'").await.unwrap();
-    while firm.grants(&idle).await != ["", ""] {
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
+    firm.wait_for_lapse(&idle).await;
     assert_eq!(firm.grants(&by_hand).await, ["writer", ""]);
     firm.start("").await.unwrap();
     firm.sign_in(&idle, &["crew"]).await;

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use super::{EditTag, MemberEdit, Members, Seen, pack, tag_of};
 use crate::{Change, DeviceId, Extension, Kind, Payload, TypeRights};
 
-fn groups_of(edit: &Change) -> Vec<(Seen, Vec<DeviceId>)> {
+pub(super) fn groups_of(edit: &Change) -> Vec<(Seen, Vec<DeviceId>)> {
     match (MemberEdit::of(edit), Extension::of(edit)) {
         (Some(MemberEdit::Replace { groups, .. }), _) | (_, Some(Ok(Extension::Grant { groups, .. }))) => groups,
         _ => Vec::new(),

@@ -1,13 +1,35 @@
-//! One admin's share in the members. If its edits replace only its own, those of all others stay in force as limits.
+//! The share of sign-ins in the members. Their edits replace only each other, so all others stay in force as limits.
+//!
+//! Such an edit is an ordinary one, which lists [`SIGN_IN`] among those that it replaces. So it is known whichever key has signed it.
 
 use std::collections::BTreeSet;
 
-use super::{Member, Members, tagged};
-use crate::{ChangeId, DeviceId};
+use super::{EditTag, Member, Members, copies::groups_of, tagged};
+use crate::{Change, ChangeId, DeviceId, Grant, Kind, Payload};
+
+const SIGN_IN: EditTag = *b"sign-ins";
 
 impl Members {
+    /// [`Members::payloads`] for what a sign-in or a lapse does.
+    pub fn payloads_by_sign_in(&self, devices: &[DeviceId], grant: Option<&Grant>) -> (Kind, Vec<Payload>) {
+        let mut marked = self.excerpt(devices);
+        for device in devices {
+            marked.members.entry(*device).or_default().standing.insert(0, (SIGN_IN, None));
+        }
+        marked.payloads(devices, grant)
+    }
+
+    /// Those of the `edits` that were made so, or are copies of such, each with the devices that it names.
+    pub fn by_sign_in(edits: &[Change]) -> impl Iterator<Item = (ChangeId, Vec<DeviceId>)> {
+        edits.iter().filter_map(|edit| {
+            let marked = groups_of(edit).into_iter().filter(|((tags, _), _)| tags.contains(&SIGN_IN));
+            let devices = Vec::from_iter(marked.flat_map(|(_, devices)| devices));
+            (!devices.is_empty()).then(|| (edit.id(), devices))
+        })
+    }
+
     /// The roles as they would be if only these `edits` stood, and if only all others did. Each names only the devices that it
-    /// decides on. It is for an [excerpt](Members::excerpt).
+    /// decides on.
     pub fn split(&self, edits: &BTreeSet<ChangeId>) -> [Self; 2] {
         [true, false].map(|is_among| {
             let share = |(device, member): (&DeviceId, &Member)| {

@@ -120,6 +120,18 @@ impl Client {
         Ok(self.edit(space, Members::new(space, self.map().admin), heads, devices, grant).await?.changes)
     }
 
+    /// [`Client::cap`] for what sign-ins or lapses had done. The next sign-in replaces it.
+    pub async fn cap_by_sign_in(
+        &self,
+        space: SpaceId,
+        devices: &[DeviceId],
+        grant: Option<&Grant>,
+    ) -> Result<Vec<ChangeId>, ClientError> {
+        let (_, heads) = self.membership(space, &[]).await?;
+        let (kind, edits) = Members::new(space, self.map().admin).payloads_by_sign_in(devices, grant);
+        self.save_edits(space, heads, kind, edits).await
+    }
+
     /// Bans `devices` from a space, with the cluster's admin key, and returns once that is saved. Those that have ever been
     /// members are also revoked in the ordinary way, which outlasts the ban.
     pub async fn ban(&self, space: SpaceId, devices: &[DeviceId], ban: Ban) -> Result<Edited, ClientError> {

@@ -98,30 +98,32 @@ impl Merge<'_> {
             Intent::DeleteSpace => !own.journal.deletes(entry.space),
             _ => true,
         };
-        let (settled, reasserted) = self.own_limits();
+        let [(settled, reasserted), (settled_by_sign_in, also_reasserted)] =
+            [false, true].map(|it| self.own_limits(it));
         let mut additions = Vec::new();
         for filed @ Filed { entry, .. } in copy.journal.in_order() {
             if own.has(entry) || withdrawn.contains(&fingerprint(entry)) || !counts(entry) {
                 continue;
             } else if entry.intent.is_limit() && entry.space != ALL_SPACES {
+                let settled = if entry.intent.is_by_sign_in() { &settled_by_sign_in } else { &settled };
                 let is_new = |device| !own.has_limit(filed, device) && !settled.contains(&(entry.space, device));
                 additions.extend(narrowed(entry, is_new));
             } else {
                 additions.push(entry.clone());
             }
         }
-        additions.extend(reasserted);
+        additions.extend([reasserted, also_reasserted].concat());
         additions
     }
 
     /// Finds the journal's limits that the copy lacks, and that outrank its own. Gives the devices for which the copy is
     /// passed over, and the grants that have to follow what it adds.
-    fn own_limits(&self) -> (BTreeSet<(SpaceId, DeviceId)>, Vec<Entry>) {
+    fn own_limits(&self, by_sign_in: bool) -> (BTreeSet<(SpaceId, DeviceId)>, Vec<Entry>) {
         let Self { own, copy, .. } = self;
         let (mut settled, mut reasserted) = (BTreeSet::new(), Vec::new());
         for space in copy.journal.spaces() {
-            let own_limits = own.journal.limits(space);
-            for (device, its) in copy.journal.limits(space) {
+            let own_limits = own.journal.limits_set(space, by_sign_in);
+            for (device, its) in copy.journal.limits_set(space, by_sign_in) {
                 let Some(Limits { revocation, grant, .. }) = own_limits.get(&device) else { continue };
                 let is_unknown = |filed: &&Filed| !copy.has_limit(filed, device);
                 if revocation.iter().any(is_unknown) {

@@ -345,8 +345,8 @@ async fn describe(
         };
         for device in devices {
             let mut limited = gap.intent.grant();
-            if restored.members.has_named(device) {
-                limited = limited.zip(restored.members.grant(device)).map(|(limit, grant)| grant.within(&limit));
+            if restored.members.has_named(device) || grants.contains_key(device) {
+                limited = limited.zip(grants.remove(device).flatten()).map(|(limit, grant)| grant.within(&limit));
             }
             grants.insert(*device, limited);
         }

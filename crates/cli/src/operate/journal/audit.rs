@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream};
 use instep_backup::{Entry, Gap, Intent, Journal, Reach, Scope};
-use instep_model::{Ban, ChangeId, DeviceId, Members, SpaceId};
+use instep_model::{Ban, Change, ChangeId, DeviceId, Members, SpaceId};
 use instep_net::{Client, ClientError, ClusterFolder, clock_ms};
 use serde::{Deserialize, Serialize};
 
@@ -181,13 +181,15 @@ impl<'a> Audit<'a> {
         let mut visit = Visit { gaps: self.comparison(space).lacking_erasures(&excerpt).await?, ..Visit::default() };
         let state = State { heads: heads.iter().copied().collect(), last_file: self.journal.last_file_of(space) };
         if self.agreed.get(&space) != Some(&state) {
-            let (members, edits) = self.client.members_and_edits(space).await?;
+            let (members, history) = self.client.members_and_history(space).await?;
+            let edits = history.iter().map(Change::id).collect();
+            let by_sign_in = Members::by_sign_in(&history).map(|(edit, _)| edit).collect();
             // A lost cutoff needs no repeat, since `cluster expire` signs whatever is due.
             visit.outlived = self.journal.outlived_cutoffs(space, &members, |_| true);
             let lacking = self.journal.lacking(space, &members, &edits, Reach::Open).into_iter();
             visit.gaps.extend(lacking.filter(|gap| !matches!(gap.intent, Intent::CutOff { .. })));
             visit.bans = self.journal.unrecorded_bans(&members);
-            visit.copies = self.copies_of_edits(space, &members, &edits, &visit.gaps).await?;
+            visit.copies = self.copies_of_edits(space, &members, &edits, &by_sign_in, &visit.gaps).await?;
         }
         if visit.gaps.is_empty() && visit.copies.is_empty() && visit.bans.is_empty() && visit.outlived.is_empty() {
             visit.agreed = Some(state);
@@ -211,13 +213,14 @@ impl<'a> Audit<'a> {
         space: SpaceId,
         members: &Members,
         edits: &BTreeSet<ChangeId>,
+        by_sign_in: &BTreeSet<ChangeId>,
         gaps: &[Gap],
     ) -> Result<Vec<Entry>> {
         // A cluster that has these heads has all the edits that are copied.
         let (_, heads) = self.client.membership(space, &[]).await?;
         let mut intents = Vec::new();
         if !gaps.iter().any(|gap| gap.intent.is_limit()) {
-            intents = self.journal.unrecorded_limits(space, members, edits, &heads);
+            intents = self.journal.unrecorded_limits(space, members, edits, by_sign_in, &heads);
         }
         for (ty, retention) in members.retentions() {
             let is_lost = gaps.iter().any(|gap| matches!(&gap.intent, Intent::Retain { ty: lost, .. } if lost == ty));

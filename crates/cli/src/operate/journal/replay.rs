@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_backup::{Entry, Gap, Intent, Journal, Reach};
-use instep_model::{ChangeId, DeviceId, Extension, Members, SpaceId, TreeId, TypeName};
+use instep_model::{ChangeId, DeviceId, Extension, Grant, Members, SpaceId, TreeId, TypeName};
 use instep_net::{Client, ClientError, ClusterFolder, clock_ms};
 use instep_wire::Refusal;
 
@@ -43,8 +43,8 @@ pub async fn memberships(
 /// What an entry is, as a noun.
 pub fn describe(intent: &Intent) -> String {
     match intent {
-        Intent::Limit { devices, .. } => {
-            let devices = count(devices.len() as u64, "device");
+        Intent::Limit { devices, by_sign_in, .. } => {
+            let devices = count(devices.len() as u64, if *by_sign_in { "signed-in device" } else { "device" });
             match intent.grant() {
                 None => format!("the revocation of {devices}"),
                 Some(grant) => format!("the limit of {devices} to {grant}"),
@@ -150,12 +150,26 @@ impl Comparison<'_> {
         Ok(())
     }
 
+    async fn cap(
+        self,
+        devices: &[DeviceId],
+        grant: Option<&Grant>,
+        by_sign_in: bool,
+    ) -> Result<Vec<ChangeId>, ClientError> {
+        let Self { client, space, .. } = self;
+        if by_sign_in {
+            client.cap_by_sign_in(space, devices, grant).await
+        } else {
+            client.cap(space, devices, grant).await
+        }
+    }
+
     /// Each repeat says which clusters had saved the revocation, so that the device can hand back what those had saved before.
-    async fn revoke_again(self, devices: &[DeviceId]) -> Result<Vec<ChangeId>, ClientError> {
+    async fn revoke_again(self, devices: &[DeviceId], by_sign_in: bool) -> Result<Vec<ChangeId>, ClientError> {
         let Self { client, journal, space, .. } = self;
         let mut changes = Vec::new();
-        for (saved_by, devices) in journal.by_revoking_clusters(space, devices) {
-            let edits = client.cap(space, &devices, None).await?;
+        for (saved_by, devices) in journal.by_revoking_clusters(space, devices, by_sign_in) {
+            let edits = self.cap(&devices, None, by_sign_in).await?;
             if !saved_by.is_empty() {
                 let repeat = |&edit| Extension::Repeat { edit, saved_by: saved_by.clone() };
                 match client.extend_by_all(space, &Vec::from_iter(edits.iter().map(repeat))).await {
@@ -173,8 +187,12 @@ impl Comparison<'_> {
     async fn sign(self, members: &Members, intent: &Intent, time_ms: u64) -> Result<Vec<ChangeId>, ClientError> {
         let Self { client, journal, space, .. } = self;
         let edit = match intent {
-            Intent::Limit { devices, role: None, .. } => return self.revoke_again(devices).await,
-            Intent::Limit { devices, .. } => return client.cap(space, devices, intent.grant().as_ref()).await,
+            Intent::Limit { devices, role: None, by_sign_in, .. } => {
+                return self.revoke_again(devices, *by_sign_in).await;
+            }
+            Intent::Limit { devices, by_sign_in, .. } => {
+                return self.cap(devices, intent.grant().as_ref(), *by_sign_in).await;
+            }
             Intent::Ban { devices, ban } => {
                 let bans = devices.iter().map(|device| (*device, *ban)).collect();
                 return client.copy_bans(space, &bans).await.map(|()| Vec::new());
