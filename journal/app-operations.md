@@ -90,6 +90,20 @@ SQLite's import includes making the rows here. The tool has since left that out.
 
 Python's arguments are now also gathered in one buffer, where each number took a call through `ctypes`.
 
+Three runs of each release in turn on an idle machine, with 300,000 orders and all files in memory. These are medians, in ms. The command is that of [the tablet's rows](tablets-on-wi-fi.md#against-0100).
+
+| | 0.10.0 | a0eaa863 | SQLite | over SQLite's | target |
+|---|---:|---:|---:|---:|---|
+| list 1,000, from Python | 9.1 | 2.4 | 0.32 | 7.6 | 6: **missed** |
+| list all, from Python | 3,210 | 1,075 | 160 | 6.7 | |
+| list all, by `ls` | 2,042 | 2,137 | 160 | 13 | |
+| import until saved, from Python | 18,840 | 16,668 | 2,495 | 6.7 | 12 |
+| the same by the command | 16,114 | 18,230 | 2,495 | 7.3 | 12 |
+| add and drop an index, from Python | 19,489 | 393 | 358 | 1.1 | 2 |
+| contents of 5,000 changes, over HTTP | 15 | 0.58 | | | |
+
+SQLite lists only ids here. With values it took 0.87 ms in another run. 0.10.0 meets the import's target too against this load of SQLite, whose keys are random, so that is no gain of ours. Spelling ids in place shows no gain in `ls` or over HTTP.
+
 ## Left
 
 - Reading all values takes 15 µs an object, which is 13 times SQLite's, and is most of making a table. Its profile is flat: finding the stub, one read, checking the hash, parsing and writing the JSON.

@@ -47,6 +47,28 @@ A wrong guess: that a join's keys come in order, so that the overlay could look 
 
 The first version of replacing a value broke rollbacks, which read the old length. The store's tests of crashes found it at once.
 
+## Against 0.10.0
+
+`tools/tablet-rows.sh` at a0eaa863 and on 0.10.0, which was given the same stages, three times in turn on an idle EPYC. The join runs alone, and the other rows side by side on cores of their own.
+**Each play adds its absences to the space, so the second and third joins are larger,** for both alike. The host held up the last play of 0.11.0 a little.
+
+| | 0.10.0 | now | ratio | target |
+|---|---|---|---|---|
+| a join, s | 16.8, 18.0, 20.3 | 10.8, 14.0, 14.3 | 0.64, 0.78, 0.70 | 0.5: **missed** |
+| its flash, MB | 1,037, 1,132, 1,281 | 634, 730, 827 | | 650 for the first |
+| its memory, MB | 62, 65, 69 | 73, 75, 81 | | 80 for the first |
+| a minute away, s: median of nine; range | 1.23; 1.13 to 1.32 | 1.05; 0.88 to 1.28 | 0.85 | 0.75: **missed** |
+| the same with a cold cache | 1.36; 1.26 to 1.51 | 1.17; 0.89 to 1.31 | 0.86 | 0.75: **missed** |
+| 900,000 changes behind | 2.79; 2.56 to 2.89 | 2.17; 1.90 to 2.41 | 0.78 | 0.62: **missed** |
+| memory in those returns, MB | 53 to 61 | 60 to 79 | | |
+| one core: a join's CPU, s | 26, 29, 31 | 23, 29, 31 | | no more |
+| its memory, MB | 63, 67, 68 | 80, 74, 89 | | no more: **missed** |
+| one core: a return's CPU, s | 1.75; 1.66 to 2.02 | 1.93; 1.80 to 2.16 | 1.10 | no more: **missed** |
+| in step for 42 s: CPU, s | 3.1, 3.6, 3.3 | 3.6, 3.2, 3.8 | | no more: the ranges overlap |
+| its flash; its memory, MB | 33 to 40; 49 to 50 | 40 to 41; 49 to 56 | | likewise |
+
+The first table had a return at 0.72. 0.10.0 was quicker here, and we are about as quick as then. Why a return on one core takes a tenth more CPU time has not been traced, and returns were not profiled again.
+
 ## What limits it now
 
 Signatures have 27% of the CPU time, the digest's terms 14% and decoding 10%. With the two parts one after the other, four cores need a quarter of the first part's CPU time and then 5.3 s. That is about 9.7 s on the machine of the first table, or 0.57 of 0.10.0.
