@@ -32,6 +32,9 @@ successor, or delete the successor's packs as unlisted. Its late segment would c
 
 Some servers ignore conditions, so each opening tries a put that has to fail.
 
+A backup that followed went on writing after its catalog had been deleted. It said that it was 2 s behind, and devices free on-demand writes for such runs.
+It now looks for the catalog every 5 s, and ends if that is gone. The upkeep comes only every four minutes. Beginning again by itself would have meant writing into a place that is not empty and not known to be its own.
+
 ## The backup key
 
 The plan was one numbered list. Two folders could then each sign number 5, or a command could build on a stale node's list, and bring a revoked

@@ -15,7 +15,7 @@ from cases.following import _wait_for_the_backup
 from catalogue import Seen, case
 from processes import HOST, Device, Json, Process
 from rig import Ran, Rig
-from waits import Repeating, need, now, shell, until
+from waits import NEVER, Repeating, need, now, shell, until, waited
 
 # It is sent in three parts.
 VIDEO_BYTES = 20 << 20
@@ -330,3 +330,22 @@ def a_backup_in_a_bucket_is_over_two_seconds_behind(rig: Rig) -> Seen:
     office.sync()
     lost_s = max([killed_at - at for at, it in saved if not office.has(it["id"])], default=0)
     return lost_s > 2, f"the last {max(lost_s, 0):.2f} s are lost, of {len(saved)} objects"
+
+
+@case(30)
+def a_backup_follows_on_into_an_emptied_bucket(rig: Rig) -> Seen:
+    """All objects are deleted. If the catalog is being written just then, the backup is taken again."""
+    bucket, tablet = _start(rig)
+    _write(tablet)
+    follower = _spawn(rig, "follower", S3_PORT, "--follow")
+    _wait_for_the_backup(rig)
+    for path in [] if rig.is_control else bucket.paths():
+        if not path.endswith(".lock"):
+            bucket.remove(path)
+    _write(tablet)
+
+    def has_noticed() -> bool:
+        has_ended = not follower.is_running() and follower.has_logged("it has no backup")
+        return has_ended or "it has no backup" not in rig.attempt("verify", URL).error
+
+    return waited(has_noticed, 90, 1) == NEVER, f"it says: {follower.log_file.read_text()[-300:]}"

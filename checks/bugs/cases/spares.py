@@ -165,3 +165,40 @@ def a_repair_replaces_a_sound_node_that_only_it_cannot_reach(rig: Rig) -> Seen:
     time.sleep(5)
     last = _repair(rig)
     return _in_map(rig, spare), f"the repair gave {last}"
+
+
+def _first_spare_fails(rig: Rig, dies: bool) -> Seen:
+    """The nodes cannot reach it. A second spare stands by."""
+    nodes, first, second = rig.start(), _spare(rig), _spare(rig)
+    tablet = rig.device("tablet")
+    written = [tablet.save("photo", os.urandom(300_000))]
+    need(rig.is_healthy(30), "the cluster is healthy")
+    if rig.is_control:
+        return False, "no node fails"
+    rig.firewall.part(first, nodes)
+    nodes[0].wipe()
+    if dies:
+        until(lambda: "Replacing node 0" in _repair(rig, "--no-wait").error, "the first spare is called up")
+        first.wipe()
+    runs: list[Ran] = []
+
+    def is_mended() -> bool:
+        written.append(tablet.save("order", {"n": 1}))
+        runs.append(_repair(rig))
+        return runs[-1].code is None or (_in_map(rig, second) and rig.is_healthy(20))
+
+    if waited(is_mended, 180, 1) == NEVER or runs[-1].code is None:
+        return True, f"the last of {len(runs)} runs gave {runs[-1]}"
+    tablet.kill()
+    lacking = _lacking(rig, written)
+    return lacking > 0, f"it took {len(runs)} runs; lacking: {lacking}"
+
+
+@case(70)
+def a_repair_waits_for_good_for_a_spare_that_has_died(rig: Rig) -> Seen:
+    return _first_spare_fails(rig, dies=True)
+
+
+@case(70)
+def a_repair_waits_for_good_for_a_spare_that_is_cut_off(rig: Rig) -> Seen:
+    return _first_spare_fails(rig, dies=False)

@@ -197,6 +197,7 @@ impl Follower<'_> {
     }
 
     fn go_on(&mut self, session: &mut Session<'_>) -> Result<()> {
+        let mut found_at = session.passes.network.now();
         while session.passes.network.map().era() == session.passes.additions.run.era {
             session.passes.set_time(self.surroundings.clock().time_ms);
             if session.passes.tick_if_due() {
@@ -205,6 +206,13 @@ impl Follower<'_> {
             session.passes.step()?;
             if session.is_segment_due() {
                 session.seal()?;
+                // Segments count for nothing without the catalog, and only in a folder does the upkeep write a lost one again.
+                if self.place.disk().is_none() && session.sealed_at >= found_at + TROUBLE {
+                    if !Archive::is_at(&self.place)? {
+                        return Err(Error::NoBackup);
+                    }
+                    found_at = session.sealed_at;
+                }
                 self.surroundings.hear(News::RoundEnded);
                 self.report(session);
             }

@@ -5,6 +5,7 @@
 
 mod ailments;
 mod copies;
+mod failed_spares;
 mod limits;
 
 use std::collections::BTreeSet;
@@ -118,6 +119,7 @@ async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Wai
         note(format_args!("Nodes {recent:?} have been missed for less than {}.", humantime::format_duration(after)));
     }
     let Ok(map) = steady_map(&survey) else {
+        failed_spares::withdraw_if_any(folder, &survey, after).await?;
         ensure_change_repairs(&survey, &dead, after)?;
         return Ok(Removal::MapIsChanging);
     };
@@ -153,20 +155,25 @@ async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Wai
     let has_failing_co_owners =
         |node: &mut NodeIndex| ailing.contains_key(node) && !ailments::has_working_co_owners(&spaces, *node);
     let needed = Vec::from_iter(dead.extract_if(.., has_failing_co_owners));
-    let standing_by =
-        spares::roll_call(folder, &client).await?.into_iter().filter_map(|(it, room)| Some((it, room.ok()?)));
+    let roll = spares::roll_call(folder, &client).await?;
+    let standing_by = Vec::from_iter(roll.into_iter().filter_map(|(it, room)| Some((it, room.ok()?))));
     let replaceable = Vec::from_iter(dead.iter().copied().filter(|node| may_go(*node).is_ok()));
-    let heirs = limits.match_spares(&replaceable, standing_by.collect());
+    // With a spare at hand, it is not the limits that keep such a node.
+    let is_held = |node: &mut NodeIndex| !standing_by.is_empty() && !replaceable.contains(node);
+    let held = Vec::from_iter(dead.extract_if(.., is_held));
+    let heirs = limits.match_spares(&replaceable, standing_by);
     dead.retain(|node| heirs.iter().all(|(index, _)| index != node));
     let (leavers, mut left) = limits.choose(&dead, may_go);
     left.extend((!needed.is_empty()).then(|| ("their co-owners lack working copies too".into(), needed)));
+    left.extend(held.into_iter().filter_map(|node| Some((may_go(node).err()?.to_string(), vec![node]))));
     if !heirs.is_empty() {
         for (index, spare) in &heirs {
             note(format_args!("Replacing node {index} with the spare at {}.", spare.address));
         }
         left.extend((!leavers.is_empty()).then(|| ("the next run removes them".into(), leavers)));
         let replacements = heirs.iter().map(|(index, spare)| Replacement { index: *index, place: Some(spare.place()) });
-        reshape::run(folder, Reshape::Replace(replacements.collect()), false, !waiting.no_wait).await?;
+        let replacing = reshape::run(folder, Reshape::Replace(replacements.collect()), false, !waiting.no_wait);
+        failed_spares::watch_over(replacing, folder, &client, after).await?;
     } else if !leavers.is_empty() {
         note(format_args!("Removing nodes {leavers:?}."));
         notes::write(&sizes_file, &Sizes { full: limits.full_size, repaired: map.nodes.len() - leavers.len() })?;
