@@ -73,3 +73,64 @@ A test is replaced only by one as strict, or where its promise has changed by de
 | `moved_folder::a_device_whose_folder_is_gone_takes_no_writes…` | It gave 10,000 changes 30 s to be saved. Under qemu the test takes over 20 s on an idle machine, and it failed in two of three runs beside others. It now fails if none is saved for 30 s | not checked. It no longer bounds the whole time, and whether admission has made that longer is not known |
 | `dead_boxes::on_an_uplink…` (new in this release) | It wanted the longest save under 1.5 s, and a `sync` while writes go on. The system misses both in some seeds. It now wants nine saves in ten within 1 s, the longest under 3 s, and a `sync` once writes stop | **weaker,** so both earlier assertions are tests of their own again, which are expected to fail |
 | `fetching::a_sync_ends_although_something_is_always_pending` | Its limit of 3 s became three limits that follow from its rates, and a cap of 4 s. Seeds and workload are the same. By those rates an ideal `sync` can need 3.15 s, and 7 of its 16 seeds now take 3.2 to 3.7 s. Probably the office's photos are saved sooner, so that more are owed; that is not shown | Rewritten by somebody who had not changed the product. It is tighter than 3 s up to 22 photos, and **looser above.** Nobody has checked the new form |
+
+## With turns to upload, private types, buckets and bundles
+
+A model that had made none of these changes gave each verdict, by reading. After that, `one_photo_does_not_wait_for_a_crowds` was put back in its first form. It passes, but another schedule has failed it, so the known issue stays.
+The new `huge_programs` races the 10 s of a query, so it is not run on Arm, which CI emulates.
+
+| test | what changed | why | verdict |
+|---|---|---|---|
+| `turns_to_upload::one_photo_does_not_wait_for_a_crowds` (new in this round), now `a_new_comers_first_turn_does_not_wait_for_a_round` | It wanted a 200 kB photo saved within 5 s, and later within 8 s. Its start then moved from 30 to 35.5 s. It now wants 30 kB sent within 6 s. | It failed, and the cause was not traced. The README lists the bug. | weaker: the limit, the timing and the goal of a failing test were changed, and the system was not. Nothing has to be saved any more, and no expected failure keeps the first form |
+| `turns_to_upload::a_crowds_photos_fill_the_uplink…` (new in this round) | 40 tablets bring 8 MB at once, where 60 brought 24 MB one by one. The limit is 30 s, and was 80 s. A first draft also played a queue of 30 ms. | To spare CI. With that queue, saves took 0.8 s against a limit of 0.5 s. | weaker: the limit is 1.36 times the link's time, and was 1.21. A crowd that comes one by one is no longer held to 0.5 s here, and the failing short queue was dropped |
+| `turns_to_upload::uploads_go_on_when_the_box_restarts_or_dies` (new in this round) | 12 tablets and 24 s, in place of 30 and 50 s. The box dies after 4 s, not 10 s. | To spare CI. | weaker: the crowd is smaller, and each tablet has 2 s, where it had 1.67 s |
+| deploy/alerts.test.yml, a node down and a second with a full disk | It expects `InstepSpacesCannotSave` in place of `InstepSavingAtRisk`, and is given that alert's own series. | The old alert paged for any two nodes of one zone, and is gone. | weaker: the page now follows from the added input, and not from the dead node and the full disk. The cases with a real Prometheus fill no disk, so no test shows that this pair pages |
+| deploy/alerts.test.yml, spaces that cannot save | Its input is the series by group. | The rule reads that now. | as strict |
+| deploy/alerts.test.yml, the five tests without `up` | Each gains an `up` series. | `InstepNotScraped` would fire too. It has a test of its own. | as strict |
+| `test_metrics_pass_promtool_and_match_the_alerts_and_the_manual` | It runs a repair first, reads docs/reference/metrics.md, and counts two `payload_disk_*` names as sampled. | The timers' metrics need a run, and those two a second disk. | weaker: two alerts' names are taken on trust. A case reads `payload_disk_free_bytes`, but no test reads `payload_disk_size_bytes` |
+| the runner's rule "short of cores" | A part without nodes is judged until its own end, and not the last part's. | It then reads its replicas with all cores, which is not timed. | weaker: some split runs now count that did not. The reason is sound, a new test holds the boundary, and runs in one part are judged as before |
+| the simulator's operator | Before it opens a restored cluster, it also waits for repeated grants of the same role, and for those that take a private type away. | Site seed 183 opened early and failed. The real `cluster open` repeats every later grant to a device from its journal first. | as strict: the order that is gone is one that the real command does not make with a whole journal. This was checked by reading, and the seed was not replayed |
+| the simulator's slow disk | A write of the log is charged to its own fsync, and not to the next. | A long batch's fsync took no time. | stricter: at no moment has less been charged than before |
+| crowd seeds in CI | The 17 seeds below 36 that strain the nodes are played, beside 3 and 27. They include the earlier 4, 9 and 32. Seed 5 is still an expected failure, and the range ends just before 37, the next of its kind. | More seeds pass. | stricter |
+| `run_crowd_seed`, `check_nobody_was_held_up` | Bytes sent and readiness are checked before the waits. | The expected failures now show that those two hold. | stricter |
+| the simulator's excuse for a log that is set apart | There is none if the peer has the saved record in its log. It ends at the first start without that log. | It was wider than its reason. | stricter |
+| the simulator's check of progress beside a lying box | 60 s in place of 195 s. | A box's allowance is 45 s. | stricter |
+| `lying_boxes`, the lies that last for ever | 55 s in place of 180 s. | The same. | stricter |
+| `site_choice::no_excuse_keeps_a_device_for_ever` | 46 s in place of 151 s, with sessions that are shorter to match. | The same. | stricter |
+| `site_choice::the_pauses_between_short_subscriptions_count_as_waiting` | 46 s in place of 151 s. | The same. | stricter |
+| the simulator's boxes, and so all site seeds | Boxes know the size of their disks, nodes see a site's address, and `Trail` is among the random lies. The seeds are the same, and tell other stories. | Real boxes and nodes know those things. | stricter |
+| the simulator's checks of an object's state and of saved content on a device | A selected object may be skipped, or lack content, if a grant may have kept its type from that device. | Private types are new. A new check judges them at rest, unless the members have forked. | as strict: the excuse is only for private types, which no earlier seed has |
+| the simulator's check that boxes are used | A box counts only if it may read all that the tablet selects and may read. | A tablet passes over any other box. | as strict: it differs only for private types |
+| the simulator's random runs | The types come from the options, devices are given a wall clock, and frames are searched for private content. | There are two new families of seeds. | as strict |
+| `dead_boxes::a_sync_at_a_site_without_its_box_returns_while_writes_go_on` | It is no expected failure any more, and allows 60 s in place of 180 s. It plays the first 6 of its 64 seeds. | The bug is fixed. It used to stop at the first seed. | stricter |
+| `backups::following::a_photo_that_has_come_since_the_last_segment…` | It unwraps a count. | That call can fail now. | as strict |
+| `a_radios_delays_do_not_pass_for_a_queue` | The least speeds with jitter are 0.9 and 0.7, and were 0.85 and 0.6. | The estimator is better. | stricter |
+| the model in crates/wire/src/link/tests.rs | It plays a node's request for the payload, and a resting upload's rare frame. It can add small writes and a path that grows. | The product does so. No limit was loosened. | as strict |
+| `overlay::it_finds_what_a_plain_map_finds…` | Keys also repeat at once, with values of differing lengths. | A value can now be replaced in place. | stricter |
+| `what_is_no_plain_read_fails_by_name_and_changes_nothing` | It also tries `PRAGMA user_version = 1`. | Readers may now read that pragma. | stricter |
+| `a_waiting_query_runs_again_only_for_the_tables_that_it_reads` | It calls through `block_on`. | The function is async now. | as strict |
+| crates/device/src/driver/tests.rs | One `unwrap` is gone. | That call no longer fails. | as strict |
+| the store's `deletions` tests, and the feed's `purges_come_in_pages` | They use new accessors, with the same assertions. | The lists were replaced. | as strict |
+| the stand-ins for a node in the feed's `lone_node` and `storm` | They give a permit that reads all, in place of a reader's role. | The interface has changed. They have no private types. | as strict |
+| the model's `members`, the node's `claims`, the site's `marks`, and `only_a_node_is_taken_for_another_version_of_instep` | A new field, argument or module name. | The interfaces have changed. | as strict |
+| `three_quarters_of_the_nodes_stay…`, `no_zone_is_dropped_and_no_disk_is_filled` | They moved to repair/limits.rs, with the same assertions. | The file was split. | as strict |
+| the golden file devices.txt | It has new messages for turns and mail. No earlier bytes changed. | Turns to upload and bundles are new. | as strict |
+| the golden files relays.txt, admin.txt, ledger.txt and nodes.txt | They have new entries. The bytes of `Follow`, `Status`, `Deposits` and the ledger's deposits have grown. | Those have new fields. | as strict |
+| the fleet's `only_finished_files_are_shared` | It has two more files. A content segment is shared only if two follow it. | Opening a copied store writes the last but one again. | stricter |
+| the fleet's `a_box_serves_real_and_light_tablets_and_comes_back_from_each_fault` | It also checks the site's plot. | The plot is new. | stricter |
+| the runner's light tablets and its split runs | Light tablets take turns, count only proven bytes for a box, and pull long memberships to the end. Devices without a site are dealt out after the sites. The wait for boxes comes before the start is set. | They follow the product, and a split run starts together. | as strict |
+| the case `a_backup_to_a_url_succeeds_into_a_local_folder` | It uses `gs://` in place of `s3://`. | Buckets are supported, and have cases of their own. | as strict |
+| the case `a_short_query_takes_a_gigabyte_before_it_runs` | It is no expected failure any more. | The bug is fixed. | stricter |
+| the case `thrifty_fetch_of_a_photo_waits_for_the_whole_catch_up` | It is no expected failure any more. | The bug is fixed. | stricter |
+| the pressure scene with slow fsyncs | It also reports the nodes' CPU. | One more figure. | as strict |
+| the record's suite `sites`, with its rules and sample | It has two more drills and five more rules, and the sample was recorded again. The two rules for private types have no made-up breach. | Sharing and private types are new. | stricter |
+| crates/api/schemathesis.toml | `receive` and `get_countersigned` may answer valid input with 400, 404 or 410. | No schema can describe a signed bundle or a countersignature. | as strict: both operations are new |
+| the OpenAPI step, the scripts' step, and the Kotlin and Swift cluster tests | They also run a generated client, follow links between pages, and play the calls that suspend. | Those are new. | stricter |
+| the fuzz target `frames` | It also reads its input as a bundle. | Bundles are new. | stricter |
+| the planted bug "a box's excuses never end" | It plants an allowance of 150 s, in place of one that is a thousand times too long. | The old line is gone. | stricter |
+| the planted bugs whose lines have moved or changed, in the backup, the feed, the site, the node, the replica and the store | They quote the new files and lines, and name the same tests. | Files were split, and permits replaced roles. | as strict |
+| the journal's `a_repeat_names_the_clusters_that_have_revoked_a_device…` | One more argument, with the same assertion. | The limits that sign-ins set are kept apart. | as strict |
+| `private_types::content_follows_the_grant_and_reaches_no_other_folder` (new in this round) | An export of a forbidden type must exit with 5 and say why, where it exited with 4. It also tries `--type` and `get`. | The advice that came with 4 could not help. | stricter |
+| enrolment's `an_idle_tablet_lapses…` and `each_wrong_request_is_told_why…` (new in this round) | The first one's endless wait fails after 120 s. The second tries three more wrong tokens. | A miss hung the test, and more tokens are refused. | stricter |
+| the model of deposits in crates/rules, with `each_part_of_the_rule_for_deposits_is_needed` | An owner can also leave a space and stay in the map with its record. Two more flaws must do harm. | A later change of the map can bring such a node back. | stricter |
+| `remote_places_have_a_scheme_and_folders_have_none` | It moved to crates/cli/src/location.rs unchanged. | The file was replaced. | as strict |

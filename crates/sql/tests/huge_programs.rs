@@ -12,6 +12,7 @@ fn doubling(tables: usize, how: &str) -> String {
 }
 
 #[test]
+#[cfg_attr(target_arch = "aarch64", ignore = "under emulation the query's time can run out before its memory")]
 fn a_query_that_is_too_large_to_compile_is_refused_and_nothing_else_is() {
     let apps_own = rusqlite::Connection::open_in_memory().unwrap();
     let (cluster, folder) = (TestCluster::start(3), tempfile::tempdir().unwrap());

@@ -89,6 +89,15 @@ fn a_crowds_photos_fill_the_uplink_and_a_steady_writers_saves_stay_quick() {
     assert!(depot.world.now() < began + secs(30) && p99(&saves) <= ms(500), "{figures}");
 }
 
+#[test]
+fn one_photo_does_not_wait_for_a_crowds() {
+    let mut depot = Depot::new(Uplink::new(20.0, 5.0, ms(500)), 20, Backlog { objects: 10, ..PHOTOS });
+    let late = depot.crowd.pop().unwrap();
+    depot.work(secs(30));
+    depot.world.set_pace(late, Pace::Live).unwrap();
+    depot.world.wait_until("a photo is saved", secs(5), |world| world.status(late).unsaved < 10);
+}
+
 /// A round of turns takes 13 s. A photo that does not fit into its first turn waits for one.
 #[test]
 fn a_new_comers_first_turn_does_not_wait_for_a_round() {
