@@ -51,7 +51,10 @@ def _add_types_together(rig: Rig, is_one_away: bool = True) -> tuple[list[Device
         writers.pop().kill()
         nodes[2].kill()
         time.sleep(2)
+        # Each owner must admit its batch before it hears of the other's.
+        link.shape(0, rtt=1)
     side_by_side(write, writers, 1 if rig.is_control else 3)
+    link.shape(0, rtt=0.2)
     if is_one_away:
         nodes[2].start()
         rig.ready()
