@@ -268,6 +268,11 @@ def expired_object_comes_back(facts: Facts) -> None:
     again(facts, _expired_reads(facts)[0])
 
 
+@breaks("E4")
+def expired_object_is_called_erased_after_a_sync(facts: Facts) -> None:
+    again(facts, _expired_reads(facts)[0], k="fetch", st=410, r={"error": "erased", "message": ""})
+
+
 @breaks("E1 E2 E6")
 def object_goes_before_expires_ms(facts: Facts) -> None:
     _expired_reads(facts)[0]["r"]["expires_ms"] = 3e12

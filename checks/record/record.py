@@ -18,6 +18,7 @@ Json = dict[str, Any]
 # `cust` has names, `sign` has names and is create-only, and `read` has retention.
 # A `pa` and a `pb` are always made in one batch.
 TYPES = ["order", "cust", "sign", "photo", "read", "form", "memo", "pa", "pb"]
+PRIVATE_TYPE = "private/pay"
 # The devices that the apps use.
 APPS = [f"d{number}" for number in range(6)]
 # Where there are disasters, this device selects all, and so has to bring back all that it has seen.

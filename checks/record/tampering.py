@@ -6,8 +6,10 @@ from types import ModuleType
 
 import drill_lies  # noqa: F401
 import lies  # noqa: F401
+import privacy_lies  # noqa: F401
 import record
 import rules
+import sharing_lies  # noqa: F401
 import site_lies  # noqa: F401
 from lying import LIES
 from rules.facts import Facts

@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from random import Random
 
+from load.sharer import Sharer
 from load.world import World
-from load.writer import Writer
 from processes import Device
 from record import ARCHIVE, TYPES, Json
 
@@ -22,7 +22,7 @@ SELECT id, name, value, held_heads, conflicted, unsaved,
 FROM "{0}" a"""
 
 
-class App(Writer):
+class App(Sharer):
     def __init__(self, world: World, device: Device, space: int) -> None:
         super().__init__(world, device, space)
         self._cursor: str | None = None
@@ -48,6 +48,9 @@ class App(Writer):
             mix[self.burst] = 2
         if "crowd" in parts:
             mix |= {self.select: 1.5, self.repeat: 6, self.leave: 0.15, self.long_batch: 0.15}
+        if "bundles" in parts:
+            mix |= {self.share: 5, self.receive: 5, self.read_proposals: 2}
+            mix |= {self.countersign: 2, self.read_countersignature: 5}
         if "old-edits" in parts:
             mix[self.edit_old] = 0.7
         if "disaster" in parts or "drills" in parts:

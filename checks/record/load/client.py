@@ -24,7 +24,7 @@ def slim(part: Any) -> Any:
         if "objects" in part:
             objects = part["objects"]
             part = part | {"objects": [it for it in objects if it["type"] != "bulk"], "count": len(objects)}
-        has_no_values = ("objects" in part and "left" not in part) or "changes" in part
+        has_no_values = ("objects" in part and "left" not in part) or ("changes" in part and "value" not in part)
         return part if has_no_values else {name: slim(value) for name, value in part.items()}
     if isinstance(part, list):
         return [slim(item) for item in part]

@@ -12,13 +12,13 @@ from waits import shell
 
 
 class DeviceFaults:
-    def __init__(self, world: World) -> None:
-        self._world, self._nap = world, world.pacing.nap
+    def __init__(self, world: World, devices: list[Device]) -> None:
+        self._world, self._devices, self._nap = world, devices, world.pacing.nap
         self._copied_at: dict[Device, float] = {}
 
     def outage(self, dice: Random) -> None:
         world = self._world
-        device = dice.choice(world.devices)
+        device = dice.choice(self._devices)
         kinds = ["kill", "kill", "stop", "pause", "offline", "offline", "away", "pace", "slow"]
         if device in world.devices[:2] and "restores" in world.parts:
             kinds += ["restore" if device in self._copied_at else "copy"] * 5
@@ -65,7 +65,7 @@ class DeviceFaults:
 
     def flicker(self, dice: Random) -> None:
         world = self._world
-        device = dice.choice(world.devices)
+        device = dice.choice(self._devices)
 
         def work() -> None:
             device.kill()
@@ -80,7 +80,7 @@ class DeviceFaults:
     def rot(self, dice: Random) -> None:
         """One bad byte in a device's store, and the next only once `verify` finds that device sound."""
         world = self._world
-        device = dice.choice(world.devices[2:])
+        device = dice.choice(self._devices[2:])
 
         def is_target(path: Path) -> bool:
             name = str(path.relative_to(device.data))

@@ -9,10 +9,11 @@ USUAL = frozenset(
 )
 FURTHER = frozenset(
     "refusals thin flicker storm full tight rot damage power disaster churn crowd long bulk "
-    "keeps clocks admins interrupts hectic lost-cutoffs relays slow-copies aftermath follow sites".split()
+    "keeps clocks admins interrupts hectic lost-cutoffs relays slow-copies aftermath follow "
+    "sites bundles private".split()
 )
 # A part, and those that it switches off, since together they would lose more than is promised to be survived.
-EXCLUDES = {"disaster": {"maps", "losses", "scratch"}, "power": {"maps", "losses"}}
+EXCLUDES = {"disaster": {"maps", "losses", "scratch", "private"}, "power": {"maps", "losses"}}
 NUMBERS = {"seed": 1, "nodes": 3, "spaces": 1, "seconds": 90, "keep": 16, "lull": 25, "depots": 1, "largest_mb": 0}
 
 

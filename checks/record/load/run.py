@@ -9,6 +9,7 @@ from load import admin, disasters, disk_faults, drills, ending, firewall, lulls,
 from load.app import App
 from load.device_faults import DeviceFaults
 from load.options import Options
+from load.payroll import Payroll
 from load.readers import Listener, Office, Syncer, Watcher
 from load.timers import Timers
 from load.world import World
@@ -49,7 +50,7 @@ def _start_bulk(world: World) -> None:
 
 
 def _start_faults(world: World, timers: Timers) -> None:
-    devices, keep = DeviceFaults(world), world.options.keep
+    devices, keep = DeviceFaults(world, world.devices), world.options.keep
     # A part, its step, and the mean number of seconds between two steps.
     plan: list[tuple[str, Callable[[Random], object], float]] = [
         ("nodes", partial(node_faults.outage, world), 4),
@@ -95,7 +96,10 @@ def play(options: Options) -> int:
         world.start()
         timers = Timers(world)
         script = drills.Drills(world) if world.is_drilled else None
+        payroll = Payroll(world) if "private" in world.parts else None
         apps, offices = _start_apps(world)
+        if payroll:
+            payroll.start()
         if "bulk" in world.parts:
             _start_bulk(world)
         _start_faults(world, timers)
@@ -107,6 +111,8 @@ def play(options: Options) -> int:
             time.sleep(options.seconds)
         world.pacing.end()
         ending.play(world, timers, apps, offices)
+        if payroll:
+            payroll.end()
         if script:
             script.end()
         world.record.add("end")

@@ -1,5 +1,6 @@
 """What befalls boxes, and the devices that come and go at their sites."""
 
+import shutil
 from random import Random
 
 from load.boxes import Box
@@ -37,6 +38,8 @@ def _play(world: World, box: Box, what: str, dice: Random) -> None:
             box.copy_to("old")
         elif what in ("wipe", "old disk"):
             box.put_back("empty" if what == "wipe" else "old")
+            # Every node that the copy knows may have been replaced since.
+            shutil.copy(world.rig.map, box.data / "cluster.toml")
         nap(dice, dice.choice([2, 12]))
         box.start()
 

@@ -51,6 +51,8 @@ class Hearsay:
         self.read: set[str] = set()
         # For each object, bytes of its payloads that an erasure has to remove.
         self.markers: dict[str, list[bytes]] = defaultdict(list)
+        # The last ones that the apps have made.
+        self.bundles: list[bytes] = []
 
     def add(self, kind: str, object_id: str) -> None:
         if object_id not in self.born:

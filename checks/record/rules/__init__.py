@@ -16,10 +16,12 @@ from rules import (
     holdings,
     operations,
     outcomes,
+    privacy,
     reshaping,
     retention,
     rights,
     selections,
+    sharing,
     sites,
     starts,
     strictness,
@@ -43,7 +45,7 @@ PARTS: tuple[ModuleType, ...] = (
     operations,
     health,
 )
-PARTS += (demands, strictness, holdings, starts, reshaping, aftermath, sites)
+PARTS += (demands, strictness, holdings, starts, reshaping, aftermath, sites, privacy, sharing)
 
 
 def judge(facts: Facts, parts: Sequence[ModuleType] = PARTS) -> Verdict:

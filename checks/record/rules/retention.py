@@ -72,7 +72,9 @@ def check(facts: Facts, rule: Verdict) -> None:
         _check_not_early(facts, rule, object_id, entry)
     for sight in facts.sights:
         if sight.item and (first := missed.get(sight.object_id)):
-            may_show = first["t1"] > current_as_of(facts, sight) or _cutoff_may_be_lost(facts, first, sight.entry)
+            # An erasure is final, so a `fetch` reports it without asking a node.
+            since = facts.synced(sight.entry) if sight.item == {"erased": True} else current_as_of(facts, sight)
+            may_show = first["t1"] > since or _cutoff_may_be_lost(facts, first, sight.entry)
             rule("E4 an expired object stays gone", may_show, *sight, first["t1"] - facts.log.zero)
     if facts.log.has_ended:
         _check_not_late(facts, rule)

@@ -39,8 +39,5 @@ def check(facts: Facts, rule: Verdict) -> None:
         rule(
             "a revoked box gets nothing later, and is left", not entry["files"] and not entry["is_in_use"], entry, entry
         )
-    for entry in log.of("private"):
-        rule("private content reaches only its readers' folders", not entry["leaked"], entry, entry)
-        rule("private content reaches its readers", not entry["lacks"], entry, entry)
     for entry in log.of("box at the end"):
         rule("every box ends in step", entry["answers"] and set(entry["conditions"]) <= {"in_step"}, entry, entry)

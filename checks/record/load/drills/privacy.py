@@ -6,8 +6,7 @@ from load.drills.cluster import frozen
 from load.drills.patience import wait_for
 from load.drills.stage import Stage
 from processes import HOST, Process
-
-PAY, SPACE = "private/pay", "payroll"
+from record import PRIVATE_TYPE
 
 
 def _marks_in(process: Process, marks: list[bytes]) -> int:
@@ -19,7 +18,7 @@ def _marks_in(process: Process, marks: list[bytes]) -> int:
 def change_readers(stage: Stage) -> None:
     """Two tablets at a box select everything. They and the box gain and lose the type, each time with a node down."""
     rig, box, in_space = stage.rig, stage.dice.choice(stage.world.boxes), stage.cluster.in_space
-    space = rig.new_space(SPACE)
+    space = rig.new_space("payroll")
     stage.cluster.must("site", "admit", box.id, f"--address={HOST}:{box.port}", f"--space={space}", *rig.admin)
     office = rig.device("paymaster", spaces=[space])
     tablets = [rig.device(f"payee{number}", spaces=[space], role="reader") for number in range(2)]
@@ -32,9 +31,11 @@ def change_readers(stage: Stage) -> None:
     for readers in ([], [first], [first, box], [box, second], [second], []):
         with stage.away(stage.dice.choice(rig.owners(space)), "dead"):
             for member, key in members.items():
-                in_space("grant", space, key, "--role=reader", "--widen", *[f"--read={PAY}"] * (member in readers))
+                in_space(
+                    "grant", space, key, "--role=reader", "--widen", *[f"--read={PRIVATE_TYPE}"] * (member in readers)
+                )
             payloads = [os.urandom(size) for size in (100, 10_000, 300_000)]
-            objects = [office.save(PAY, payload)["id"] for payload in payloads]
+            objects = [office.save(PRIVATE_TYPE, payload)["id"] for payload in payloads]
         marks = [payload[:32] for payload in payloads]
         for tablet in tablets:
             tablet.sync()
