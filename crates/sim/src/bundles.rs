@@ -16,12 +16,14 @@ impl World {
 
     /// Has a tablet take in a bundle, which must move nothing that it has synced.
     pub fn receive(&mut self, tablet: Tablet, bundle: &[u8]) -> Result<u64> {
-        self.call(tablet, |replica, now| {
-            let digest = replica.digest(tablet.space).ok();
-            let received = replica.receive(tablet.space, bundle, now);
-            assert!(digest.is_none() || digest == replica.digest(tablet.space).ok(), "a bundle has moved the digest");
-            received
-        })
+        let (before, received, after) = self.call(tablet, |replica, now| {
+            let before = replica.digest(tablet.space).ok();
+            (before, replica.receive(tablet.space, bundle, now), replica.digest(tablet.space).ok())
+        });
+        // The machine may have crashed while it stored the bundle.
+        let has_died = after.is_none() && !self.is_up(tablet);
+        assert!(before.is_none() || before == after || has_died, "a bundle has moved the digest");
+        received
     }
 
     /// What a tablet shows as proposed. Each change is checked to be its author's, and not to be called saved falsely.
