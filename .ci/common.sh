@@ -24,9 +24,9 @@ build_instep() {
   PATH=$programs:$PATH
 }
 
-# Makes the step's release builds go without LTO and debug information, which take minutes. All steps share them.
+# Makes the step's release builds go without LTO, which takes minutes. All steps share them.
 use_quick_releases() {
-  export CARGO_TARGET_DIR=$target/steps/release CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_DEBUG=false
+  export CARGO_TARGET_DIR=$target/steps/release CARGO_PROFILE_RELEASE_LTO=off
 }
 
 # Cargo lets one build at a time into a target folder. Beside other steps, this gives the step's further builds their own.

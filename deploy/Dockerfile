@@ -2,7 +2,7 @@
 FROM rust:1.93-bookworm AS build
 WORKDIR /source
 COPY . .
-RUN CARGO_PROFILE_RELEASE_DEBUG=false cargo build --release --locked -p instep
+RUN cargo build --release --locked -p instep
 
 FROM debian:bookworm-slim
 # For a bucket's certificate.

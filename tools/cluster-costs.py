@@ -3,7 +3,7 @@
 
 It needs a quiet machine of about 32 cores, and this build:
 
-    cargo build --release --bin instep --bin instep-fleet --example steady
+    cargo build --release --workspace --bin instep --bin instep-fleet --example steady
 
 The rows:
     change    a change in a small space on nine nodes, and the wait for its save (70 s)
