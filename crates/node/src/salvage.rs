@@ -292,9 +292,9 @@ impl Unit {
             let may_own = place.is_holder(me) && !ledger.is_dropped(changes.space, 1);
             let is_stranded = ledger.stranded.contains_key(&changes.space);
             if !may_own && ledger.losses.is_from_a_backup() {
-                ledger.kept_spaces.entry(changes.space).or_default();
+                ledger.former.kept.entry(changes.space).or_default();
             }
-            let is_kept = ledger.kept_spaces.contains_key(&changes.space);
+            let is_kept = ledger.former.kept.contains_key(&changes.space);
             return Ok(may_own || is_stranded || is_kept || ledger.losses.may_hold_last_copies());
         }
         for Record { change, .. } in changes.records.iter().filter(|record| record.ty.is_members()) {

@@ -63,7 +63,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     if !is_index_of_this_log(&store) {
         report.add("the log lacks the last change of the index; the node will recover from its peers".into());
     }
-    if !ledger.old_holes.is_empty() || store.has_old_repairs() {
+    if !ledger.relics.holes.is_empty() || store.has_old_repairs() {
         report.add("an earlier version has mended the log; the node will copy it afresh from its peers".into());
     }
     if store.has_lost_a_deletion() {
@@ -74,7 +74,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     let is_of_0_7_0 = Imprint::load(&store).is_none();
     let files = Files::open(disk).map_err(instep_store::Error::from)?;
     let (mut first_unsound, mut is_damaged) = (None, false);
-    let ((counted_to, known_absent), mut absent) = (ledger.payloads_lacked, 0);
+    let ((counted_to, known_absent), mut absent) = (ledger.payloads.lacked, 0);
     let mut unread_after_moving = BTreeMap::new();
     for record in store.read_log(0) {
         let Record { offset, end, entry } = record?;
@@ -99,7 +99,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
         let live = large_payload(&entry).filter(|(key, _)| ledger.is_live(key.space, end));
         let Some((key, Err(error))) = live.map(|(key, _)| (key.clone(), files.verify(&key))) else { continue };
         // The third copy of a payload follows its change, so a recent one may not be here yet.
-        if error.kind() != ErrorKind::NotFound || offset < ledger.payloads_held {
+        if error.kind() != ErrorKind::NotFound || offset < ledger.payloads.held {
             report.add(format!("a payload of object {} cannot be read: {error}", key.tree));
             first_unsound.get_or_insert(offset);
         } else if offset < counted_to {
@@ -114,7 +114,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
     }
     if absent > known_absent {
         report.add(format!("{absent} large payloads are missing, and the node has known of only {known_absent}"));
-        first_unsound.get_or_insert(ledger.payloads_held);
+        first_unsound.get_or_insert(ledger.payloads.held);
     }
     report.add_mended(&store);
     if !is_damaged && let stripes @ 1.. = store.check_parity(is_of_0_7_0)? {
@@ -125,8 +125,8 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
         report.notes.push(note.into());
     }
     if let Some(offset) = first_unsound {
-        ledger.payloads_held = ledger.payloads_held.min(offset);
-        ledger.payloads_lacked = (0, 0);
+        ledger.payloads.held = ledger.payloads.held.min(offset);
+        ledger.payloads.lacked = (0, 0);
         file.save(&ledger).map_err(Error::Ledger)?;
     }
     if is_damaged {
@@ -137,6 +137,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Report, Error> {
 
 /// Whether a record is of a space that the node no longer owns, and whose payloads it has not given up.
 fn is_kept_after_moving(ledger: &ledger::Ledger, space: SpaceId, end: Offset) -> bool {
-    let is_leftover = ledger.leftovers.get(&space).is_some_and(|records| records.start < end && end <= records.end);
+    let is_leftover =
+        ledger.former.leftovers.get(&space).is_some_and(|records| records.start < end && end <= records.end);
     !ledger.is_live(space, end) && (is_leftover || !ledger.is_dropped(space, end))
 }

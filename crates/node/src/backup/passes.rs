@@ -302,7 +302,7 @@ impl Awaiting {
         let mut ranges = Ranges::default();
         for (space, coverage) in &self.coverage {
             if let Coverage::Range(range) = coverage {
-                let dropped = ledger.dropped.get(space).copied().unwrap_or(0);
+                let dropped = ledger.former.dropped.get(space).copied().unwrap_or(0);
                 ranges.insert(*space, range.start.max(dropped)..range.end);
             }
         }

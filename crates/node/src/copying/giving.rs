@@ -84,7 +84,7 @@ impl Giving {
         let Some(first) = spaces().next().filter(|_| is_current && spaces().all(can_give)) else {
             return fail(ready, conn);
         };
-        let floors = spaces().map(|space| (space, ledger.dropped.get(&space).copied().unwrap_or(0))).collect();
+        let floors = spaces().map(|space| (space, ledger.former.dropped.get(&space).copied().unwrap_or(0))).collect();
         let visible = spaces().map(|space| log.visible_to(space)).fold(log.synced(), u64::min);
         let with_payloads = want.spaces.iter().filter_map(|(space, is_wanted)| is_wanted.then_some(*space));
         let export = log.store.export(floors, visible, OF_STORE, ledger.boot().0);

@@ -51,10 +51,10 @@ impl Imprint {
         Self {
             boot: ledger.boots.current(),
             generation: file.generation() - 1,
-            dropped: ledger.dropped.clone(),
+            dropped: ledger.former.dropped.clone(),
             indexed: 0,
             // Without its ledger, only a folder that counts as late goes on keeping spaces.
-            past: ledger.losses.shared_past(ledger.index).filter(|_| ledger.kept_spaces.is_empty()).map(Box::new),
+            past: ledger.losses.shared_past(ledger.index).filter(|_| ledger.former.kept.is_empty()).map(Box::new),
         }
     }
 
@@ -102,7 +102,7 @@ impl Imprint {
         // The log may have records of a later stage, so the node must not go on as one that has seen each begin.
         ledger.confirmed = false;
         ledger.sealed_at = 0;
-        ledger.dropped = self.dropped;
+        ledger.former.dropped = self.dropped;
         ledger.start_over();
     }
 }

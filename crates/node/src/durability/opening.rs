@@ -69,7 +69,7 @@ fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, 
         tracing::warn!("this folder is a copy, so it may be from a backup");
         lost = true;
     }
-    let has_old_holes = !std::mem::take(&mut ledger.old_holes).is_empty() && store.log_end() > 0;
+    let has_old_holes = !std::mem::take(&mut ledger.relics.holes).is_empty() && store.log_end() > 0;
     if has_old_holes || store.has_old_repairs() || store.has_lost_a_deletion() {
         damage::set_apart(&store, &ledger)()?;
         return Err(Error::Damaged);
@@ -84,15 +84,15 @@ fn try_open(disk: &Arc<dyn Disk>, config: &Config, seed: u64) -> Result<Opened, 
         ledger.lossy = true;
         ledger.owed = ledger.peers().collect();
         // A backup taken file by file may lack payloads that its ledger counts on.
-        ledger.payloads_held = Default::default();
-        ledger.payloads_lacked = Default::default();
+        ledger.payloads.held = Default::default();
+        ledger.payloads.lacked = Default::default();
         ledger.pledges.notes.clear();
         // Other records may come to lie at those offsets.
-        ledger.lost_records.clear();
+        ledger.payloads.lost_records.clear();
     }
-    let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads_held, &mut ledger.sealed_at];
-    let leftovers = ledger.leftovers.values_mut().flat_map(|records| [&mut records.start, &mut records.end]);
-    for offset in offsets.into_iter().chain(ledger.dropped.values_mut()).chain(leftovers) {
+    let offsets = [&mut ledger.synced, &mut ledger.saved, &mut ledger.payloads.held, &mut ledger.sealed_at];
+    let leftovers = ledger.former.leftovers.values_mut().flat_map(|records| [&mut records.start, &mut records.end]);
+    for offset in offsets.into_iter().chain(ledger.former.dropped.values_mut()).chain(leftovers) {
         *offset = store.log_end().min(*offset);
     }
     if ledger_file.was_old || has_lost_its_ledger {
@@ -161,14 +161,14 @@ fn find_leftovers(store: &Store, ledger: &mut Ledger) {
 /// A folder may have been copied just after its node had passed a space on, and be put back beside older folders of the new
 /// owners. What it has not freed of that space is then the only copy.
 fn keep_unfreed_spaces(store: &Store, ledger: &mut Ledger) {
-    let dropped = ledger.dropped.keys().copied();
+    let dropped = ledger.former.dropped.keys().copied();
     let passed_on = BTreeSet::from_iter(dropped.filter(|space| !ledger.place(*space).is_holder(ledger.index)));
-    let Some(end) = passed_on.iter().map(|space| ledger.dropped[space]).max() else { return };
+    let Some(end) = passed_on.iter().map(|space| ledger.former.dropped[space]).max() else { return };
     // A file that cannot be read may have any of them.
     for space in store.spaces_with_records(&passed_on, end).unwrap_or(passed_on) {
         // The range is empty, since the large payloads before it may have gone with a move under 0.9.0.
-        let dropped_at = ledger.dropped[&space];
-        ledger.leftovers.entry(space).or_insert(dropped_at..dropped_at);
+        let dropped_at = ledger.former.dropped[&space];
+        ledger.former.leftovers.entry(space).or_insert(dropped_at..dropped_at);
     }
 }
 

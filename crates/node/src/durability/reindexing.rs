@@ -128,7 +128,7 @@ impl Reindexing {
 }
 
 fn remove_dropped_spaces(log: &mut Log, ledger: &Ledger) -> store::Result<()> {
-    for (space, dropped) in &ledger.dropped {
+    for (space, dropped) in &ledger.former.dropped {
         if log.has_saved(*space) && log.store.types(*space).all(|(_, summary)| summary.changed <= *dropped) {
             log.store.remove_space(*space)?;
             log.store.commit()?;

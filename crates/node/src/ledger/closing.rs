@@ -26,7 +26,8 @@ impl Ledger {
 
     /// The [kept spaces](Ledger::kept_spaces) whose owners may lack something that this folder has.
     pub fn needed_kept_spaces(&self) -> impl Iterator<Item = SpaceId> {
-        self.kept_spaces
+        self.former
+            .kept
             .iter()
             .filter(|(space, is_needed)| **is_needed || self.is_closed(**space))
             .map(|(space, _)| *space)
@@ -34,14 +35,20 @@ impl Ledger {
 
     /// Notes that the log has a space before `log_end`, which the index may not show.
     pub fn keep_leftovers(&mut self, space: SpaceId, log_end: Offset) {
-        self.leftovers.entry(space).or_insert(self.dropped.get(&space).copied().unwrap_or(0)..log_end).end = log_end;
+        self.former
+            .leftovers
+            .entry(space)
+            .or_insert(self.former.dropped.get(&space).copied().unwrap_or(0)..log_end)
+            .end = log_end;
     }
 
     /// Dropped records are of no more use once they cannot be the last copies.
     pub fn forget_dropped_leftovers(&mut self) {
         if !self.losses.may_hold_last_copies() {
-            let is_dropped = |space, end| self.dropped.get(&space).is_some_and(|dropped| end <= *dropped);
-            self.leftovers.retain(|space, it| !is_dropped(*space, it.end) || self.kept_spaces.contains_key(space));
+            let is_dropped = |space, end| self.former.dropped.get(&space).is_some_and(|dropped| end <= *dropped);
+            self.former
+                .leftovers
+                .retain(|space, it| !is_dropped(*space, it.end) || self.former.kept.contains_key(space));
         }
     }
 }

@@ -12,8 +12,17 @@ use instep_store::Offset;
 use instep_wire::{BootId, Position};
 use serde::Deserialize;
 
-use super::{Boots, Floors, Ledger, LossId, Losses, Pledges, losses::earlier::LossesOf080};
+use super::{Boots, Floors, FormerSpaces, Ledger, LossId, Losses, PayloadState, Pledges, losses::earlier::LossesOf080};
 use crate::map::{Lane, Layout, MapAgreement};
+
+/// What only a ledger of an earlier release has. The first start acts on it.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Relics {
+    /// Up to 0.5.0: the parts of the log that streams had passed over. A log that has any is set apart at the start.
+    pub holes: BTreeMap<Offset, u8>,
+    /// In 0.7.0: the peers that had kept their data when this node was restored. Only the first start looks at them.
+    pub keepers: BTreeSet<NodeIndex>,
+}
 
 /// All of formats 1 and 2, and the start of format 3. [`Ledger`] explains the fields.
 #[derive(Deserialize)]
@@ -110,24 +119,26 @@ fn decode_fourth(body: &[u8]) -> Option<(u64, Ledger)> {
         unmet_boots: old.unmet_boots,
         synced: old.synced,
         saved: old.saved,
-        payloads_held: old.payloads_held,
-        payloads_lacked: old.payloads_lacked,
+        payloads: PayloadState {
+            held: old.payloads_held,
+            lacked: old.payloads_lacked,
+            lost_sets: old.lost_payloads,
+            ..PayloadState::default()
+        },
         cursors: old.cursors,
         witnessed: old.witnessed,
         owed: old.owed,
         lossy: old.lossy,
         lost_boots: old.lost_boots,
-        old_holes: old.old_holes,
-        dropped: old.dropped,
+        relics: Relics { holes: old.old_holes, ..Relics::default() },
+        former: FormerSpaces { dropped: old.dropped, leftovers: old.leftovers, ..FormerSpaces::default() },
         copied: old.copied,
         sealed_at: old.sealed_at,
         settled: old.settled,
         pledges: old.pledges,
         losses: old.losses.into(),
-        leftovers: old.leftovers,
         stranded: old.stranded,
         floors: old.floors,
-        lost_payloads: old.lost_payloads,
         ..Ledger::new(old.id, old.index, old.layout)
     };
     Some((generation, ledger))
@@ -164,19 +175,18 @@ fn decode_up_to_third(body: &[u8]) -> Option<(u64, Ledger)> {
         boots: head.boots,
         synced: head.synced,
         saved: head.saved,
-        payloads_held: head.payloads_held,
+        payloads: PayloadState { held: head.payloads_held, ..PayloadState::default() },
         cursors,
         witnessed: head.witnessed,
         owed: head.owed,
         lossy: head.lossy,
         lost_boots: head.lost_boots,
-        old_holes: head.old_holes,
-        dropped: head.dropped,
+        relics: Relics { holes: head.old_holes, keepers: if head.lossy { BTreeSet::new() } else { tail.keepers } },
+        former: FormerSpaces { dropped: head.dropped, ..FormerSpaces::default() },
         sealed_at: head.sealed_at,
         settled: head.settled,
         pledges: tail.pledges,
         losses,
-        old_keepers: if head.lossy { BTreeSet::new() } else { tail.keepers },
         floors,
         ..Ledger::new(head.id, head.index, head.layout)
     };
@@ -187,7 +197,7 @@ impl Ledger {
     /// 0.7.0 remembered a restore for good if three nodes had been in it, but closed only the spaces of those three. If it
     /// had closed none of this node's `spaces`, nobody was asked to open any, and the upgrade must not close them.
     pub fn forget_outlived_restore(&mut self, mut spaces: impl Iterator<Item = SpaceId>) {
-        let keepers = std::mem::take(&mut self.old_keepers);
+        let keepers = std::mem::take(&mut self.relics.keepers);
         let is_kept = |space| {
             let owners = self.layout.map.owners(&space);
             !owners.contains(&self.index) || owners.iter().any(|owner| keepers.contains(owner))
@@ -208,7 +218,7 @@ fn a_restore_under_0_7_0_is_forgotten_if_each_space_had_an_owner_that_kept_its_d
     for (keepers, spaces, stays) in [(&[3][..], [1, 2], false), (&[3], [1, 3], true), (&[], [1, 2], true)] {
         let mut ledger = Ledger::new(node(0).id, 0, Layout::steady(map.clone(), false));
         ledger.losses.lose(LossId(1), true);
-        ledger.old_keepers.extend(keepers);
+        ledger.relics.keepers.extend(keepers);
         ledger.forget_outlived_restore(spaces.map(without).into_iter());
         assert_eq!(ledger.losses.own.is_some(), stays);
     }
@@ -216,13 +226,14 @@ fn a_restore_under_0_7_0_is_forgotten_if_each_space_had_an_owner_that_kept_its_d
 
 #[test]
 fn a_node_that_0_7_0_had_restored_and_not_opened_has_a_loss() {
-    let (_, ledger) = super::parse(include_bytes!("../../tests/fixtures/ledger-format-3-closed")).unwrap().unwrap();
+    let (_, ledger) =
+        super::file::parse(include_bytes!("../../tests/fixtures/ledger-format-3-closed")).unwrap().unwrap();
     assert!(!ledger.lossy && ledger.losses.own.is_some_and(|loss| loss.is_certain));
 }
 
 #[test]
 fn an_upgraded_ledger_shows_a_loss_of_all_disks_only_to_nodes_that_have_all_begun_since() {
-    let (_, backup) = super::parse(include_bytes!("../../tests/fixtures/ledger-format-2")).unwrap().unwrap();
+    let (_, backup) = super::file::parse(include_bytes!("../../tests/fixtures/ledger-format-2")).unwrap().unwrap();
     let ancestry = backup.losses.ancestry(backup.index);
     for (mut losses, is_lost) in [(backup.losses.clone(), false), (Losses::default(), true)] {
         losses.note_birth(9, Some(LossId(7)));
@@ -240,5 +251,5 @@ fn a_node_that_0_8_0_had_closed_in_a_change_of_map_still_is_so_and_its_ledger_is
     let ledger = ledger.unwrap();
     assert!(!file.was_old && !ledger.losses.closure().is_empty());
     assert!(ledger.layout.target().nodes.len() == 4 && ledger.layout.is_signed_by(&ledger.layout.map.admin));
-    assert_eq!(super::parse(&super::frame(1, &ledger)).unwrap(), Some((1, ledger)));
+    assert_eq!(super::file::parse(&super::file::frame(1, &ledger)).unwrap(), Some((1, ledger)));
 }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use instep_model::{DeviceId, NodeIndex};
 use instep_wire::{encode, read};
 
-use super::Ledger;
+use super::{FormerSpaces, Ledger, PayloadState, Relics};
 use crate::map::Layout;
 
 type Tag = u16;
@@ -22,12 +22,20 @@ type Identity = (DeviceId, NodeIndex, Layout);
 /// The tags of sections that a release has written, and that are no longer needed. No tag is used again.
 const RETIRED: [Tag; 2] = [42, 44];
 
-/// Gives each field of the ledger its section. A field that is in neither list does not compile.
+/// Gives each field of the ledger and of its parts a section. A field that is in no list does not compile.
 macro_rules! sections {
-    (stored { $($tag:literal => $field:ident,)* } unstored { $($other:ident,)* }) => {
+    (
+        stored { $($tag:literal => $field:ident,)* }
+        $($part:ident: $Part:ident { $($inner_tag:literal => $inner:ident,)* $(unstored $skipped:ident,)* })*
+        ; unstored { $($other:ident,)* }
+    ) => {
         pub(super) fn write(ledger: &Ledger) -> Sections {
-            let Ledger { id, index, layout, $($field,)* $($other: _,)* } = ledger;
-            Sections::from([(IDENTITY, encode(&(id, index, layout))), $(($tag, encode($field)),)*])
+            let Ledger { id, index, layout, $($field,)* $($part: $Part { $($inner,)* $($skipped: _,)* },)* $($other: _,)* } = ledger;
+            Sections::from([
+                (IDENTITY, encode(&(id, index, layout))),
+                $(($tag, encode($field)),)*
+                $($(($inner_tag, encode($inner)),)*)*
+            ])
         }
 
         #[deny(unreachable_patterns, reason = "two sections must not share a tag")]
@@ -35,6 +43,7 @@ macro_rules! sections {
             match tag {
                 IDENTITY => {}
                 $($tag => ledger.$field = read(bytes).ok()??,)*
+                $($($inner_tag => ledger.$part.$inner = read(bytes).ok()??,)*)*
                 _ if !tag.is_multiple_of(2) || RETIRED.contains(&tag) => {}
                 _ => return None,
             }
@@ -45,6 +54,7 @@ macro_rules! sections {
         fn the_bytes_are_as_pinned() {
             let golden = instep_golden::Golden::default().add::<Identity>();
             $(let golden = golden.add_field(stringify!($tag => $field), |ledger: &Ledger| &ledger.$field);)*
+            $($(let golden = golden.add_field(stringify!($inner_tag => $inner), |ledger: &Ledger| &ledger.$part.$inner);)*)*
             golden.check(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/ledger.txt"));
         }
     };
@@ -58,38 +68,44 @@ sections! {
         8 => unmet_boots,
         10 => synced,
         12 => saved,
-        14 => payloads_held,
-        16 => payloads_lacked,
         18 => cursors,
         20 => witnessed,
         22 => owed,
         24 => lossy,
         26 => lost_boots,
-        28 => old_holes,
-        30 => dropped,
         32 => copied,
         34 => sealed_at,
         36 => settled,
         38 => pledges,
         40 => losses,
-        46 => leftovers,
-        47 => kept_spaces,
         48 => stranded,
         50 => floors,
-        52 => lost_payloads,
         60 => ending,
         62 => claims,
         71 => highest_node,
-        73 => watches_former_spaces,
         75 => backups,
-        91 => lost_records,
         101 => head_start,
         161 => backup_keys,
         171 => deposits,
         173 => slept_to,
     }
+    payloads: PayloadState {
+        14 => held,
+        16 => lacked,
+        52 => lost_sets,
+        91 => lost_records,
+    }
+    former: FormerSpaces {
+        30 => dropped,
+        46 => leftovers,
+        47 => kept,
+        73 => are_watched,
+    }
+    relics: Relics {
+        28 => holes,
+        unstored keepers,
+    };
     unstored {
-        old_keepers,
         places,
         topology,
     }
@@ -108,7 +124,7 @@ pub(super) fn read_all(sections: &Sections) -> Option<Ledger> {
 #[test]
 fn a_section_may_be_missing_or_longer_and_only_an_odd_one_unknown() {
     let stored = include_bytes!("../../tests/fixtures/ledger-format-4-closed-and-copying");
-    let (_, ledger) = super::parse(stored).unwrap().unwrap();
+    let (_, ledger) = super::file::parse(stored).unwrap().unwrap();
     let read_with = |tag, bytes: Option<Bytes>| {
         let mut sections = write(&ledger);
         sections.remove(&tag);

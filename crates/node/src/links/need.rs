@@ -100,7 +100,7 @@ impl Need {
             return None;
         }
         let held = self.floors.0.get(&space).copied().unwrap_or(self.floors.1);
-        let mut floor = ledger.dropped.get(&space).map_or(held, |dropped| held.max(*dropped));
+        let mut floor = ledger.former.dropped.get(&space).map_or(held, |dropped| held.max(*dropped));
         if self.lane == Lane::Moving && place.is_gained_by(me) {
             floor = floor.max(ledger.sealed_at);
         }

@@ -16,9 +16,9 @@ use crate::{ledger::Ledger, ready::Ready};
 
 /// The write that gives up the log. After it the store is of no further use.
 pub(crate) fn set_apart(store: &Store, ledger: &Ledger) -> impl FnOnce() -> Result<()> + Send + use<> {
-    let mut dropped = ledger.dropped.clone();
+    let mut dropped = ledger.former.dropped.clone();
     // What was given up without being passed on may be the last copy.
-    dropped.extend(ledger.leftovers.iter().map(|(space, records)| (*space, records.start)));
+    dropped.extend(ledger.former.leftovers.iter().map(|(space, records)| (*space, records.start)));
     store.set_apart_later(&Limits { saved: ledger.saved, dropped })
 }
 

@@ -47,7 +47,7 @@ impl Ledger {
     pub fn may_free(&self, space: SpaceId) -> bool {
         !self.losses.may_hold_last_copies()
             && !self.is_removed()
-            && !self.leftovers.contains_key(&space)
+            && !self.former.leftovers.contains_key(&space)
             && !self.stranded.contains_key(&space)
     }
 
@@ -55,10 +55,10 @@ impl Ledger {
     pub fn former_spaces(&self, log: &Log) -> BTreeSet<SpaceId> {
         let is_kept =
             |space, offset| offset > 0 && log.store.departure(space) < Some(Departure { offset, frees: true });
-        let dropped = self.dropped.iter().filter(|(space, offset)| is_kept(**space, **offset));
+        let dropped = self.former.dropped.iter().filter(|(space, offset)| is_kept(**space, **offset));
         // A space is dropped only by a node that has seen all its new owners get it.
         let undropped = log.spaces().into_iter().filter(|space| !self.place(*space).is_holder(self.me()));
-        dropped.map(|(space, _)| space).chain(self.leftovers.keys()).copied().chain(undropped).collect()
+        dropped.map(|(space, _)| space).chain(self.former.leftovers.keys()).copied().chain(undropped).collect()
     }
 }
 
@@ -87,7 +87,7 @@ impl Log {
             }
             return Ok(());
         }
-        for (&space, &offset) in ledger.dropped.iter().filter(|(_, offset)| **offset > 0) {
+        for (&space, &offset) in ledger.former.dropped.iter().filter(|(_, offset)| **offset > 0) {
             let departure = Departure { offset, frees: ledger.may_free(space) };
             if self.store.departure(space) < Some(departure) {
                 self.unlisted_departures.push(self.store.log_departure(space, departure)?);
@@ -98,7 +98,7 @@ impl Log {
 
     /// Notes which of the dropped spaces may be freed now.
     pub fn list_spaces_to_free(&mut self, ledger: &Ledger) {
-        let mut due = ledger.dropped.clone();
+        let mut due = ledger.former.dropped.clone();
         due.retain(|space, _| {
             !ledger.place(*space).is_holder(ledger.me()) && ledger.may_free(*space) && self.has_nothing_of(*space)
         });
@@ -111,9 +111,9 @@ impl Log {
     /// which the node might never recover, spares only the leftovers. Those have all that a backup has brought.
     pub fn review_freeing(&mut self, ledger: &Ledger, lacks_room: bool) {
         if ledger.losses.may_hold_last_copies() && !lacks_room && self.fullness == Fullness::Roomy {
-            self.store.spare_departed(ledger.dropped.keys().copied());
+            self.store.spare_departed(ledger.former.dropped.keys().copied());
         } else {
-            self.store.spare_departed(ledger.leftovers.keys().copied());
+            self.store.spare_departed(ledger.former.leftovers.keys().copied());
         }
     }
 
@@ -141,7 +141,7 @@ fn a_space_that_has_moved_away_stays_while_it_may_be_the_last_copy() {
     };
     let map = ClusterMap::new(&key(9), (0..3).map(node).collect()).unwrap();
     let reasons: [fn(&mut Ledger, SpaceId); 3] = [
-        |ledger, space| _ = ledger.leftovers.insert(space, 0..1),
+        |ledger, space| _ = ledger.former.leftovers.insert(space, 0..1),
         |ledger, space| _ = ledger.stranded.insert(space, 1),
         |ledger, _| ledger.losses.lose(crate::LossId(1), true),
     ];
@@ -149,7 +149,7 @@ fn a_space_that_has_moved_away_stays_while_it_may_be_the_last_copy() {
         let store = instep_store::Store::open(instep_disk::SimDisk::new(0).shared(), instep_store::Config::node(0));
         let (mut log, space) = (Log::new(store.unwrap(), map.admin, Default::default()), SpaceId([1; 32]));
         let mut plain = Ledger::new(key(0).id(), 0, crate::map::Layout::steady(map.clone(), true));
-        plain.dropped.insert(space, log.store.log_note(b"").unwrap());
+        plain.former.dropped.insert(space, log.store.log_note(b"").unwrap());
         let mut wary = plain.clone();
         give_reason(&mut wary, space);
         let frees = [wary, plain].map(|ledger| {

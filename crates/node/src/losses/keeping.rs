@@ -15,7 +15,7 @@ use crate::{
 /// The spaces that the folder has, and that its index does not serve.
 fn unowned_spaces(log: &Log, ledger: &Ledger) -> Vec<SpaceId> {
     let unowned = log.spaces().into_iter().filter(|space| !ledger.place(*space).is_holder(ledger.index));
-    unowned.chain(ledger.leftovers.keys().copied()).collect()
+    unowned.chain(ledger.former.leftovers.keys().copied()).collect()
 }
 
 /// Call it before a peer's losses are merged. Nobody remembers which spaces an opened loss was for, so a former owner
@@ -26,21 +26,21 @@ pub(crate) fn keep_after_unseen_loss(log: &Log, ledger: &mut Ledger, theirs: &Lo
         let mut spaces = unowned_spaces(log, ledger);
         // After a pause, a closure and its opening can both come between two beats.
         spaces.retain(|space| has_slept || ledger.is_closed(*space));
-        ledger.kept_spaces.extend(spaces.into_iter().map(|space| (space, true)));
+        ledger.former.kept.extend(spaces.into_iter().map(|space| (space, true)));
     }
 }
 
 /// Call it on the beat, and before the node's loss is forgotten.
 pub(crate) fn review(log: &Log, ledger: &mut Ledger, ready: &mut Ready, salvaged: Salvaged) {
     ledger.forget_dropped_leftovers();
-    if !std::mem::replace(&mut ledger.watches_former_spaces, true) && ledger.losses.has_lost_data() {
-        ledger.kept_spaces.extend(unowned_spaces(log, ledger).into_iter().map(|space| (space, true)));
+    if !std::mem::replace(&mut ledger.former.are_watched, true) && ledger.losses.has_lost_data() {
+        ledger.former.kept.extend(unowned_spaces(log, ledger).into_iter().map(|space| (space, true)));
     }
     let may_list = ledger.losses.is_from_a_backup() || !ledger.losses.closure().is_empty() && !ledger.is_removed();
-    if !may_list && ledger.kept_spaces.values().all(|is_needed| *is_needed) {
+    if !may_list && ledger.former.kept.values().all(|is_needed| *is_needed) {
         return;
     }
-    let mut kept = ledger.kept_spaces.clone();
+    let mut kept = ledger.former.kept.clone();
     if may_list {
         // A former owner's old copy is as good as a backup, once the present owners have lost data.
         let may_be_last = |space: &_| ledger.losses.is_from_a_backup() || ledger.is_closed(*space);
@@ -56,8 +56,8 @@ pub(crate) fn review(log: &Log, ledger: &mut Ledger, ready: &mut Ready, salvaged
         ledger.losses.missed = None;
     }
     kept.retain(|_, is_needed| *is_needed || ledger.losses.may_hold_last_copies());
-    if kept != ledger.kept_spaces {
-        ledger.kept_spaces = kept;
+    if kept != ledger.former.kept {
+        ledger.former.kept = kept;
         ready.try_persist_ledger();
     }
 }

@@ -119,7 +119,7 @@ fn abandoned_copies(log: &Log, ledger: &Ledger, may_abandon: bool) -> impl Fn(Sp
         known.as_ref().is_some_and(|(ledger, logged)| {
             !ledger.place(space).is_holder(ledger.me())
                 && ledger.may_free(space)
-                && !ledger.kept_spaces.contains_key(&space)
+                && !ledger.former.kept.contains_key(&space)
                 && !logged.contains(&space)
         })
     }

@@ -255,7 +255,7 @@ impl Payloads {
         self.note_losses(ledger, ready, true);
         self.failures.forget_old(now);
         let known = self.roll.unknown_from().into_iter().fold(ledger.saved, Offset::min);
-        ledger.payloads_lacked = (known, self.lacks.count_before(known) as u64);
+        ledger.payloads.lacked = (known, self.lacks.count_before(known) as u64);
         self.report_losses(now);
     }
 

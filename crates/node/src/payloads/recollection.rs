@@ -35,8 +35,8 @@ pub(super) fn forget_lost_payloads<'a>(
     space: SpaceId,
     starts: impl IntoIterator<Item = &'a Offset>,
 ) {
-    let mut was_recalled = ledger.lost_payloads.remove(&space).is_some();
-    if let Some((_, listed)) = ledger.lost_records.get_mut(&space) {
+    let mut was_recalled = ledger.payloads.lost_sets.remove(&space).is_some();
+    if let Some((_, listed)) = ledger.payloads.lost_records.get_mut(&space) {
         for start in starts {
             was_recalled |= listed.remove(start);
         }
@@ -59,7 +59,8 @@ impl Payloads {
     /// Keeps the findings of the spaces that have had the same owners since the layout `before`. A change does not wait for
     /// their owners to find them again.
     pub fn carry_findings_over(&mut self, ledger: &mut Ledger, before: &Layout) {
-        let Ledger { layout, lost_payloads, lost_records, .. } = ledger;
+        let (layout, lost_payloads, lost_records) =
+            (&ledger.layout, &mut ledger.payloads.lost_sets, &mut ledger.payloads.lost_records);
         let is_unmoved = |space: &SpaceId| {
             let (earlier, place) = (before.place(space), layout.place(space));
             earlier.holders().chain(place.holders()).all(|holder| place.old.contains(&holder))
@@ -86,10 +87,10 @@ impl Payloads {
         }
         self.noted_losses = self.lacks.losses;
         let mut has_news = self.list_losses(ledger);
-        ledger.lost_payloads.retain(|space, _| self.lacks.findings(*space).next().is_some());
+        ledger.payloads.lost_sets.retain(|space, _| self.lacks.findings(*space).next().is_some());
         for space in self.lacks.spaces().filter(|space| self.lacks.findings(*space).eq([Finding::Lost])) {
             let name = self.name_of_lacks(ledger, space);
-            has_news |= ledger.lost_payloads.insert(space, name) != Some(name);
+            has_news |= ledger.payloads.lost_sets.insert(space, name) != Some(name);
         }
         if has_found && has_news {
             ready.try_persist_ledger();
@@ -99,7 +100,7 @@ impl Payloads {
     /// Brings the ledger's list up to date, and returns whether it has grown. A space with too many gets no more, or
     /// each of its payloads would cost a write of the ledger as it came back.
     fn list_losses(&self, ledger: &mut Ledger) -> bool {
-        let (version, lists) = (ledger.layout.map.version, &mut ledger.lost_records);
+        let (version, lists) = (ledger.layout.map.version, &mut ledger.payloads.lost_records);
         lists.retain(|space, (found_under, starts)| {
             starts.retain(|start| self.lacks.finding(*space, *start).is_some());
             *found_under == version && !starts.is_empty()
@@ -119,8 +120,9 @@ impl Payloads {
 
     /// Whether by its ledger the node has found this payload lost, has not had it since, and has the note of `peer`.
     pub fn recalls_loss(&self, log: &Log, ledger: &Ledger, peer: NodeIndex, key: &PayloadKey) -> bool {
-        let is_named = ledger.lost_payloads.get(&key.space) == Some(&self.name_of_lacks(ledger, key.space));
-        let list = ledger.lost_records.get(&key.space).filter(|(version, _)| *version == ledger.layout.map.version);
+        let is_named = ledger.payloads.lost_sets.get(&key.space) == Some(&self.name_of_lacks(ledger, key.space));
+        let list =
+            ledger.payloads.lost_records.get(&key.space).filter(|(version, _)| *version == ledger.layout.map.version);
         if !has_note_of(ledger, peer, key.space) || !is_named && list.is_none() {
             return false;
         }

@@ -13,7 +13,7 @@ pub(super) struct Stocktaking {
 
 impl Stocktaking {
     pub fn begin(ledger: &Ledger) -> Self {
-        let (counted_to, known_absent) = ledger.payloads_lacked;
+        let (counted_to, known_absent) = ledger.payloads.lacked;
         Self { counted_to, known_absent, absent: 0 }
     }
 

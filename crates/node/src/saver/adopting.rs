@@ -75,7 +75,7 @@ impl Saver {
             return;
         }
         tracing::info!(count = spaces.len(), "dropping the old copies of spaces that all their owners have");
-        self.ledger.dropped.extend(spaces.iter().map(|space| (*space, self.log.end())));
+        self.ledger.former.dropped.extend(spaces.iter().map(|space| (*space, self.log.end())));
         self.ledger.forget_dropped_leftovers();
         self.ready.persist_ledger();
         self.end_sessions(spaces.iter().copied());

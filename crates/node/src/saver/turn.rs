@@ -418,7 +418,7 @@ impl Saver {
         ready.start_all(log.store.sync_job());
         ledger.synced = log.synced();
         ledger.saved = ledger.saved.max(log.all_visible_to());
-        ledger.payloads_held = self.payloads.held_before(ledger.saved);
+        ledger.payloads.held = self.payloads.held_before(ledger.saved);
         self.persister.checkpoint(ledger, ready);
     }
 

@@ -70,14 +70,14 @@ pub(crate) fn enter(log: &mut Log, ledger: &mut Ledger, ready: &mut Ready, layou
     ledger.note_deposits_left_behind();
     forget_stage(ledger, &before, passage);
     ledger.sealed_at = if in_step { log.synced() } else { 0 };
-    ledger.dropped.extend(dropped.iter().map(|space| (*space, log.end())));
+    ledger.former.dropped.extend(dropped.iter().map(|space| (*space, log.end())));
     ledger.forget_dropped_leftovers();
 
     let is_back = |(space, end): (&SpaceId, &_)| {
         let is_new = dropped.contains(space) || !before.place(*space).is_holder(ledger.me());
         *end >= ledger.boots.began_at() && is_new && ledger.place(*space).is_holder(ledger.me())
     };
-    let renews = !in_step || ledger.dropped.iter().any(is_back);
+    let renews = !in_step || ledger.former.dropped.iter().any(is_back);
     if renews {
         ledger.boots.renew(log.end());
     }
@@ -146,7 +146,7 @@ fn sort_spaces(
     let is_complete = ledger.layout.phase == Phase::Steady { complete: true };
     let has_handed_over = is_complete && passage == Passage::Finishes && before.layout.is_sealed();
     let mut dropped = BTreeSet::new();
-    for space in &log.spaces() | &ledger.leftovers.keys().copied().collect() {
+    for space in &log.spaces() | &ledger.former.leftovers.keys().copied().collect() {
         let (place, earlier) = (ledger.place(space), before.place(space));
         let holds = place.is_holder(me);
         // A node that has missed some stages may have lost the space in one of them.
@@ -154,11 +154,11 @@ fn sort_spaces(
         if !holds {
             log.discard(space);
         }
-        if (keeps_all || ledger.kept_spaces.contains_key(&space)) && !(holds && held) {
+        if (keeps_all || ledger.former.kept.contains_key(&space)) && !(holds && held) {
             ledger.keep_leftovers(space, log.end());
             // Nothing shows that the stages which it has missed have passed on all that it has.
             if !in_step {
-                ledger.kept_spaces.entry(space).or_default();
+                ledger.former.kept.entry(space).or_default();
             }
         }
         // What is left over from an earlier time as an owner cannot be part of a fresh copy.

@@ -28,12 +28,12 @@ pub struct OwnersWord {
 /// The former spaces that only wait for their owners' word.
 pub(crate) fn awaiting_word(log: &Log, ledger: &Ledger) -> BTreeSet<SpaceId> {
     let is_at_rest = ledger.confirmed && ledger.layout.extra_lane().is_none() && ledger.owed.is_empty();
-    if !is_at_rest || !ledger.watches_former_spaces || ledger.is_removed() || ledger.losses.may_hold_last_copies() {
+    if !is_at_rest || !ledger.former.are_watched || ledger.is_removed() || ledger.losses.may_hold_last_copies() {
         return BTreeSet::new();
     }
     let is_former =
-        |space: &SpaceId| !ledger.place(*space).is_holder(ledger.me()) && !ledger.kept_spaces.contains_key(space);
-    log.spaces().into_iter().chain(ledger.leftovers.keys().copied()).filter(is_former).collect()
+        |space: &SpaceId| !ledger.place(*space).is_holder(ledger.me()) && !ledger.former.kept.contains_key(space);
+    log.spaces().into_iter().chain(ledger.former.leftovers.keys().copied()).filter(is_former).collect()
 }
 
 /// Those of which enough owners have a current copy, payloads included.
