@@ -10,7 +10,7 @@ use instep_wire::{ToDevice, Told, TreeRef};
 use super::{
     Following, Phase, Position, Stream,
     cover::Cover,
-    doubts::{Next, Setback, goes_back},
+    doubts::Next,
     following::{Fault, Trouble},
     inbox::{Arrival, SIGNATURE_COST, Use},
     new_trees::one_by_one,
@@ -19,6 +19,7 @@ use super::{
     site::Proof,
     slice::Slice,
     steps::{Ready, Step, Steps},
+    weighing::{Setback, goes_back},
 };
 use crate::{
     Result,

@@ -15,42 +15,33 @@
 //! So it is about an on-demand write that is kept from before a restore, until the cluster has it or it can be offered again.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     ops::Bound,
 };
 
 use foldhash::{HashMap, HashSet};
 use instep_model::{ChangeId, Heads, TreeId, TypeName};
 use instep_rules::OpenOffers;
-use instep_store::{StoredChange, Stub};
+use instep_store::Stub;
 use instep_wire::{ToDevice, ToNode, Told, TreeRef, limits::LOCATED_CHANGES};
 
-use super::{Line, brief::preview, inbox::Arrival, steps::Step};
+use super::{
+    Line,
+    brief::preview,
+    inbox::Arrival,
+    steps::Step,
+    weighing::{Finding, Move, Order, Setback, goes_back},
+};
 use crate::{
     Result,
     core::Core,
-    outbox::{Descent, Lane, Local, Seq},
+    outbox::{Lane, Local, Seq},
 };
 
 /// One wait asks for this many of a batch's trees at most.
 const TREES_AHEAD: usize = 1024;
 /// It also asks for the frames behind, as far as they have this many bytes. Otherwise each would take a round trip.
 const BYTES_AHEAD: usize = 1 << 20;
-/// A tree's queued changes are saved parents first, so few are asked about beyond those that turn out to be covered.
-const FEW_QUEUED: usize = 16;
-
-/// What a restore may have set back in a type.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Setback {
-    None,
-    /// Anything, but there is no sign of a restore. So only trees with changes of this device are asked about, and
-    /// those whose new heads lie within their held content.
-    Unannounced,
-    /// Its heads, and so what refused changes follow.
-    OfHeads,
-    /// Held content too.
-    OfContent,
-}
 
 /// What is to become of the next step.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -71,24 +62,6 @@ pub(super) struct Places {
     /// The same, as a set.
     open: HashSet<ChangeId>,
     answered: HashMap<ChangeId, Option<u64>>,
-}
-
-/// What new heads mean for the changes that the device has of their tree.
-#[derive(Default)]
-struct Finding {
-    /// The changes whose places are needed. Until there are none, the rest is incomplete.
-    unplaced: Vec<ChangeId>,
-    /// The queued and held changes that the new heads cover.
-    covered: Vec<ChangeId>,
-    /// The queued changes that they do not.
-    uncovered: Vec<ChangeId>,
-    is_held_lost: bool,
-    /// The queued and refused changes whose parents the new heads do not cover.
-    orphans: Vec<Descent>,
-    /// The listed changes and lost parents that the new heads cover.
-    found: Vec<ChangeId>,
-    /// The kept writes whose parents the new heads cover, each with whether they cover it too.
-    kept: BTreeMap<ChangeId, bool>,
 }
 
 impl Places {
@@ -117,7 +90,7 @@ impl Places {
         if heads.iter().any(|head| self.answered.get(head) == Some(&None)) {
             return Ok(Next::PassOver);
         }
-        let finding = self.weigh(core, local, ty, &stub, &heads, setback);
+        let finding = self.weigh(Move { core, local, ty, stub: &stub, heads: &heads, setback });
         if !finding.unplaced.is_empty() {
             self.ask(core, (local, line), ty, steps, setback)?;
             if self.frames == 0 {
@@ -143,112 +116,8 @@ impl Places {
         Ok(Next::Apply)
     }
 
-    fn weigh(
-        &self,
-        core: &Core,
-        local: &Local,
-        ty: &TypeName,
-        stub: &Stub,
-        heads: &Heads,
-        setback: Setback,
-    ) -> Finding {
-        let (mut finding, outbox) = (Finding::default(), local.outbox());
-        let refused =
-            local.refused().in_doubt(stub.id, core.config.map.era()).filter(|id| !self.answered.contains_key(id));
-        finding.unplaced.extend(refused.take(LOCATED_CHANGES));
-        let place_of = |id: ChangeId, finding: &mut Finding| {
-            let place = self.answered.get(&id).or(self.is_later_write(local, id).then_some(&None));
-            finding.unplaced.extend(place.is_none().then_some(id));
-            place.copied().flatten()
-        };
-        // What follows a lost or listed change comes back only with heads that cover that change.
-        let lost = local.refused().in_doubt(stub.id, core.config.map.era());
-        let back = Vec::from_iter(lost.filter_map(|id| Some((id, (*self.answered.get(&id)?)?))));
-        if !back.is_empty() {
-            let latest = heads.iter().filter_map(|head| place_of(*head, &mut finding)).max();
-            finding.found.extend(back.iter().filter(|(_, place)| Some(*place) <= latest).map(|(id, _)| id));
-        }
-        for (id, parents) in local.kept_in_doubt(core, stub.id).take(LOCATED_CHANGES) {
-            let latest = heads.iter().filter_map(|head| place_of(*head, &mut finding)).max();
-            let mut is_covered = |id| place_of(id, &mut finding).is_some_and(|place| Some(place) <= latest);
-            let lacked = parents.iter().filter(|it| **it != stub.id.as_change() && !is_covered(**it)).count();
-            let is_covered = is_covered(id);
-            finding.kept.extend((lacked == 0).then_some((id, is_covered)));
-        }
-        // The outbox knows by itself what its own changes follow, but not whether the heads still cover a buried one.
-        let has_buried = outbox.buried(stub.id).next().is_some();
-        let has_foreign = heads.difference(&stub.known).any(|head| outbox.find(&head).is_none());
-        // Going forward, a head gives way only to a new one. A restore can just take it away.
-        let may_have_lost = setback != Setback::None && stub.known.difference(heads).next().is_some();
-        let is_in_doubt = has_buried || has_foreign || may_have_lost;
-        let queued = outbox.of_tree(stub.id).map(|(_, queued)| queued.id);
-        let mut queued = queued.take_while(|_| is_in_doubt).filter(|id| !heads.has(id)).peekable();
-        let is_edited = queued.peek().is_some() && local.trees().wants(ty, stub.id);
-        let may_set_back = setback == Setback::OfContent
-            || setback == Setback::Unannounced && (is_edited || goes_back(core, local, ty, stub, heads));
-        let held = Vec::from_iter(stub.held.heads.difference(heads).filter(|_| may_set_back));
-        let has_detached = queued.peek().is_some() && outbox.has_detached(stub.id);
-        if has_detached || setback != Setback::None && local.refused().has_tree(stub.id) {
-            // The old heads covered all that those changes follow, so none of that is lost unless one of them is.
-            // One that has come back since the new heads were sent lies beyond them, and is lost as far as they go.
-            let latest = heads.difference(&stub.known).filter_map(|head| place_of(head, &mut finding)).max();
-            let is_beyond = |place: Option<u64>, latest| place.is_none() || place > latest;
-            let old = stub.known.difference(heads);
-            let lacked = old.filter(|old| is_beyond(place_of(*old, &mut finding), latest)).count();
-            if (lacked > 0 || stub.known.is_empty()) && finding.unplaced.is_empty() {
-                let latest = heads.iter().filter_map(|head| place_of(*head, &mut finding)).max();
-                for descent in local.loose_ends(core, stub.id).into_iter().filter(|it| !heads.has(&it.parent)) {
-                    if is_beyond(place_of(descent.parent, &mut finding), latest) {
-                        finding.orphans.push(descent);
-                    }
-                }
-            }
-        }
-        if held.is_empty() && queued.peek().is_none() {
-            return finding;
-        }
-        // What the old heads do not cover, only a new one can.
-        let none = Heads::default();
-        let latest = heads.difference(if may_set_back || has_buried { &none } else { &stub.known });
-        let latest = latest.filter_map(|head| place_of(head, &mut finding)).max();
-        let is_covered = |id, finding: &mut Finding| {
-            let is_covered = place_of(id, finding).is_some_and(|place| Some(place) <= latest);
-            finding.covered.extend(is_covered.then_some(id));
-            is_covered
-        };
-        let mut looks = FEW_QUEUED;
-        while let Some(id) = queued.next().filter(|_| looks > 0) {
-            if is_covered(id, &mut finding) {
-                looks += 3;
-            } else {
-                looks -= 1;
-                finding.uncovered.push(id);
-            }
-        }
-        // A change that does not follow those can be saved before them.
-        for id in outbox.latest_of(stub.id).take_while(|_| looks == 0).filter(|id| !heads.has(id)) {
-            if !is_covered(id, &mut finding) {
-                finding.uncovered.push(id);
-            }
-        }
-        let mut lost = HashSet::from_iter(held.into_iter().filter(|id| !is_covered(*id, &mut finding)));
-        finding.is_held_lost = !lost.is_empty();
-        if lost.is_empty() || !finding.unplaced.is_empty() {
-            return finding;
-        }
-        // All of the history goes to the outbox, where only what the cluster has lost may count as unsaved.
-        let mut history = core.store.history(local.id(), ty, stub.id, &stub.held).map_while(Result::ok);
-        let mut placed = 0;
-        while !lost.is_empty()
-            && finding.unplaced.len() < FEW_QUEUED + placed
-            && let Some(StoredChange { change, .. }) = history.next()
-        {
-            if lost.remove(&change.id()) && !is_covered(change.id(), &mut finding) {
-                placed += usize::from(finding.unplaced.is_empty());
-                lost.extend(change.parents.iter());
-            }
-        }
-        finding
+    fn weigh(&self, moved: Move<'_>) -> Finding {
+        moved.weigh(Order::new(&self.answered, &|id| self.is_later_write(moved.local, id)))
     }
 
     /// Whether this process has made an edit after the frames had come, so that they cannot cover it.
@@ -294,7 +163,7 @@ impl Places {
         let moves = steps.iter().filter_map(|step| doubtful_move(core, local, ty, step, setback).transpose());
         for next in moves.take(TREES_AHEAD) {
             let (stub, heads) = next?;
-            let unplaced = self.weigh(core, local, ty, &stub, &heads, setback).unplaced;
+            let unplaced = self.weigh(Move { core, local, ty, stub: &stub, heads: &heads, setback }).unplaced;
             wanted.extend(unplaced.into_iter().filter(|id| self.open.insert(*id)).map(|id| (stub.id, id)));
         }
         for part in Vec::from_iter(wanted).chunks(LOCATED_CHANGES) {
@@ -364,12 +233,4 @@ fn doubtful_move(
         let is_move = heads != stub.known && !heads.has_purge_of(stub.id);
         (is_move && (is_in_doubt || goes_back(core, local, ty, &stub, &heads))).then_some((stub, heads))
     }))
-}
-
-/// Whether the held content goes on beyond one of a tree's new `heads`. An edit would then be shown beside that ancestor.
-pub(super) fn goes_back(core: &Core, local: &Local, ty: &TypeName, stub: &Stub, heads: &Heads) -> bool {
-    let new = Vec::from_iter(heads.difference(&stub.known).filter(|head| !stub.held.heads.has(head)));
-    // Content that cannot be read is dropped.
-    stub.held.last.is_some()
-        && core.store.missing(local.id(), ty, stub.id, &stub.held, &new).is_ok_and(|missing| missing.len() < new.len())
 }

@@ -44,6 +44,7 @@ mod site;
 mod slice;
 mod steps;
 mod verifying;
+mod weighing;
 
 use std::{collections::VecDeque, time::Duration};
 

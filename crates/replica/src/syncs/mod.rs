@@ -12,6 +12,7 @@ mod owed;
 mod reviews;
 mod save_checks;
 mod sent_look_up;
+mod waiter;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -26,21 +27,19 @@ use self::{
     last_step::{LastStep, Look},
     look_ups::{LookUps, Reach},
     losses::Losses,
-    owed::{Backlog, Owed, Trend},
-    reviews::{ReviewNumber, Reviews},
+    reviews::Reviews,
+    waiter::{Stage, Waiter},
 };
 pub(crate) use self::{deletions::Deletions, save_checks::SaveChecks};
 use crate::{
     Error, Event, Pace, Result, SyncToken,
     core::{Core, Level},
-    outbox::{Lane, Local, Seq},
+    outbox::Local,
     stream::Stream,
     trees::Trees,
 };
 
 const WAITERS: usize = 4096;
-/// The pause between two looks at what a sync is owed.
-const OWED_PAUSE: Duration = Duration::from_millis(100);
 
 /// How a space's downloads are going.
 #[derive(Debug, Clone, Copy)]
@@ -49,26 +48,6 @@ pub(crate) struct Supply<'a> {
     pub fetched_bytes: u64,
     /// What the node has said that it keeps back, because of a pause.
     pub withheld: Option<&'a Withheld>,
-}
-
-#[derive(Debug)]
-struct Waiter {
-    /// The token of the barrier that it needs, once that is asked for.
-    barrier: Option<u64>,
-    /// Its own earlier writes are numbered below this.
-    writes: Seq,
-    owed: BTreeMap<TypeName, Owed>,
-    /// The review of the puts that have arrived for it, once that is asked for.
-    review: Option<ReviewNumber>,
-    is_reviewed: bool,
-    looked_at: Now,
-    trend: Trend,
-    content_told: bool,
-    /// Whether its own writes have been seen to be saved.
-    has_saved: bool,
-    /// Whether only a pause can end it: it has had all that it was owed, or never will while the feed goes on.
-    is_closing: bool,
-    denied: bool,
 }
 
 #[derive(Debug, Default)]
@@ -97,20 +76,7 @@ impl Syncs {
             return Err(Error::TooLarge(format!("at most {WAITERS} syncs of a space can wait at once")));
         }
         self.last += 1;
-        let waiter = Waiter {
-            barrier: None,
-            writes: local.outbox().next_seq(Lane::Local),
-            owed: BTreeMap::new(),
-            review: None,
-            is_reviewed: false,
-            looked_at: core.clock.now,
-            trend: Trend::default(),
-            content_told: false,
-            is_closing: false,
-            has_saved: local.outbox().changes.is_empty(),
-            denied: false,
-        };
-        self.waiters.insert(SyncToken(self.last), waiter);
+        self.waiters.insert(SyncToken(self.last), Waiter::new(local, core.clock.now));
         core.clock.again();
         Ok(SyncToken(self.last))
     }
@@ -414,29 +380,7 @@ impl Syncs {
         }
     }
 
-    /// Has a sync that has all that it was owed wait for the review of unchecked puts, and then for what that has written.
-    fn is_reviewed(&mut self, core: &mut Core, local: &Local, waiter: &mut Waiter) -> bool {
-        if waiter.is_reviewed {
-            return true;
-        }
-        if local.has_unchecked_puts() {
-            let review = *waiter.review.get_or_insert_with(|| self.reviews.ask());
-            if !self.reviews.has_ended(review) {
-                return false;
-            }
-        }
-        waiter.is_reviewed = true;
-        // A paused feed would not echo those changes.
-        if waiter.is_closing || self.reviews.written_below <= waiter.writes {
-            return true;
-        }
-        waiter.writes = self.reviews.written_below;
-        waiter.has_saved = false;
-        core.clock.again();
-        false
-    }
-
-    /// Tells what has become true for one sync, and says whether it is over.
+    /// Does what the stage of one sync calls for, and says whether it is over.
     fn advance_waiter(
         &mut self,
         core: &mut Core,
@@ -444,85 +388,45 @@ impl Syncs {
         stream: &Stream,
         (token, waiter): (SyncToken, &mut Waiter),
     ) -> Result<bool> {
-        let (space, trees, outbox) = (local.id(), local.trees(), local.outbox());
-        let writes_saved = outbox.unsaved.first().is_none_or(|seq| *seq >= waiter.writes);
-        if waiter.denied && writes_saved {
-            core.txn.tell_durably(Event::SyncDenied { space, token, reason: trees.why_denied() });
+        let space = local.id();
+        if waiter.denied && waiter.are_writes_decided(local) {
+            core.txn.tell_durably(Event::SyncDenied { space, token, reason: local.trees().why_denied() });
             return Ok(true);
         }
-        if writes_saved && !std::mem::replace(&mut waiter.has_saved, true) {
-            // The feed does not echo a write during its first round, or one of a type that it has yet to name.
-            let is_echoed = stream.following().is_some_and(|following| {
-                following.beat().is_some() && outbox.types.keys().all(|ty| following.types().contains_key(ty))
-            });
-            self.is_hurried |= stream.conn().is_some() && !is_echoed;
+        if waiter.note_saved(local) {
+            self.is_hurried |= stream.conn().is_some() && !echoes_writes(stream, local);
             core.clock.again();
         }
-        let (Some(following), Some(barrier)) = (stream.following(), waiter.barrier) else { return Ok(false) };
-        // A stream begins by naming all types that its own barrier could cover. A later one is known in full at its beat.
-        let has_beat = following.beat().is_some_and(|beat| beat.covered >= barrier);
-        if core.store.needs_scrub() || !has_beat && barrier > following.listed_token() {
-            return Ok(false);
-        }
-        let may_look = core.clock.now >= waiter.looked_at + OWED_PAUSE;
-        if may_look {
-            waiter.looked_at = core.clock.now;
-        }
-        let (mut content, mut all) = (writes_saved, following.covers(barrier));
-        let mut backlog = Backlog::default();
-        for (ty, followed) in following.types() {
-            let owed = waiter.owed.entry(ty.clone()).or_default();
-            let is_current = followed.has_matched() && (has_beat || followed.token() >= barrier || ty.is_members());
-            if is_current && trees.pending(core, ty) == 0 {
-                *owed = Owed::Nothing;
-            } else if is_current && !matches!(owed, Owed::Nothing) {
-                core.clock.wake(waiter.looked_at + OWED_PAUSE);
-                // Payloads come one by one, and each pause after the last lets more of them get heads.
-                if may_look || matches!(owed, Owed::Trees(_)) && trees.downloads().awaits_payloads() {
-                    owed.strike_off(core, trees, ty, followed.coming())?;
-                }
-            }
-            if matches!(owed, Owed::Unlisted) || followed.is_flowing() && !matches!(owed, Owed::Nothing) {
-                backlog.trees += trees.pending(core, ty);
-                backlog.is_flowing |= followed.is_flowing();
-            }
-            all &= matches!(owed, Owed::Nothing);
-            content &= matches!(owed, Owed::Nothing) || !trees.selects(ty);
-        }
-        if content && !std::mem::replace(&mut waiter.content_told, true) {
-            core.txn.tell_durably(Event::ContentSynced { space, token });
-        }
-        if !writes_saved || outbox.changes.range(..waiter.writes).next().is_some() {
-            return Ok(false);
-        }
-        if !all {
-            if following.covers(barrier) && waiter.trend.is_endless(backlog, &mut core.clock) {
+        match waiter.advance(core, local, stream, token, &mut self.reviews)? {
+            Stage::Barrier | Stage::OwnWrites | Stage::Content | Stage::Review => {}
+            Stage::EndlessContent => {
                 waiter.is_closing = true;
                 self.last_step.hold();
                 core.clock.again();
             }
-            return Ok(false);
-        }
-        if !self.is_reviewed(core, local, waiter) {
-            return Ok(false);
-        }
-        // It ends only with all types at one cut, and all the content for that, and so never on a part of a batch.
-        let is_whole = following.is_level()
-            && !outbox.has_fetched()
-            && following.types().keys().all(|ty| trees.pending(core, ty) == 0);
-        if !is_whole {
-            waiter.is_closing = true;
-            if self.last_step.pause.is_none() {
-                self.last_step.begin();
-                core.clock.again();
+            Stage::LastStep => {
+                waiter.is_closing = true;
+                if self.last_step.pause.is_none() {
+                    self.last_step.begin();
+                    core.clock.again();
+                }
             }
-            return Ok(false);
+            Stage::Done => {
+                core.clock.again();
+                self.aftermath.begin();
+                core.txn.tell_durably(Event::Synced { space, token });
+                return Ok(true);
+            }
         }
-        core.clock.again();
-        self.aftermath.begin();
-        core.txn.tell_durably(Event::Synced { space, token });
-        Ok(true)
+        Ok(false)
     }
+}
+
+/// The feed does not echo a write during its first round, or one of a type that it has yet to name.
+fn echoes_writes(stream: &Stream, local: &Local) -> bool {
+    stream.following().is_some_and(|following| {
+        following.beat().is_some() && local.outbox().types.keys().all(|ty| following.types().contains_key(ty))
+    })
 }
 
 /// Whether a pause keeps back more than large payloads that would wait behind others of their types anyway.

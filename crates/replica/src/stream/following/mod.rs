@@ -17,10 +17,10 @@ pub(crate) use self::followed::Followed;
 use super::{
     Position,
     claims::Claims,
-    doubts::Setback,
     phase::{Opening, Subscription},
     requests::Requests,
     verifying::Agreement,
+    weighing::Setback,
 };
 use crate::{
     core::Core,
