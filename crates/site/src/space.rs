@@ -149,10 +149,11 @@ impl Space {
     pub fn status(&self, means: &Means, devices: usize, now: Now) -> SpaceStatus {
         let condition = match () {
             () if self.is_denied => Condition::Denied,
+            // A copy that has become too old is served until the next turn closes it.
+            () if self.open_store().is_some() && self.is_in_step(now) => Condition::InStep,
+            () if self.open_store().is_some() => Condition::Behind,
             () if self.is_stale(means, now) => Condition::Stale,
-            () if self.open_store().is_none() => Condition::Filling,
-            () if self.is_in_step(now) => Condition::InStep,
-            () => Condition::Behind,
+            () => Condition::Filling,
         };
         SpaceStatus {
             id: self.id,

@@ -250,3 +250,17 @@ fn a_box_holds_nothing_of_a_space_that_it_is_not_admitted_to() {
     assert_eq!(world.files_with(world.disk(depot.relay), &objects), [""; 0]);
     world.settle();
 }
+
+#[test]
+fn a_box_says_that_it_is_stale_only_once_it_has_stopped_serving() {
+    let mut options = Options::large(1);
+    options.site.offline_limit = ms(7300);
+    let Depot { mut world, space, site, relay, .. } = Depot::new(options, 1, 5);
+    world.set_uplink_cut(site, true);
+    let began = world.now();
+    while world.box_status(relay, space).unwrap().condition != Condition::Stale {
+        assert!(world.now() < began + secs(12), "it serves past its limit");
+        world.run_for(ms(10));
+    }
+    assert_eq!(world.box_status(relay, space).unwrap().served, Selection::from_iter([]));
+}
