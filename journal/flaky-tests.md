@@ -107,3 +107,19 @@ A wait for a healthy cluster before the stop left 1 of 160. With the usual minut
 `puts::a_pending_object_takes_no_import…` once saw one of its 20 puts succeed on a busy machine. It now takes up to two such puts if each has waited 5 s, and still demands 20 refusals. Nobody else has checked that, and the cause of that failure is not proven.
 A script got the same answer by freezing the nodes for 6 s, and the refusal with freezes of up to 4.6 s. The manual allows that: after 5 s without a node, a device counts as offline.
 The code suggests a second way, which we have not reproduced: the put's inquiry names its object, so a look-up may fetch the photo at a thrifty pace.
+
+## A status that was ahead of the box
+
+`site::a_box_that_restarts_without_its_uplink…` failed a run of CI, and 1 of 32 runs with the stops or with delayed threads. The box said that it was stale, and also that it served orders.
+[The product was wrong](bugs/a-box-says-stale-while-it-serves.md), and the test is unchanged. A scenario now looks at the status every 10 ms across the limit, and failed every time before the fix.
+
+The delays are a second way to look. A preloaded library sleeps at random after `futex` and `epoll_wait`, for up to 0.4 s, and before an fsync, for up to 1.5 s. Unlike a stop, that changes the order of one process's threads.
+
+## A pause of a hundred stalls
+
+`site::a_box_gives_up_the_type_that_does_not_fit…` failed 3 of the same 32 runs. It waited 30 s for the box to give a type up, or to see that the disk was free again.
+[The box had stopped measuring its folder](bugs/one-stall-stops-the-measuring-of-a-folder.md). The test is unchanged, but prints the box's status if it fails.
+
+## Ports that were free a moment ago
+
+`checks/enrol` chose four free ports, and its programs bound them about a second later. That was found by reading, and has not been seen to fail. The step now plays it in a network of its own.

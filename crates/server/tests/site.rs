@@ -142,6 +142,14 @@ impl Depot {
     }
 }
 
+impl Drop for Depot {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("the box: {:#?}", self.server.as_ref().and_then(SiteServer::status));
+        }
+    }
+}
+
 struct Tablet(Device, Space);
 
 impl std::ops::Deref for Tablet {
