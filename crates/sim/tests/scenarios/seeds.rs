@@ -137,6 +137,14 @@ fn many_uploads_on_an_uplink_with_a_short_queue_hold_up_nobody() {
     }
 }
 
+#[test]
+#[should_panic(expected = "bulk held up another space's")]
+fn many_uploads_on_an_uplink_with_a_long_queue_hold_up_nobody() {
+    for seed in [15_400_075, 15_400_067, 15_400_079] {
+        run_crowd_seed(seed, false);
+    }
+}
+
 /// Any change to the protocol alters a seed's course, so these no longer meet the faults that they once found. They are
 /// worth as much as any other seeds. A fault that a seed finds needs a scenario.
 #[test]
