@@ -255,3 +255,7 @@ so a return had 40 MB in place of 50. No promise was broken.
 The returns say little of the product, since the box waited for its cores: the radios were 66% busy, where they had been 85%. The three slowest were light tablets that left the box 18 s after they had come, and then took 55 s through the uplink.
 
 One large machine is the same slow machine for everything. Does the workload also fit three small ones for the nodes, one of 8 cores for the site and one for the office? Three runs could then be played side by side.
+
+## Why tablets leave a box that works
+
+Which of its clocks runs out when a tablet leaves a busy box, and what takes the box's three cores? The short form has returns of a fifth of the size, which end before any clock does. So this is traced at full size, on one borrowed machine.

@@ -51,6 +51,10 @@ impl Feed {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
         let Some(space) = connection.sessions.get(&channel).map(|session| session.space()) else { return };
         if matches!(source.cuts(space), Cuts::Relayed(_)) {
+            // Its device would take silence for a box that has hung.
+            if connection.sessions.following(channel).is_some_and(|stream| stream.is_put_off(self.now)) {
+                self.send(conn, &ToDevice::Lacked { channel, changes: 0 });
+            }
             return source.pass_on_challenge(space, (conn, channel, request), challenge);
         }
         let mut is_first = true;

@@ -76,6 +76,11 @@ impl Following {
         }
     }
 
+    /// Whether it has frames to come, and rests or waits for a job.
+    pub fn is_put_off(&self, now: Now) -> bool {
+        !self.is_flowing() || self.round.as_ref().is_some_and(|round| now < round.resumes_at)
+    }
+
     /// Whether a join's next frame is of the skipped types' index, although content is owed. The whole index takes long, and a
     /// digest must not wait for that and for the content.
     pub(super) fn is_listing_due(&self, turn: &Turn<'_, '_>, round: &Round) -> bool {

@@ -282,6 +282,22 @@ fn on_a_crowded_radio_the_earliest_returns_go_first_and_the_radio_stays_busy() {
 }
 
 #[test]
+fn a_return_that_the_box_holds_back_for_long_stays_there() {
+    let mut depot = Depot::new(8);
+    let (tablets, radio) = (depot.absentees(24), depot.world.add_radio(8.0));
+    fill(&mut depot.world, depot.office, "order", 1500, Some(700));
+    depot.await_box();
+    for tablet in &tablets {
+        depot.world.use_radio(*tablet, radio);
+    }
+    let before = depot.world.carried_down(depot.site).bytes;
+    let times = times_to_step(&mut depot.world, &tablets, ms(100));
+    assert!(times.iter().any(|time| *time > secs(25)), "nobody has had to wait: {times:?}");
+    let fetched = depot.world.carried_down(depot.site).bytes - before;
+    assert!(fetched < 1500 * 700, "the uplink has carried {fetched} bytes, and the returns took {times:?}");
+}
+
+#[test]
 fn returns_keep_their_order_through_a_restart_of_the_box() {
     let mut depot = Depot::new(7);
     let (tablets, radio) = (depot.absentees(6), depot.world.add_radio(8.0));
