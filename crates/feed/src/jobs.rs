@@ -114,7 +114,15 @@ impl<W: Work> Jobs<W> {
 
     /// Takes the first piece out of the line, with its waiters, if there is room for a job.
     pub fn next_in_line(&mut self) -> Option<(W::Key, Vec<W::Waiter>)> {
-        let key = if self.is_full() { None } else { self.line.pop_front() }?;
+        self.next_but(|_| false)
+    }
+
+    /// The same, but a piece that `can_wait` lets all others pass.
+    pub fn next_but(&mut self, can_wait: impl Fn(&W::Key) -> bool) -> Option<(W::Key, Vec<W::Waiter>)> {
+        if self.is_full() {
+            return None;
+        }
+        let key = self.line.remove(self.line.iter().position(|key| !can_wait(key)).unwrap_or(0))?;
         let waiters = self.take_waiters(&key);
         Some((key, waiters))
     }
@@ -218,6 +226,16 @@ mod tests {
         jobs.unstarted.drain(..).for_each(Job::run);
         assert_eq!(ended(&mut jobs, Now::ZERO), [("ace".into(), Some(2))]);
         assert_eq!((jobs.next_in_line(), jobs.next_in_line(), jobs.waiting), (Some((3, vec!['d'])), None, 0));
+    }
+
+    #[test]
+    fn pieces_that_can_wait_go_last_and_all_keep_their_order() {
+        let mut jobs = Jobs::<Doubling>::default();
+        for key in 1..=5 {
+            jobs.want(key);
+        }
+        let order = std::iter::from_fn(|| jobs.next_but(|key| key % 2 == 1)).map(|(key, _)| key);
+        assert_eq!(Vec::from_iter(order), [2, 4, 1, 3, 5]);
     }
 
     #[test]

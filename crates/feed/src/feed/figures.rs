@@ -63,7 +63,7 @@ impl Feed {
             supplied_relays: self.relays.supplied().count(),
             widening,
             memory_bytes: spaces.memory_bytes
-                + runs.memory_bytes
+                + runs.memory_bytes()
                 + runs.stored.memory_bytes()
                 + desk.memory_bytes()
                 + self.ports.held_bytes(),

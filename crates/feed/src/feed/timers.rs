@@ -26,7 +26,7 @@ impl Feed {
     /// When [`Feed::tick`] is next needed.
     pub fn next_wake(&self) -> Option<Now> {
         let Self { spaces, runs, .. } = self;
-        let needs_tidying = spaces.memory_bytes + runs.memory_bytes > 0 || runs.stored.needs_tidying();
+        let needs_tidying = spaces.memory_bytes + runs.memory_bytes() > 0 || runs.stored.needs_tidying();
         let relays = self.relays.next_wake();
         let tidying = (needs_tidying || relays.is_some()).then_some(self.tidied_at + TIDY);
         let pulse = (!self.connections.is_empty()).then(|| self.ports.pulse_at() + PULSE);

@@ -1,7 +1,7 @@
 //! The runs that are kept, and the jobs that make the long ones.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -17,6 +17,7 @@ use super::{
     key::{Form, Key},
     merging::{self, Merging},
     run::Run,
+    shelves::{Shelf, Shelves},
     stored::{Asker, Done, Outcome, Stored},
 };
 use crate::{
@@ -29,17 +30,9 @@ use crate::{
     space::{Space, Spaces},
 };
 
-/// How long a run is kept: one that was made on the spot, and one that took a job.
-const LIVES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(15)];
 /// The most heads, and the most bytes of content, that are encoded on the spot.
 const FEW_ENTRIES: u64 = 4096;
 const FEW_CONTENT_BYTES: usize = 128 << 10;
-
-/// Each has one of the [`LIVES`].
-enum Made {
-    OnTheSpot,
-    InJob,
-}
 
 pub(crate) struct Encoding;
 
@@ -79,17 +72,8 @@ fn release(released: &mut Released, waiters: Vec<(ConnId, Channel)>, outcome: Op
 }
 
 #[derive(Debug)]
-struct Kept {
-    run: Arc<Run>,
-    used_at: Now,
-}
-
-#[derive(Debug)]
 pub(crate) struct Runs {
-    kept: BTreeMap<Key, Kept>,
-    /// The keys of each of the [`LIVES`], in order of making.
-    ages: [VecDeque<(Now, Key)>; 2],
-    pub memory_bytes: usize,
+    kept: Shelves,
     pub made_in_jobs: u64,
     pub jobs: Jobs<Encoding>,
     pub codebooks: Codebooks,
@@ -102,9 +86,7 @@ pub(crate) struct Runs {
 impl Runs {
     pub fn new(disk: Arc<dyn Disk>, config: &Config) -> Self {
         Self {
-            kept: BTreeMap::new(),
-            ages: Default::default(),
-            memory_bytes: 0,
+            kept: Shelves::default(),
             made_in_jobs: 0,
             jobs: Jobs::default(),
             codebooks: Codebooks::default(),
@@ -115,10 +97,14 @@ impl Runs {
         }
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.kept.memory_bytes()
+    }
+
     /// Sets about getting a long run that is about to be needed.
     pub fn foresee(&mut self, key: Key) {
         match key.form.log() {
-            _ if self.kept.contains_key(&key) => {}
+            _ if self.kept.peek(&key).is_some() => {}
             Some(_) => self.stored.want(key, None),
             None => _ = self.jobs.want(key),
         }
@@ -134,24 +120,22 @@ impl Runs {
 
     /// Takes a relay's request for a stored run. Its answer turns up in `owed`.
     pub fn want_for_relay(&mut self, key: Key, relay: NodeIndex, request: RequestId) {
-        match self.kept.get(&key) {
-            Some(Kept { run, .. }) => self.owed.push_back(Owed { relay, request, run: Some(run.clone()), key }),
+        match self.kept.peek(&key) {
+            Some(run) => self.owed.push_back(Owed { relay, request, run: Some(run.clone()), key }),
             None => self.stored.want(key, Some(Asker::Relay(relay, request))),
         }
     }
 
     /// The run for `key`, if it is in memory.
     pub fn at_hand(&mut self, key: &Key, now: Now) -> Option<Arc<Run>> {
-        let kept = self.kept.get_mut(key)?;
-        kept.used_at = now;
-        Some(kept.run.clone())
+        self.kept.get(key, now)
     }
 
     /// The key of the page for a device or a `relay` that wants one `as_of` a cut.
     pub fn choose_page(&mut self, space: &Space, as_of: Key, relay: Option<NodeIndex>, now: Now) -> Key {
         let choice = self.stored.choose_page(space, as_of, relay, now);
         if choice.is_outdated {
-            self.memory_bytes -= self.kept.remove(&choice.key).map_or(0, |kept| kept.run.memory_bytes());
+            self.kept.remove(&choice.key);
         }
         choice.key
     }
@@ -201,33 +185,13 @@ impl Runs {
                 )
             }
         };
-        Ok(Some(self.keep(key.clone(), Arc::new(run), Made::OnTheSpot, now)))
+        Ok(Some(self.kept.keep(key.clone(), Arc::new(run), Shelf::MadeOnTheSpot, now)))
     }
 
-    fn keep(&mut self, key: Key, run: Arc<Run>, made: Made, now: Now) -> Arc<Run> {
-        let kept = self.kept.entry(key.clone()).or_insert_with(|| {
-            self.memory_bytes += run.memory_bytes();
-            self.ages[made as usize].push_back((now, key));
-            Kept { run, used_at: now }
-        });
-        kept.run.clone()
-    }
-
-    /// Drops the runs that are old and out of use, and the oldest others until all fit.
+    /// Drops the runs and codebooks that are out of use, and further runs until all fit.
     pub fn tidy(&mut self, budget_bytes: usize, now: Now) {
         self.codebooks.tidy(now);
-        for (ages, life) in self.ages.iter_mut().zip(LIVES).rev() {
-            while let Some((_, key)) =
-                ages.pop_front_if(|(made, _)| self.memory_bytes > budget_bytes || now >= *made + life)
-            {
-                let is_in_use = self.kept.get(&key).is_some_and(|kept| now < kept.used_at + life / 2);
-                if is_in_use && self.memory_bytes <= budget_bytes {
-                    ages.push_back((now, key));
-                } else {
-                    self.memory_bytes -= self.kept.remove(&key).map_or(0, |kept| kept.run.memory_bytes());
-                }
-            }
-        }
+        self.kept.tidy(budget_bytes, now);
     }
 
     /// Drops the content that was made of a type before one of its trees was erased. Whoever waits gets a run that is made anew.
@@ -241,7 +205,7 @@ impl Runs {
                 false => self.owed.push_back(owed),
             }
         }
-        self.drop_kept(is_chosen);
+        self.kept.forget(is_chosen);
     }
 
     /// Drops the runs of the types that are chosen by their spaces and places.
@@ -255,15 +219,7 @@ impl Runs {
         }
         self.owed.retain(|owed| !has_key(&owed.key));
         self.jobs.forget(has_key);
-        self.drop_kept(has_key);
-    }
-
-    fn drop_kept(&mut self, has_key: impl Fn(&Key) -> bool) {
-        for ages in &mut self.ages {
-            ages.retain(|(_, key)| !has_key(key));
-        }
-        let dropped = self.kept.extract_if(.., |key, _| has_key(key));
-        self.memory_bytes -= dropped.map(|(_, kept)| kept.run.memory_bytes()).sum::<usize>();
+        self.kept.forget(has_key);
     }
 }
 
@@ -318,14 +274,15 @@ impl Runs {
                 }
             }
         }
-        self.begin_jobs(spaces, source, &mut released, now);
+        self.begin_jobs(spaces, source, config, &mut released, now);
         released
     }
 
     fn keep_from_job(&mut self, key: Key, run: Arc<Run>, config: &Config, now: Now) -> Arc<Run> {
         self.made_in_jobs += 1;
         self.tidy(config.run_cache_bytes, now);
-        self.keep(key, run, Made::InJob, now)
+        let shelf = if key.form.has_content() { Shelf::Content } else { Shelf::Heads };
+        self.kept.keep(key, run, shelf, now)
     }
 
     fn take_stored(&mut self, Done { key, askers, outcome }: Done, released: &mut Released, config: &Config, now: Now) {
@@ -349,8 +306,15 @@ impl Runs {
         release(released, sessions, (!has_failed).then_some((key, run)));
     }
 
-    fn begin_jobs(&mut self, spaces: &Spaces, source: &impl Source, released: &mut Released, now: Now) {
-        while let Some((key, waiters)) = self.jobs.next_in_line() {
+    fn begin_jobs(
+        &mut self,
+        spaces: &Spaces,
+        source: &impl Source,
+        config: &Config,
+        released: &mut Released,
+        now: Now,
+    ) {
+        while let Some((key, waiters)) = self.jobs.next_but(|key| key.can_wait(spaces, config)) {
             // If its entries have been trimmed away while it was in line, its sessions choose another run.
             let gone = Some((key.clone(), Weak::new()));
             if let Some(stubs_key) = key.stubs() {

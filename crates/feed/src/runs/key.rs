@@ -5,8 +5,9 @@ use instep_store::Offset;
 
 use super::run::Run;
 use crate::{
+    config::Config,
     history::{Detail, SLICE_BITS},
-    space::LogId,
+    space::{LogId, Spaces},
 };
 
 /// What a run is made of: the entries of one type after `from`, up to `to`.
@@ -57,7 +58,15 @@ impl Key {
         Some(Self { form: Form::Stubs(log, slice), from, to, piece_bytes: 0, ..*self })
     }
 
-    /// The same without the trees before `first`, if that lies in its slice of heads.
+    /// Whether it is of the heads of a long return at a site's box. Content, and the heads of devices that are nearly in step, go
+    /// first there. A node does not do that, since the content of its joins has no end.
+    pub fn can_wait(&self, spaces: &Spaces, config: &Config) -> bool {
+        let space = spaces.peek(self.space).filter(|space| space.has_signed_source && !self.form.has_content());
+        let history = space.and_then(|space| space.types.get(self.place));
+        history.is_some_and(|history| history.estimate(self.from, self.to) >= config.long_round_changes)
+    }
+
+    /// This key without the trees before `first`, if that lies in its slice of heads.
     pub fn starting_at(&self, first: Prefix) -> Self {
         let mut key = self.clone();
         if let Form::Heads(slice) | Form::Merged(slice, _) = &mut key.form

@@ -11,6 +11,7 @@ mod heads;
 mod key;
 mod merging;
 mod run;
+mod shelves;
 mod stored;
 mod stubs;
 #[cfg(test)]

@@ -255,7 +255,7 @@ impl Stored {
         for key in walked.to_try_again {
             self.making.want(key);
         }
-        while let Some((key, _)) = self.making.next_in_line() {
+        while let Some((key, _)) = self.making.next_but(|key| key.can_wait(spaces, config)) {
             if self.begin_making(&key, spaces, source, config, now).is_none() {
                 self.finish(key, Outcome::Failed);
             }
