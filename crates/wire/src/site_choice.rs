@@ -162,7 +162,9 @@ impl SiteChoice {
             SiteSign::InStep => {
                 self.in_step_at = now;
                 self.worked_at = self.worked_at.max(now);
-                self.wait = Some(Wait::new(now));
+                // The challenge may be as old as a long round, whose proven bytes still count.
+                let earned_until = self.wait.map_or(Now::ZERO, |wait| wait.until);
+                self.wait = Some(Wait { since: now, until: earned_until.max(now + ALLOWANCE) });
                 // A restart that is over gives no reason to stay away from the owners.
                 self.restart = self.restart.map(|(began, _)| (began, began));
                 self.failures = 0;
@@ -294,6 +296,15 @@ mod tests {
         assert!(kept_for(|_| 50_000) < 50);
         assert!((120..240).contains(&kept_for(|_| 1_000_000)));
         assert!((1200..2000).contains(&kept_for(|_| 12_000_000)));
+    }
+
+    #[test]
+    fn the_end_of_a_long_round_takes_nothing_from_what_that_has_earned() {
+        let mut choice = SiteChoice::default();
+        choice.enter(at(1));
+        choice.note(SiteSign::Work(50_000_000), at(40));
+        choice.note(SiteSign::InStep, at(2));
+        assert_eq!(choice.overdue_at(), at(85));
     }
 
     #[test]
