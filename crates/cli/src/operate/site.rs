@@ -177,6 +177,7 @@ async fn mark(client: &Client, space: &str, site: &Site) -> Result<()> {
 
 impl Run {
     async fn run(self) -> Result<()> {
+        crate::allocator::keep_nothing_freed();
         crate::allocator::become_node();
         let mut signals = StopSignals::catch()?;
         let server = SiteServer::start(self.options()?);
