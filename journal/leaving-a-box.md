@@ -45,6 +45,8 @@ All with honest boxes.
 - **A box whose disk hung while its replica read excused itself for 150 s.** No fsync was pending, so nothing counted as stalled. It now says that it is catching up only if one of its stores has moved since the last answer. A `sync` there takes 12 s.
 - **A tablet asked a box that was behind for 80 rounds a second.** Each ended at once, short of the answer, and the box asked its owner for a barrier 50 times a second. It now asks once for each answer.
 
+At full size two more showed: [a rest could outlast a tablet's patience](bugs/tablets-leave-a-box-that-makes-them-rest.md), and [the end of a long round ended the allowance](bugs/a-long-round-ends-a-box-s-allowance.md).
+
 ## Coming back
 
 A tablet that had left did not come back while an owner was sending it anything, so that a liar could not interrupt it. But a crew that widens by a type which the box lacks leaves after 12 s, and each then fetched its own copy beside a box that had it by then.

@@ -259,3 +259,47 @@ One large machine is the same slow machine for everything. Does the workload als
 ## Why tablets leave a box that works
 
 Which of its clocks runs out when a tablet leaves a busy box, and what takes the box's three cores? The short form has returns of a fifth of the size, which end before any clock does. So this is traced at full size, on one borrowed machine.
+
+Before the trace, this code had given a p99 of 204, 151 and 150 s on machines that lost 17 to 26% of their time to other tenants; the third run did not count. On one quiet machine, with two photos each, it gave 77 s.
+Over those runs work orders took 52 to 110 s, content lag was 11 to 13 s, and bystanders' saves took 0.57 and 7.3 s. The uplink carried 7 Mbit/s down, the box took 3.3 cores and 1.1 to 1.3 GB, and all photos took 664 to 682 s.
+
+The three traced runs have two photos each and 440 s of writes, and are otherwise whole. They are single runs on one machine, built without link-time optimisation. None broke a promise. The first did not count, since its runner was 617 ms late.
+
+| | before | with four changes | with all five, and a box of two cores | target |
+|---|---|---|---|---|
+| processor time lost to other tenants | 22% | 6% | 9% | |
+| time to step, p99; the last | 89; 143 s | 53.0; 110 s | 58.4; 112 s | 60; 120 s |
+| tablets that left the working box | 17 at one time | 16, each as it finished | none | |
+| work orders, p99 | 17.4 s | 12.8 s | 13.9 s | 10 s |
+| at the site: saves; content lag, p99 | 0.61; 5.0 s | 0.27; 4.6 s | 0.26; 5.2 s | 0.5; 1 s |
+| the uplink, down | 5.3 Mbit/s | 4.2 | 3.1 | 3 |
+| the box's cores until 90% were in step; its busiest second | 2.0; 3.3 | 1.2; 3.7 | 1.2; 2.0 | 2 |
+| its memory | 1,094 MB | 767 | 825 | 1,000 |
+
+The first four changes were made together, and the machine was calmer for them, so **the gain in time cannot be split among them.** Each has a measure of its own:
+
+| change | by its own measure |
+|---|---|
+| [A return that rests is told so](bugs/tablets-leave-a-box-that-makes-them-rest.md) | Rests still reach 30 s, and no tablet leaves during one. In the simulator, this change alone keeps a crowd of 24 at its box |
+| Heads cannot push content out of the memory for runs | A crowd that comes one by one shares few heads: it had 1,000 runs made in a second, which filled the 128 MiB every two seconds. So the 23 MB of content that all share were coded again and again. zstd and the codebook had over a quarter of the box's samples, and now have about 2%. In the same 20 s of the crowd, the box went from 2.6 cores to 1.2 |
+| On a box, jobs for content and for tablets nearly in step go first | **No gain has been shown.** The line of jobs was mostly empty once the content stayed in memory. It is for a slower box |
+| A box gives freed memory back at once | 270 to 330 MB less at the peak. Before, it still had 900 MB when it held no run at all. Page faults and unmapping now take about 6% of its samples |
+| [The end of a long round keeps what that earned](bugs/a-long-round-ends-a-box-s-allowance.md) | The last 16 departures, and 1.1 Mbit/s of the uplink's mean |
+
+**Wrong guesses.** That the box's own thread was full: it waited for a third of the time or more in most seconds of the crowd, and four fifths of the CPU were in jobs. That tablets in step crowd out the returns there: they cost the box 0.35 cores, though they do take two fifths of the radios.
+
+**Tried only in a fluid model, and not built.** It has the box's rule, the restart and steps of the real sizes, and is the mean of 16 seeds. It is about 15 s slower than the product, so only differences count.
+
+| policy | time to step, p99 | work orders, p99 |
+|---|---|---|
+| as built | 70.4 s | 11.3 s |
+| all share fairly | 76.8 | 22.1 |
+| all other crowded returns rest while any is on its first type | 71.7 | 11.5 |
+| a link counts as crowded at 55% while three first types are | 72.9 | 11.0 |
+| rests of at most 5 s | 71.0 | 11.8 |
+| no rest once the tablet has under 20 s of allowance, in place of the bound of 35 s | 68.9 | 12.4 |
+
+So order does not bring work orders to 10 s. The slow ones are those that come around the restart: they wait 3 s for the box and 2 to 3 s for its first runs, and then 20 to 30 of them need 9 MB each at once.
+
+**The office's lag is not the site's.** Its p99 was 18, 0.1 and 7.7 s in these runs, and 40 s in the quiet one before them. It grows steadily from before the node's death, and goes with the time that the machine loses. The office signs 4,500 changes a second
+and applies 5,000, so it may be at the limit of one thread. That has not been traced.
