@@ -139,3 +139,6 @@ The new `huge_programs` races the 10 s of a query, so it is not run on Arm, whic
 | the simulator's check that a bundle moves no digest | A digest that cannot be read afterwards passes if the machine has crashed in that call. | In seed 15200040 of `--bundles` it crashed while it stored the bundle. | as strict for a machine that lives |
 | the rule "an expired object stays gone" of `checks/record` | A `fetch` that answers `erased` is held to the device's last `sync`, like a `get`. A new falsification shows that this can fail. | A device that had not heard of the expiry answered so from its own store. An erasure is final, and the answer has no content. | narrower in that one answer |
 | the random faults of boxes in `checks/record` | A box on an empty or old disk gets the present cluster file. | One was wiped after all three first nodes had been replaced, and so knew no node. The guarantees state that limit. | as strict |
+| `Depot::check` in `crates/server/tests/site.rs` | Once in a test, a tablet may have left its box during the check, which is then made again in full. A box that [the machine holds up](flaky-tests.md#tablets-that-rightly-left-their-box) is left by design | not yet. It is weaker by that one departure; the simulator's tests allow none |
+| `a_box_gives_up_the_type_that_does_not_fit…`, `a_tablet_joins_stays_in_step…` | They wait for `/readyz` and for the metric of readiness, where they asked once. The first also wants a spared payload to go | not yet |
+| `test_one_nodes_page_shows_the_whole_cluster…` | It waits for the same figures that it read once | not yet |

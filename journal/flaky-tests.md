@@ -110,16 +110,31 @@ The code suggests a second way, which we have not reproduced: the put's inquiry 
 
 ## A status that was ahead of the box
 
-`site::a_box_that_restarts_without_its_uplink…` failed a run of CI, and 1 of 32 runs with the stops or with delayed threads. The box said that it was stale, and also that it served orders.
+`site::a_box_that_restarts_without_its_uplink…` failed a run of CI, and 1 of 38 runs with the stops or with delayed threads. The box said that it was stale, and also that it served orders.
 [The product was wrong](bugs/a-box-says-stale-while-it-serves.md), and the test is unchanged. A scenario now looks at the status every 10 ms across the limit, and failed every time before the fix.
 
 The delays are a second way to look. A preloaded library sleeps at random after `futex` and `epoll_wait`, for up to 0.4 s, and before an fsync, for up to 1.5 s. Unlike a stop, that changes the order of one process's threads.
 
 ## A pause of a hundred stalls
 
-`site::a_box_gives_up_the_type_that_does_not_fit…` failed 3 of the same 32 runs. It waited 30 s for the box to give a type up, or to see that the disk was free again.
+`site::a_box_gives_up_the_type_that_does_not_fit…` failed 3 of the same 38 runs. It waited 30 s for the box to give a type up, or to see that the disk was free again.
 [The box had stopped measuring its folder](bugs/one-stall-stops-the-measuring-of-a-folder.md). The test is unchanged, but prints the box's status if it fails.
 
 ## Ports that were free a moment ago
 
 `checks/enrol` chose four free ports, and its programs bound them about a second later. That was found by reading, and has not been seen to fail. The step now plays it in a network of its own.
+
+## A video that stayed
+
+With the pause mended, the test of the budget still failed 4 of 123 runs. Three times the box had [kept the video and given up its orders too](bugs/a-box-keeps-a-payload-of-a-type-that-it-has-given-up.md), so some of the earlier three failures may have had that cause. The test now also puts such a file back.
+The fourth was the test's own race. A box that gives a type up makes its copy again at its next cut, so it can be ready, then not, and then ready. The test asked `/readyz` once, and now waits for its answer.
+With both changes, none of 73 runs failed.
+
+## Tablets that rightly left their box
+
+Two of 62 runs of the same file found a tablet away from its box after a `sync`. One had been turned away by a box that was stopped just as the tablet's grant came, and one had waited for 10 s. Both are by design.
+The check is now made again if the tablet has left, but only once in a test. That was needed in 1 of 36 runs, and none failed.
+
+## A node that was down for a moment
+
+The test of the status page with 15 nodes failed 1 of 23 runs with the stops. It read `spaces_unavailable` once, while a further node was stopped. It now waits for the exact figures, and passed 12 of 12.

@@ -1,6 +1,7 @@
 //! A real box between real nodes and real devices, over loopback sockets.
 
 use std::{
+    cell::Cell,
     fs,
     io::Read,
     net::SocketAddr,
@@ -45,6 +46,8 @@ struct Depot {
     box_id: DeviceId,
     port: (LocalPorts, SocketAddr),
     folders: TempDir,
+    /// Whether a tablet has turned to the cluster in a check.
+    has_been_left: Cell<bool>,
 }
 
 impl Depot {
@@ -56,7 +59,8 @@ impl Depot {
         let elsewhere = Options { dialer: Some(Arc::new(Elsewhere(port.1.to_string()))), ..Options::default() };
         let office =
             Device::open_with(folders.path().join("office"), elsewhere).unwrap().join(space, Selection::All).unwrap();
-        let depot = Self { server: None, office, box_id: init("box"), cluster, space, port, folders };
+        let (box_id, has_been_left) = (init("box"), Cell::new(false));
+        let depot = Self { server: None, office, box_id, cluster, space, port, folders, has_been_left };
         depot.admit_box(space);
         depot
     }
@@ -122,23 +126,32 @@ impl Depot {
     }
 
     /// Checks that a tablet comes to have all that is saved, and has it from the box.
+    ///
+    /// A tablet rightly leaves a box that a busy machine has held up. That may happen once in a test, and the check is then
+    /// made again. A tablet that takes its box for false stays away for an hour.
     fn check(&self, tablet: &Tablet) {
         wait_for("the tablet to be at the box", || is_at_box(tablet).then_some(()));
         tablet.sync(WAIT).unwrap();
         let status = tablet.status().unwrap();
         assert_eq!((status.digest, status.pending), (self.cluster.agreed_digest(self.space), 0));
-        assert!(is_at_box(tablet), "{:?}", tablet.site());
+        if !is_at_box(tablet) {
+            assert!(!self.has_been_left.replace(true), "{:?}", tablet.site());
+            self.check(tablet);
+        }
         assert!(self.status().spaces.iter().all(|space| space.rebuilds == 0), "{:?}", self.status());
     }
 
-    fn get(&self, path: &str) -> String {
+    /// The answer, if that is no error.
+    fn get(&self, path: &str) -> Option<String> {
         let address = self.server.as_ref().unwrap().http_address().unwrap();
         let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
-        agent.get(format!("http://{address}{path}")).call().unwrap().body_mut().read_to_string().unwrap()
+        agent.get(format!("http://{address}{path}")).call().ok()?.body_mut().read_to_string().ok()
     }
 
     fn fetched_bytes(&self) -> u64 {
-        serde_json::from_str::<serde_json::Value>(&self.get("/v1/status")).unwrap()["fetched_bytes"].as_u64().unwrap()
+        serde_json::from_str::<serde_json::Value>(&self.get("/v1/status").unwrap()).unwrap()["fetched_bytes"]
+            .as_u64()
+            .unwrap()
     }
 }
 
@@ -204,7 +217,7 @@ fn a_tablet_joins_stays_in_step_and_returns_through_a_box_that_restarts() {
     depot.check(&tablet);
     assert!(depot.fetched_bytes() < all / 4, "{} of {all}", depot.fetched_bytes());
     assert!(tablet.status().unwrap().bytes_received < all / 2, "it is sent what it had");
-    assert!(depot.get("/metrics").contains("instep_site_ready 1"));
+    wait_for("the metric", || depot.get("/metrics").filter(|metrics| metrics.contains("instep_site_ready 1")));
 }
 
 #[test]
@@ -355,10 +368,20 @@ fn a_box_gives_up_the_type_that_does_not_fit_and_says_so() {
     let greedy = depot.tablet("greedy", types(["order", "video"]).unwrap());
     depot.wait_for_box("to give up", |status| status.spaces[0].refused == types(["video"]).unwrap());
     depot.wait_for_box("to free its disk", |status| status.disk_bytes <= budget && status.is_ready());
-    assert!(depot.get("/readyz").contains("disk budget"));
+    // It makes its copy again at its next cut, and is not ready meanwhile.
+    assert!(wait_for("the box to say that it is ready", || depot.get("/readyz")).contains("disk budget"));
     greedy.sync(WAIT).unwrap();
     assert_eq!(greedy.status().unwrap().pending, 0);
     wait_for("the first tablet to be at the box", || is_at_box(&tablet).then_some(()));
+
+    // The removal spares a payload that is just being filed or served.
+    let videos = |name| depot.folder(name).join(format!("payloads/{}/766964656f", depot.space));
+    let file = fs::read_dir(videos("office")).unwrap().next().unwrap().unwrap();
+    let spared = videos("box").join(file.file_name());
+    fs::create_dir_all(videos("box")).unwrap();
+    fs::hard_link(file.path(), &spared).unwrap();
+    wait_for("the spared payload to go", || (!spared.exists()).then_some(()));
+    assert_eq!(depot.status().spaces[0].refused, types(["video"]).unwrap());
 }
 
 #[test]

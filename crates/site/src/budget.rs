@@ -33,13 +33,18 @@ impl Budget {
         (self.used_bytes.saturating_add(self.room.spare_bytes()) / 5 * 4).min(self.limit_bytes.unwrap_or(u64::MAX))
     }
 
-    /// Whether a type has to be given up now.
-    pub fn calls_for_sacrifice(&mut self, now: Now) -> bool {
-        let is_due = self.used_bytes > self.bytes() && now >= self.settled_at;
-        if is_due {
-            self.settled_at = now + SETTLING;
-        }
-        is_due
+    pub fn is_exceeded(&self) -> bool {
+        self.used_bytes > self.bytes()
+    }
+
+    /// Whether the measurements show all that has been freed.
+    pub fn has_settled(&self, now: Now) -> bool {
+        now >= self.settled_at
+    }
+
+    /// Takes in that some room is about to be freed.
+    pub fn note_freeing(&mut self, now: Now) {
+        self.settled_at = now + SETTLING;
     }
 
     /// What to remember of a type of so many `bytes` that is given up now.
@@ -52,7 +57,7 @@ impl Budget {
     pub fn takes_back(&self, refusal: &Refusal, now: Now) -> bool {
         let has_grown = self.bytes() >= refusal.budget_bytes.max(self.used_bytes);
         let has_room = self.used_bytes.saturating_add(refusal.type_bytes.saturating_mul(2)) <= self.bytes();
-        now >= self.settled_at && (has_grown || has_room)
+        self.has_settled(now) && (has_grown || has_room)
     }
 }
 

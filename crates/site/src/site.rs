@@ -122,8 +122,9 @@ impl Site {
             }
             select((replica, replica_now), id, selection);
         }
-        if self.budget.calls_for_sacrifice(now) {
-            self.give_up_a_type((replica, replica_now));
+        let is_sweep_due = now >= self.swept_at + IDLE_LOOK_EVERY;
+        if self.budget.is_exceeded() && (is_sweep_due || self.budget.has_settled(now)) {
+            self.free_room((replica, replica_now), now);
         }
         for id in replica.spaces() {
             let Spaces { all, means, .. } = &mut self.spaces;
@@ -142,7 +143,7 @@ impl Site {
             self.spaces.barriers_end_at.take_if(|at| *at <= now);
             self.feed.hear(Notice::Visit, now);
         }
-        if now >= self.swept_at + IDLE_LOOK_EVERY {
+        if is_sweep_due {
             self.swept_at = now;
             for space in self.spaces.all.values_mut() {
                 space.inquiries.keep(|conn, channel| self.feed.has_subscription(conn, channel));
@@ -180,6 +181,22 @@ impl Site {
             all.remove(&id);
         }
         has_news
+    }
+
+    /// No further type is given up while an earlier one still takes room.
+    fn free_room(&mut self, (replica, replica_now): (&mut Replica, Now), now: Now) {
+        let mut has_remains = false;
+        for (&id, space) in &self.spaces.all {
+            if let Some(mut relayed) = replica.relayed(id, replica_now) {
+                has_remains |= space.reclaim_refused(&mut relayed, &self.spaces.payloads);
+            }
+        }
+        if has_remains {
+            self.budget.note_freeing(now);
+        } else if self.budget.has_settled(now) {
+            self.budget.note_freeing(now);
+            self.give_up_a_type((replica, replica_now));
+        }
     }
 
     fn give_up_a_type(&mut self, (replica, replica_now): (&mut Replica, Now)) {

@@ -208,6 +208,18 @@ impl Space {
         types.into_iter().filter(|ty| !ty.is_members() && !self.refused.contains_key(ty)).collect()
     }
 
+    /// Has what is left of the types that it has given up removed, and says whether there is any. The first removal spares a
+    /// payload that is just being filed or served.
+    pub fn reclaim_refused(&self, relayed: &mut Relayed<'_>, payloads: &instep_payload::Files) -> bool {
+        let has_files = |period: &TypeName| payloads.keys_of(self.id, period).is_ok_and(|keys| !keys.is_empty());
+        let is_refused =
+            |period: &TypeName| self.refused.contains_key(&period.plain()) && !relayed.selection().contains(period);
+        let periods = relayed.store().types(self.id).map(|(period, _)| period);
+        let left = Vec::from_iter(periods.filter(|period| is_refused(period) && has_files(period)).cloned());
+        left.iter().for_each(|period| relayed.reclaim(period));
+        !left.is_empty()
+    }
+
     /// Takes out the types that it has given up, and that `fit` again.
     pub fn take_back(&mut self, fit: impl Fn(&Refusal) -> bool) -> Option<Selection> {
         let types = Vec::from_iter(self.refused.extract_if(.., |_, refusal| fit(refusal)).map(|(ty, _)| ty));

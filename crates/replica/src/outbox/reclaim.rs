@@ -149,6 +149,11 @@ impl Local {
         self.reclaim.note_payload(Some(key));
     }
 
+    /// Has a type's payloads looked at, if it is skipped.
+    pub fn reclaim_type(&mut self, ty: &TypeName) {
+        self.reclaim.note(ty, true);
+    }
+
     /// Has the payloads of queued changes looked at whose types are skipped, since the disk has no other room left.
     pub fn reclaim_saved_payloads(&mut self) {
         for tree in self.outbox.trees_with_payloads() {

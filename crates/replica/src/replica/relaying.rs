@@ -172,6 +172,13 @@ impl Relayed<'_> {
         Ok(())
     }
 
+    /// Has the large payloads of a type that is not selected removed, once more.
+    pub fn reclaim(&mut self, ty: &TypeName) {
+        if let Ok((space, _)) = self.replica.enter(self.id, Now::ZERO) {
+            space.local_mut().reclaim_type(ty);
+        }
+    }
+
     /// The last answer that has come, once.
     pub fn take_answer(&mut self) -> Option<(RequestId, Answer)> {
         self.parts().0.stream_mut().relay.answer.take()

@@ -115,6 +115,14 @@ def metric(url, name):
     return float(re.search(rf"^instep_{name} (\S+)", metrics, re.MULTILINE)[1])
 
 
+def comes_to_be(read, wanted):
+    """A node that the machine holds up counts as down for a moment."""
+    deadline = time.monotonic() + 30
+    while (found := read()) != wanted:
+        assert time.monotonic() < deadline, f"{found} is not {wanted}"
+        time.sleep(0.1)
+
+
 @pytest.mark.parametrize("cluster", [15], indirect=True)
 def test_one_nodes_page_shows_the_whole_cluster_as_a_zone_dies_and_then_a_further_node(cluster, page):
     url, nodes = cluster
@@ -156,15 +164,15 @@ def test_one_nodes_page_shows_the_whole_cluster_as_a_zone_dies_and_then_a_furthe
     expect(page.locator("#degraded small")).to_have_text("10 of 46")
     expect(page.locator("#unavailable")).to_be_hidden()
     own = sum(0 in nodes for nodes in owners.values())
-    assert (metric(url, "spaces_degraded"), metric(url, "spaces_unavailable")) == (own, 0)
+    comes_to_be(lambda: (metric(url, "spaces_degraded"), metric(url, "spaces_unavailable")), (own, 0))
 
     (further,) = (node for node in min(owners.values(), key=min) if node % 3 == 2)
     nodes[further].kill()
     stopped = [name for name, nodes in owners.items() if further in nodes]
     expect(verdict).to_have_text(re.compile(f"^{len(stopped)} spaces? cannot save"))
-    listed = page.locator("#unavailable td:first-child").all_text_contents()
-    assert len(listed) == min(10, len(stopped)) and set(listed) <= set(stopped)
-    assert metric(url, "spaces_unavailable") == sum(0 in owners[name] for name in stopped)
+    listed = page.locator("#unavailable td:first-child").all_text_contents
+    comes_to_be(lambda: [name in stopped for name in listed()], [True] * min(10, len(stopped)))
+    comes_to_be(lambda: metric(url, "spaces_unavailable"), sum(0 in owners[name] for name in stopped))
     if "SCREENSHOT" in os.environ:
         page.screenshot(path=os.environ["SCREENSHOT"], full_page=True)
 
