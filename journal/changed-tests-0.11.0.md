@@ -142,3 +142,6 @@ The new `huge_programs` races the 10 s of a query, so it is not run on Arm, whic
 | `Depot::check` in `crates/server/tests/site.rs` | Once in a test, a tablet may have left its box during the check, which is then made again in full. A box that [the machine holds up](flaky-tests.md#tablets-that-rightly-left-their-box) is left by design | not yet. It is weaker by that one departure; the simulator's tests allow none |
 | `a_box_gives_up_the_type_that_does_not_fit…`, `a_tablet_joins_stays_in_step…` | They wait for `/readyz` and for the metric of readiness, where they asked once. The first also wants a spared payload to go | not yet |
 | `test_one_nodes_page_shows_the_whole_cluster…` | It waits for the same figures that it read once | not yet |
+| `long_chains_keep_their_order…` | It looks at the verdicts, since [the counter also has offers that a slow disk defers](flaky-tests.md#tests-that-were-older-than-what-nodes-now-do-under-strain) | not yet |
+| `reshaping::spaces_that_cannot_save…`, `fleet::more_spaces_and_members…` | The first skips lines about slow nodes, and the second waits for all owners. The assertions are the same | not yet |
+| TypeScript's "a refusal is told, listed and retried" | `inDoubt` must agree between the event, the list and the reason. It had to be false, which a slow node breaks | not yet |

@@ -138,3 +138,12 @@ The check is now made again if the tablet has left, but only once in a test. Tha
 ## A node that was down for a moment
 
 The test of the status page with 15 nodes failed 1 of 23 runs with the stops. It read `spaces_unavailable` once, while a further node was stopped. It now waits for the exact figures, and passed 12 of 12.
+
+## Tests that were older than what nodes now do under strain
+
+| test | failed | why, and what it does now |
+|---|---|---|
+| `long_chains_keep_their_order…` in `crates/server` | 3 of 5 runs with delayed threads | It wanted no offer deferred. A node whose disk is slow now answers `Crowded`, which that counter includes. The test reads the verdicts, and fails if a change lacks a parent that the same node then saves. With its offers reversed it fails |
+| `reshaping::spaces_that_cannot_save…` | once, with stops and delays | `cluster status` now has a line for a slow node, which the test took for a space. It skips those lines |
+| `fleet::more_spaces_and_members…` | once, in the same way | One grant was missing from the list, probably since the owner that gave it was behind. It waits until all owners agree |
+| "a refusal is told, listed and retried" in TypeScript | 1 of 23 runs in Chromium with stops | A refusal is rightly in doubt if a node has been slow to answer the first offer. The event, the list and the reason must now agree on that |

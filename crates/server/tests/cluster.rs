@@ -2,14 +2,14 @@
 
 mod changes;
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
 use bytes::Bytes;
 use instep_model::limits::CHUNK_BYTES;
 use instep_model::{DeviceId, Payload, Role, SpaceId, chunk_hash, large_payload_hash};
 use instep_net::{Client, ClientError, Endpoint, LinkError, TcpDialer, generate_key};
 use instep_server::testing::{TestCluster, block_on, wait_for};
-use instep_wire::{Refusal, ToDevice, ToNode, Verdict, limits::DEVICE_FRAME_BYTES};
+use instep_wire::{Record, Refusal, ToDevice, ToNode, Verdict, limits::DEVICE_FRAME_BYTES};
 use tokio::io::AsyncWriteExt;
 
 use crate::changes::{chain, first_change};
@@ -18,12 +18,38 @@ use crate::changes::{chain, first_change};
 fn long_chains_keep_their_order_through_parallel_signature_checks() {
     let cluster = TestCluster::start(3);
     let space = cluster.create_space("north");
-    let records: Vec<_> = (0..4).flat_map(|_| chain(cluster.admin(), space, 2500)).collect();
-    block_on(cluster.client().offer(space, &records)).unwrap();
+    let mut unsaved: Vec<_> = (0..4).flat_map(|_| chain(cluster.admin(), space, 2500)).collect();
+    // A node whose disk is held up turns offers away, and what follows those rightly lacks its parent.
+    let mut nodes = cluster.map().nodes.iter().cycle();
+    wait_for("all to be saved", || {
+        let (node, mut verdicts) = (nodes.next()?, HashMap::new());
+        block_on(async {
+            let mut session = cluster.client().session(node);
+            for offer in unsaved.chunks(700) {
+                let mut records = Vec::new();
+                offer.iter().for_each(|record| record.encode(&mut records));
+                session.send(&ToNode::Offer { space, standing: None, records: records.into() });
+            }
+            while verdicts.len() < unsaved.len()
+                && let Ok(message) = session.receive_within(Duration::from_secs(8)).await
+            {
+                if let ToDevice::Verdicts { verdicts: more, .. } = message {
+                    verdicts.extend(more);
+                }
+            }
+        });
+        let verdict = |record: &Record| verdicts.get(&record.change.id());
+        for pair in unsaved.windows(2).filter(|pair| pair[1].change.parents.contains(&pair[0].change.id())) {
+            let is_overtaken =
+                [verdict(&pair[0]), verdict(&pair[1])] == [Some(&Verdict::Saved), Some(&Verdict::ParentMissing)];
+            assert!(!is_overtaken, "a change came ahead of its parent");
+        }
+        unsaved.retain(|record| verdict(record) != Some(&Verdict::Saved));
+        unsaved.is_empty().then_some(())
+    });
     cluster.agreed_digest(space);
     let counters = [0, 1, 2].map(|node| cluster.status(node).counters);
     assert_eq!(counters.map(|counters| counters.visible), [10_001; 3]);
-    assert_eq!(counters.map(|counters| counters.deferred), [0; 3], "no change came ahead of its parent");
     assert_eq!(cluster.space(0, space).unwrap().objects, 4);
 }
 

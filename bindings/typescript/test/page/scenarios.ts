@@ -222,10 +222,12 @@ export const scenarios: Record<string, (world: World) => Promise<void>> = {
     await world.admin("revoke", device.id);
     await device.setPace("live");
     same(await write, "refused");
-    await until(events, ({ event }) => event === "refused");
+    // It is in doubt if a node has been slow to answer the first offer.
+    const { inDoubt } = (await until(events, ({ event }) => event === "refused")) as { inDoubt: boolean };
     const [nonce, request] = [await device.signInNonce(), await device.enrolmentRequest("token")];
     same([nonce === (await device.signInNonce()), request.includes(device.id)], [false, true]);
-    same((await space.refused()).items.map(({ type, inDoubt }) => [type, inDoubt])[0], ["work_order", false]);
+    const listed = (await space.refused()).items.map((it) => [it.type, it.inDoubt, it.reason.includes("in doubt")]);
+    same(listed, [["work_order", inDoubt, inDoubt]]);
     same(await outcomeOf(space.leave()), "unsaved_writes");
     await world.admin("grant", device.id, "--role", "writer", "--reinstate");
     await device.wake();

@@ -114,7 +114,10 @@ fn more_spaces_and_members_than_fit_in_one_answer_are_all_listed() {
     let devices = Vec::from_iter((0..5000u16).map(|n| DeviceId(std::array::from_fn(|at| n.to_be_bytes()[at % 2]))));
     for number in 0..60 {
         let members = if number == 0 { &devices } else { &devices[..1] };
-        cluster.grant(cluster.create_space(&format!("depot{number}")), members, Role::Reader);
+        let space = cluster.create_space(&format!("depot{number}"));
+        cluster.grant(space, members, Role::Reader);
+        // Any owner may give the list.
+        cluster.agreed_digest(space);
     }
     let listed = Shell::beside(&cluster).json("cluster devices c");
     let spaces = Vec::from_iter(listed.as_array().unwrap().iter().map(|it| it["spaces"].as_array().unwrap().len()));

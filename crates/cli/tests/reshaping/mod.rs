@@ -324,8 +324,10 @@ fn spaces_that_cannot_save_are_listed_before_those_that_lack_a_copy_and_are_not_
     let (stopped, short) = (with_dead(2), with_dead(1));
     let counts = format!("spaces: 18, unable to save: {stopped}, lacking a copy: {short}\n");
     let listed = wait_for("the counts", || Some(shell.run("cluster status c").split_once(&counts)?.1.to_owned()));
+    // A busy machine adds lines about slow nodes.
+    let spaces = listed.lines().filter(|line| !line.starts_with("  Node "));
     assert!(
-        listed.lines().map(|line| line.contains("cannot save")).eq((0..stopped + short).map(|at| at < stopped)),
+        spaces.map(|line| line.contains("cannot save")).eq((0..stopped + short).map(|at| at < stopped)),
         "{listed}"
     );
     shell.fails(1, "cluster repair c --after 0s", "may be the only holder");
