@@ -45,9 +45,13 @@ impl World {
             self.record.changes.iter().filter(|(_, it)| it.author.space == space).map(|(id, it)| (it.tree, *id)),
         );
         let some = &all[..all.len().min(64)];
-        for (state, (_, change)) in
+        for (state, (tree, change)) in
             self.call(tablet, |replica, now| replica.change_states(space, some, now))?.into_iter().zip(some)
         {
+            // The world may not have seen an edit that leaves the members as they were, and looks at the nodes' disks.
+            if state == ChangeState::Saved && self.record.trees[tree].ty.is_members() {
+                self.note_saved(*change, tablet.host);
+            }
             let was_saved = self.is_saved(*change) || self.record.may_be_lost(*change);
             assert!(state != ChangeState::Saved || was_saved, "{change:?} is called saved");
         }
