@@ -90,9 +90,14 @@ impl Downloads {
         if (Some(source), &aside) == (self.source, &self.aside) {
             return;
         }
+        let has_left_a_box = self.aside.is_some() && self.source.is_some_and(|(conn, _)| conn != source.0);
         self.source = Some(source);
         self.aside = aside;
         for key in Vec::from_iter(self.stash.payloads().cloned()) {
+            // A box that has been left may never answer, and no part is asked of two sources at once.
+            if has_left_a_box && self.may_download(key.tree) {
+                core.fetcher.cancel(&key);
+            }
             self.download(core, &key);
         }
         self.hurry_wanted(core);

@@ -229,6 +229,22 @@ fn a_tablet_leaves_a_box_that_starves_it() {
 }
 
 #[test]
+fn a_photo_that_a_box_keeps_back_comes_from_an_owner_once_the_tablet_is_there() {
+    let mut depot = Depot::new(Options::small(1));
+    depot.gain_trust();
+    let (world, victim) = (&mut depot.world, depot.victim);
+    world.select(victim, &TYPES);
+    world.sync(victim);
+    world.set_lies(depot.thief, &[Lie::NoPayload], 100);
+    for round in 1..=3 {
+        world.wait_until("the victim trusts the box", secs(200), |world| world.is_in_step_at_a_box(victim));
+        fill(world, depot.office, "photo", 1, Some(20_000));
+        assert!(world.try_sync(victim, secs(5)).is_none(), "the box has not kept photo {round} back");
+        assert!(world.try_sync(victim, secs(40)).is_some(), "photo {round} waits for a box that has been left");
+    }
+}
+
+#[test]
 fn a_box_that_floods_or_trails_keeps_no_tablet_for_a_minute() {
     for lie in [Lie::Flood, Lie::Trail] {
         let mut depot = Depot::new(Options::small(1));

@@ -64,6 +64,8 @@ pub enum Lie {
     SpoiltSignature,
     /// Wrong bytes of a large payload.
     SpoiltPayload,
+    /// No answer to a request for a large payload. In random runs, the lies that last do that too.
+    NoPayload,
     /// An earlier signed cut, and the heads that lead back to it.
     Rewind,
     /// The same as a subscription's first round, after which the box says no more.
@@ -383,7 +385,7 @@ impl Scene<'_> {
         }
         let messages = match lie {
             Lie::Garble => None,
-            Lie::Drop | Lie::Reorder | Lie::Replay | Lie::SpoiltPayload | Lie::FutureCursor => {
+            Lie::Drop | Lie::Reorder | Lie::Replay | Lie::SpoiltPayload | Lie::NoPayload | Lie::FutureCursor => {
                 Some(self.alter(lie, message)?)
             }
             Lie::SpoiltSignature => None,

@@ -11,7 +11,7 @@ impl Scene<'_> {
     pub(super) fn alter(&mut self, lie: Lie, message: &ToDevice) -> Option<Vec<ToDevice>> {
         let mut message = message.clone();
         match (lie, &mut message) {
-            (Lie::Drop, _) => Some(Vec::new()),
+            (Lie::Drop, _) | (Lie::NoPayload, ToDevice::Payload(_)) => Some(Vec::new()),
             (Lie::Reorder, _) => {
                 self.liar.held_back.insert(self.victim.tablet.host, message);
                 Some(Vec::new())
