@@ -189,6 +189,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 ## Checks of each release
 
 - [Checking the promises from outside, after the restructuring](record-check-after-the-restructuring.md)
+- [The promises of 0.11.0, and the record that was checked against them](record-check-of-0.11.0.md)
 - [Recorded requests, before and after the first fixes of 0.10.0](record-check-of-0.10.0.md)
 - [The record check of 0.9.0](record-check-of-0.9.0.md)
 - [Checking returns, groups and the device's new store from outside](record-check-of-returns-and-groups.md)

@@ -46,3 +46,7 @@ Seeds from 13100000 and from 13200000 on, in a release build.
 | `--zones` 13130081 | digests do not agree in time on a thin link | **[Fixed](bugs/a-waiting-sync-leaves-heads-half-of-the-minute.md)** |
 
 The changes of the simulator for 13020349 and 13120723 have no scenario of their own. Each of those seeds passes at its own commit with that change.
+
+## Crowds
+
+About two in five of these seeds miss a limit of time or traffic, by the known issues on long batches and on many uploads. None loses anything.
