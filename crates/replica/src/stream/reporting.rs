@@ -2,7 +2,10 @@
 //!
 //! A device sends nothing while it is idle, or while its writes are saved as they are made.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use instep_wire::{DeviceReport, Now, ToNode};
 
@@ -15,35 +18,33 @@ use crate::{
 
 /// Unsaved changes are told of once the oldest has waited this long, and their number at most this often.
 const UNSAVED_PATIENCE: Duration = Duration::from_secs(10);
+/// Changes that are made within this time count as equally old.
+const AGE_STEP: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(super) struct Reporter {
     /// What the node of the subscription has, and since when.
     told: DeviceReport,
     told_at: Now,
-    /// The first unsaved change, and since when it has been that.
-    oldest: Option<(Seq, Now)>,
+    /// The ages of unsaved changes while the node knows of none: all up to this one were there by then.
+    ages: VecDeque<(Seq, Now)>,
 }
 
 impl Reporter {
     /// Gives the report for a new subscription.
     pub fn begin(&mut self, local: &Local, now: Now) -> DeviceReport {
-        *self = Self { told: local.report(), told_at: now, oldest: None };
+        *self = Self { told: local.report(), told_at: now, ages: VecDeque::new() };
         self.told
     }
 
     /// The next report, if one is due.
     fn next(&mut self, local: &Local, clock: &mut Clock) -> Option<DeviceReport> {
         let mut report = local.report();
-        let first = local.outbox().unsaved.first().copied();
-        if self.oldest.map(|(seq, _)| seq) != first {
-            self.oldest = first.map(|seq| (seq, clock.now));
-        }
-        if let Some((_, since)) = self.oldest.filter(|_| report.unsaved != self.told.unsaved) {
-            let counted_from = if self.told.unsaved > 0 { self.told_at } else { since };
-            if !clock.due(counted_from + UNSAVED_PATIENCE) {
-                report.unsaved = self.told.unsaved;
-            }
+        if let Some(since) = self.waiting_since(&local.outbox().unsaved, clock.now)
+            && report.unsaved != self.told.unsaved
+            && !clock.due(since + UNSAVED_PATIENCE)
+        {
+            report.unsaved = self.told.unsaved;
         }
         if report == self.told {
             return None;
@@ -51,6 +52,20 @@ impl Reporter {
         self.told = report;
         self.told_at = clock.now;
         Some(report)
+    }
+
+    /// Since when the node has not been told of the `unsaved` changes, if there are any. Time behind others in the queue counts.
+    fn waiting_since(&mut self, unsaved: &BTreeSet<Seq>, now: Now) -> Option<Now> {
+        let Some((first, last)) = unsaved.first().zip(unsaved.last()).filter(|_| self.told.unsaved == 0) else {
+            self.ages.clear();
+            return (!unsaved.is_empty()).then_some(self.told_at);
+        };
+        self.ages.retain(|(newest, _)| newest >= first);
+        match self.ages.back_mut() {
+            Some((newest, since)) if *newest >= *last || now < *since + AGE_STEP => *newest = (*newest).max(*last),
+            _ => self.ages.push_back((*last, now)),
+        }
+        self.ages.front().map(|(_, since)| *since)
     }
 }
 
