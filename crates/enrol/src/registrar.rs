@@ -8,7 +8,7 @@ use std::{
 
 use futures_util::future::try_join_all;
 use instep_model::{ClusterMap, DeviceId, Grant, SecretKey, SpaceId};
-use instep_net::{Client, clock_ms};
+use instep_net::{Client, ClusterFolder, clock_ms};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, MissedTickBehavior, interval_at},
@@ -18,6 +18,7 @@ use crate::{
     Error, Rules,
     error::Refusal,
     last_seen::LastSeen,
+    map_keeper::MapKeeper,
     rules::Grants,
     space::{Admission, Census, Office, SignIn, Space, View, Wish},
 };
@@ -67,6 +68,12 @@ impl Registrar {
         let mut registrar = Self { office, spaces, last_seen, lapse_after: rules.lapse_after, queue };
         registrar.adopt(censuses)?;
         Ok((registrar, sender))
+    }
+
+    /// What keeps the service's client, and the cluster file in its `folder`, up to date.
+    pub fn map_keeper(&self, folder: &Path) -> MapKeeper {
+        let spaces = self.spaces.iter().map(|space| space.id).collect();
+        MapKeeper { client: self.office.client.clone(), spaces, folder: ClusterFolder(folder.into()) }
     }
 
     /// A restore, a grant by hand or another key may have let in a device that the file lacks.

@@ -58,7 +58,7 @@ pub(crate) struct Admission {
 
 pub(crate) struct Space {
     pub name: String,
-    id: SpaceId,
+    pub id: SpaceId,
     /// Whether the rules name it no longer. The service then only takes devices out, for as long as it is an admin there.
     is_dropped: bool,
     /// The edits of the members that the service knows, and those that sign-ins and lapses have made, under whichever key.
@@ -97,7 +97,16 @@ impl View {
 
     /// Whether it takes an edit to give it this `grant`. A grant by hand may have replaced the service's.
     fn differs(&self, device: &DeviceId, grant: Option<&Grant>) -> bool {
-        self.own.grant(device).as_ref() != grant || (grant.is_none() && self.all.role(device).is_some_and(can_lapse))
+        let role = self.all.role(device);
+        role.is_none_or(can_lapse) && (self.own.grant(device).as_ref() != grant || (grant.is_none() && role.is_some()))
+    }
+
+    /// What it has once a sign-in has given it this `grant`.
+    fn outcome(&self, device: &DeviceId, grant: &Grant) -> Grant {
+        match self.all.role(device).filter(|role| !can_lapse(*role)) {
+            Some(role) => Grant::Role(role),
+            None => self.others.grant(device).map_or_else(|| grant.clone(), |limit| grant.within(&limit)),
+        }
     }
 
     /// Whether somebody else has revoked or banned it.
@@ -186,8 +195,16 @@ impl Space {
                 records.push(record);
             }
             records.extend(self.edits(office, view, wishes)?);
-            if !records.is_empty() {
-                office.client.offer(self.id, &records).await?;
+            while !records.is_empty() {
+                match office.client.offer(self.id, &records).await {
+                    // The request is a repeat, and its record has been erased or has expired. That must not fail the others.
+                    Err(ClientError::Gone(id))
+                        if records.iter().any(|it| it.nonce.is_some() && it.change.id() == id) =>
+                    {
+                        records.retain(|it| it.change.id() != id)
+                    }
+                    outcome => return outcome.map(|()| admitted),
+                }
             }
             Ok(admitted)
         };
@@ -229,7 +246,7 @@ impl Space {
     }
 
     fn admission(&self, view: &View, device: DeviceId, grant: &Grant, sign_in: TreeId) -> Admission {
-        let grant = view.others.grant(&device).map_or_else(|| grant.clone(), |limit| grant.within(&limit));
+        let grant = view.outcome(&device, grant);
         let part = |of: fn(&TypeRights) -> &BTreeSet<TypeName>| grant.types().map(of).cloned();
         let (types, create_only, read) = (part(|it| &it.types), part(|it| &it.create_only), part(|it| &it.read));
         let name = view.all.name().unwrap_or(&self.name).into();

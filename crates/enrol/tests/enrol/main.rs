@@ -114,6 +114,16 @@ async fn an_idle_tablet_lapses_until_its_next_sign_in_even_if_the_services_file_
     assert_eq!(firm.grants(&idle).await, [CREW, ""]);
 }
 
+/// All sign-ins that wait together are saved together, so one that always failed would fail the others too.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_request_can_be_repeated_after_its_record_is_erased() {
+    let (firm, tablet) = (Firm::new("").await, generate_key());
+    let request = firm.request(&tablet, &firm.token(&firm.claims(tablet.id(), &["crew"])));
+    let first = firm.send(&request).await;
+    firm.cluster.erase(firm.north, &[first["spaces"][0]["sign_in"].as_str().unwrap().parse().unwrap()]);
+    assert_eq!(firm.send(&request).await, first);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_providers_new_key_is_learnt() {
     let (firm, tablet) = (Firm::new("").await, generate_key());

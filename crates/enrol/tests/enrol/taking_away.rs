@@ -101,3 +101,16 @@ async fn a_tablet_that_is_moved_by_hand_signs_in_where_it_was_put_and_enters_no_
         assert_eq!(firm.grants(tablet).await, ["", ""]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_sign_in_takes_anything_from_an_admin() {
+    let (firm, [admin, promoted]) = (Firm::new("").await, [(); 2].map(|()| generate_key()));
+    firm.sign_in(&promoted, &["crew"]).await;
+    firm.cluster.grant(firm.north, &[admin.id(), promoted.id()], Role::Admin);
+    for tablet in [&admin, &promoted] {
+        assert_eq!(firm.sign_in(tablet, &["crew"]).await["spaces"][0]["role"], "admin");
+        assert_eq!(firm.grants(tablet).await, ["admin", ""]);
+        firm.sign_in(tablet, &["audit"]).await;
+        assert_eq!(firm.grants(tablet).await, ["admin", "reader"]);
+    }
+}
