@@ -41,3 +41,24 @@ fn a_bundle_in_a_file_is_read_and_countersigned_before_its_writes_are_saved() {
     assert_eq!(state()["changes"][0]["state"], "saved");
     assert_eq!(api.call("GET /proposals").json(200), json!({"proposals": []}));
 }
+
+#[test]
+fn a_sync_that_brings_an_erasure_leaves_no_shared_edit_of_that_object() {
+    let cluster = Cluster::start();
+    let [ada, ben] = ["ada", "ben"].map(|name| cluster.device(name, "checklist"));
+    let checklist = ada.pipe("put - --type checklist --wait", r#"{"torque": 320}"#).text();
+    ben.sync();
+    ada.run("pace paused").text();
+    ada.pipe(&format!("put - --object {checklist}"), r#"{"by": "Ada"}"#).text();
+    let file = cluster.path("shift.bundle");
+    ada.run(&format!("share --types checklist {}", file.display())).text();
+    ben.run(&format!("receive {}", file.display())).text();
+    let shared_batches = || {
+        let spaces = std::fs::read_dir(cluster.path("ben/pouch")).unwrap();
+        spaces.flat_map(|space| space.unwrap().path().read_dir().unwrap()).count()
+    };
+    assert_eq!(shared_batches(), 1);
+    cluster.admin(&format!("erase {} {checklist} --yes", ben.space));
+    ben.sync();
+    assert_eq!(shared_batches(), 0);
+}

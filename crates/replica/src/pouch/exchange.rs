@@ -14,8 +14,26 @@ const PART_BYTES: usize = 256 << 10;
 pub struct Exchange {
     /// The number of the first statement that the other end has not been told of.
     untold: u64,
-    wanted: VecDeque<StatementId>,
+    /// The other end tells of each only once, so one that cannot be taken yet stays here.
+    wanted: VecDeque<(StatementId, Option<PutOff>)>,
     arriving: Option<(StatementId, Vec<u8>)>,
+}
+
+impl Exchange {
+    /// Whether it has yet to ask for a statement.
+    pub fn is_waiting(&self) -> bool {
+        !self.wanted.is_empty()
+    }
+}
+
+/// All that decides whether a sound statement can be taken. One that could not is fetched again once any of it has changed.
+#[derive(Debug, PartialEq, Eq)]
+struct PutOff {
+    bytes: usize,
+    fits_on_disk: bool,
+    is_loaded: bool,
+    members_version: u64,
+    removals: u64,
 }
 
 impl Pouch {
@@ -24,7 +42,10 @@ impl Pouch {
         let mut said = Vec::new();
         match heard {
             None => {}
-            Some(Mail::Has(ids)) => end.wanted.extend(ids.into_iter().take(MOST_STATEMENTS - end.wanted.len())),
+            Some(Mail::Has(ids)) => {
+                end.wanted.extend(ids.into_iter().take(MOST_STATEMENTS).map(|id| (id, None)));
+                end.wanted.drain(..end.wanted.len().saturating_sub(MOST_STATEMENTS));
+            }
             Some(Mail::Want(id, from)) => said.push(self.part(&id, from as usize)),
             Some(Mail::Part { bytes, is_last }) => match end.arriving.take() {
                 Some((id, mut so_far)) if !bytes.is_empty() && so_far.len() + bytes.len() <= STATEMENT_BYTES => {
@@ -34,13 +55,18 @@ impl Pouch {
                         end.arriving = Some((id, so_far));
                     } else if let Err(error) = self.take_mailed(core, local, &so_far) {
                         tracing::debug!(%error, "a shared batch is not taken");
+                        if !matches!(error, Error::Invalid(_)) {
+                            end.wanted.push_back((id, Some(self.put_off(core, local, so_far.len()))));
+                        }
                     }
                 }
                 _ => {}
             },
         }
+        let is_due = |then: &Option<PutOff>| then.as_ref().is_none_or(|it| *it != self.put_off(core, local, it.bytes));
         while end.arriving.is_none()
-            && let Some(id) = end.wanted.pop_front()
+            && let Some(at) = end.wanted.iter().position(|(_, then)| is_due(then))
+            && let Some((id, _)) = end.wanted.remove(at)
         {
             if !self.has(&id) {
                 end.arriving = Some((id, Vec::new()));
@@ -54,6 +80,16 @@ impl Pouch {
         end.untold = self.next_number;
         said.extend((!ids.is_empty()).then_some(Mail::Has(ids)));
         said
+    }
+
+    fn put_off(&self, core: &Core, local: &Local, bytes: usize) -> PutOff {
+        PutOff {
+            bytes,
+            fits_on_disk: bytes as u64 <= core.room.bulk_bytes(),
+            is_loaded: local.check_loaded().is_ok(),
+            members_version: local.trees().members_version(),
+            removals: self.removals,
+        }
     }
 
     fn part(&self, id: &StatementId, from: usize) -> Mail {
@@ -80,12 +116,5 @@ impl Pouch {
         }
         self.add_all(core, &new)?;
         Ok(new.iter().map(|(statement, _)| statement.records.len() as u64).sum())
-    }
-
-    pub fn add_all(&mut self, core: &Core, new: &[(Statement, &[u8])]) -> Result<()> {
-        if !new.is_empty() {
-            self.check_room(core, new)?;
-        }
-        new.iter().try_for_each(|(statement, bytes)| self.add(core, statement, bytes))
     }
 }

@@ -47,7 +47,7 @@ impl Outline {
 pub(crate) enum Verdict {
     Open,
     /// One of its objects has been erased or has expired, or the space is deleted. Or it starts an object that exists by now, and
-    /// whose history is not here to tell more.
+    /// whose history is not here to tell more, or whose create-only name a rival has taken.
     Dead,
     /// A batch is saved whole, so one saved change stands for all.
     Saved,
@@ -63,15 +63,16 @@ pub(crate) fn is_saved(core: &Core, local: &Local, ty: &TypeName, tree: TreeId, 
     Ok(change != tree.as_change() && (stub.known.has(&change) || undamaged(is_held())? == Some(true)))
 }
 
-fn verdict(core: &Core, local: &Local, changes: &[Outline]) -> Result<Verdict> {
+fn verdict(core: &Core, local: &Local, author: DeviceId, changes: &[Outline]) -> Result<Verdict> {
     let (members, mut verdict) = (local.trees().members(), Verdict::Open);
     for change @ Outline { ty, tree, id, .. } in changes {
         let stub = core.store.stub(local.id(), ty, *tree)?;
         let is_erased = stub.as_ref().is_some_and(|stub| stub.known.has_purge_of(*tree));
+        let is_taken = change.creates && stub.is_some() && members.right(&author, ty) == Right::Create;
         let has_begun = change.is_first() && !change.has_name && stub.is_some_and(|stub| stub.held.heads.is_empty());
         if !is_erased && is_saved(core, local, ty, *tree, *id)? {
             return Ok(Verdict::Saved);
-        } else if is_erased || has_begun || members.is_deleted() || members.has_expired(ty) {
+        } else if is_erased || is_taken || has_begun || members.is_deleted() || members.has_expired(ty) {
             verdict = Verdict::Dead;
         }
     }
@@ -79,12 +80,12 @@ fn verdict(core: &Core, local: &Local, changes: &[Outline]) -> Result<Verdict> {
 }
 
 /// Fails if the `author` may not make these changes, as far as is known here.
-fn check_rights(core: &Core, local: &Local, author: DeviceId, changes: &[Outline]) -> Result<()> {
+fn check_rights(local: &Local, author: DeviceId, changes: &[Outline]) -> Result<()> {
     let members = local.trees().members();
-    for Outline { ty, tree, creates, .. } in changes {
+    for Outline { ty, creates, .. } in changes {
         let what = match members.right(&author, ty) {
             Right::Write => continue,
-            Right::Create if *creates && core.store.stub(local.id(), ty, *tree)?.is_none() => continue,
+            Right::Create if *creates => continue,
             Right::Create => format!("may only create objects of the type {:?}", ty.plain()),
             Right::None if members.role(&author).is_none() => "is no member of the space".into(),
             Right::None => format!("may not write objects of the type {:?}", ty.plain()),
@@ -97,8 +98,8 @@ fn check_rights(core: &Core, local: &Local, author: DeviceId, changes: &[Outline
 /// What has become of a statement that arrives. It fails if that is open, and beyond its author's rights.
 pub(crate) fn judge(core: &Core, local: &Local, statement: &Statement) -> Result<Verdict> {
     let changes = Outline::all_of(statement);
-    match verdict(core, local, &changes)? {
-        Verdict::Open => check_rights(core, local, statement.author, &changes).map(|()| Verdict::Open),
+    match verdict(core, local, statement.author, &changes)? {
+        Verdict::Open => check_rights(local, statement.author, &changes).map(|()| Verdict::Open),
         ended => Ok(ended),
     }
 }
@@ -116,9 +117,14 @@ impl Pouch {
         let Some(oldest_ms) = self.kept.values().next().map(|it| it.received_ms) else { return };
         let age = Duration::from_millis(time_of_day(core, core.clock.now).abs_diff(oldest_ms));
         let is_too_old = core.clock.due(core.clock.now + KEPT_FOR.saturating_sub(age));
-        if (is_too_old || self.sweep.commit != Some(core.store.committed())) && core.clock.due(self.sweep.not_before) {
+        if (is_too_old || self.is_unswept(core)) && (core.is_closing || core.clock.due(self.sweep.not_before)) {
             self.sweep(core, local).ok();
         }
+    }
+
+    /// Whether it may have something that the store's last commits have ended, by an erasure for one.
+    pub fn is_unswept(&self, core: &Core) -> bool {
+        !self.kept.is_empty() && self.sweep.commit != Some(core.store.committed())
     }
 
     /// Drops the statements that are saved, dead or too old, and those whose authors have lost the right to them.
@@ -131,15 +137,14 @@ impl Pouch {
         let (mut ended, mut saved_parents) = (Vec::new(), HashSet::new());
         for (number, kept) in self.kept.iter().rev() {
             let has_saved_child = kept.changes.iter().any(|it| saved_parents.contains(&it.id));
-            let verdict = if has_saved_child { Verdict::Saved } else { verdict(core, local, &kept.changes)? };
+            let verdict =
+                if has_saved_child { Verdict::Saved } else { verdict(core, local, kept.author, &kept.changes)? };
             if verdict == Verdict::Saved {
                 saved_parents.extend(kept.changes.iter().flat_map(|it| it.parents.iter().copied()));
             }
             let may_be_saved = || match kept.author == me {
                 true => kept.changes.iter().all(|it| local.outbox().is_unsaved(&it.id)),
-                false => {
-                    !matches!(check_rights(core, local, kept.author, &kept.changes), Err(Error::AuthorNotPermitted(..)))
-                }
+                false => check_rights(local, kept.author, &kept.changes).is_ok(),
             };
             let is_too_old = Duration::from_millis(now_ms.abs_diff(kept.received_ms)) >= KEPT_FOR;
             if verdict != Verdict::Open || is_too_old || !may_be_saved() {

@@ -25,10 +25,12 @@ pub(crate) use self::judging::{Verdict, is_saved, judge};
 use crate::{Error, Result, core::Core};
 
 const FOLDER: &str = "pouch";
+/// While several statements are stored as one, there is an empty file of this name, followed by the first one's number.
+const UNFINISHED: &str = "unfinished-";
 /// A file begins with its number, and the time of day at which it came.
 const LABEL_BYTES: usize = 16;
 const KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
-/// What a pouch takes. One author gets half of each.
+/// What a pouch takes of colleagues. One author gets half of each, and so does the device itself beside them.
 const MOST_STATEMENTS: usize = 4096;
 const MOST_CHANGES: usize = 32_768;
 const MOST_BYTES: usize = 128 << 20;
@@ -51,6 +53,8 @@ pub(crate) struct Pouch {
     pub kept: BTreeMap<u64, Kept>,
     numbers: HashMap<StatementId, u64>,
     next_number: u64,
+    /// How many statements have gone since it was opened.
+    removals: u64,
     sweep: Sweep,
     /// Whether a colleague's statement has come or gone, and the app has yet to be told.
     pub has_news: bool,
@@ -67,7 +71,7 @@ impl Pouch {
     pub fn new(core: &Core, space: SpaceId) -> Self {
         let (kept, numbers, sweep) = Default::default();
         let disk = core.scratch_disk.clone();
-        Self { disk, space, kept, numbers, next_number: 0, sweep, has_news: false, exchange: None }
+        Self { disk, space, kept, numbers, next_number: 0, removals: 0, sweep, has_news: false, exchange: None }
     }
 
     /// The pouches on the disk.
@@ -78,7 +82,9 @@ impl Pouch {
 
     fn open(core: &Core, space: SpaceId) -> Self {
         let mut pouch = Self::new(core, space);
-        for name in pouch.disk.list(&pouch.folder()).unwrap_or_default() {
+        let names = pouch.disk.list(&pouch.folder()).unwrap_or_default();
+        let unfinished = Vec::from_iter(names.iter().filter_map(|name| name.strip_prefix(UNFINISHED)?.parse().ok()));
+        for name in names.iter().filter(|name| !name.starts_with(UNFINISHED)) {
             let path = format!("{}/{name}", pouch.folder());
             match pouch.read_head(&path) {
                 Ok((statement, [number, received_ms], bytes))
@@ -89,6 +95,9 @@ impl Pouch {
                 _ => drop(pouch.disk.remove(&path)),
             }
         }
+        for first in unfinished {
+            pouch.take_back(core, first);
+        }
         pouch
     }
 
@@ -98,6 +107,10 @@ impl Pouch {
 
     fn path(&self, id: &StatementId) -> String {
         format!("{}/{}", self.folder(), ChangeId(*id))
+    }
+
+    fn unfinished_path(&self, first: u64) -> String {
+        format!("{}/{UNFINISHED}{first}", self.folder())
     }
 
     fn read_head(&self, path: &str) -> Result<(Statement, [u64; 2], usize)> {
@@ -126,19 +139,20 @@ impl Pouch {
     }
 
     /// Fails unless all these statements fit.
-    pub fn check_room(&self, core: &Core, new: &[(Statement, &[u8])]) -> Result<()> {
+    fn check_room(&self, core: &Core, new: &[(Statement, &[u8])]) -> Result<()> {
         let kept = self.kept.values().map(|it| (it.author, [1, it.changes.len(), it.bytes]));
-        let (mut all, mut by_author) = ([0; 3], HashMap::<DeviceId, [usize; 3]>::new());
+        let (mut colleagues, mut by_author) = ([0; 3], HashMap::<DeviceId, [usize; 3]>::new());
         for (author, size) in kept.chain(new.iter().map(|(it, bytes)| (it.author, [1, it.records.len(), bytes.len()])))
         {
-            for sum in [&mut all, by_author.entry(author).or_default()] {
+            let all = Some(&mut colleagues).filter(|_| author != core.config.key.id());
+            for sum in all.into_iter().chain([by_author.entry(author).or_default()]) {
                 *sum = std::array::from_fn(|at| sum[at] + size[at]);
             }
         }
         let fits = |size: &[usize; 3], share| {
             size.iter().zip([MOST_STATEMENTS, MOST_CHANGES, MOST_BYTES]).all(|(size, most)| *size <= most / share)
         };
-        if !fits(&all, 1) || !by_author.values().all(|size| fits(size, 2)) {
+        if !fits(&colleagues, 1) || !by_author.values().all(|size| fits(size, 2)) {
             return Err(Error::TooLarge(format!(
                 "a device keeps at most {MOST_STATEMENTS} shared batches of a space, with {MOST_CHANGES} changes and {} MiB, \
                  and half of that from one author; they go once they are saved",
@@ -149,12 +163,36 @@ impl Pouch {
         if bytes > core.room.bulk_bytes() { Err(Error::StorageFull) } else { Ok(()) }
     }
 
-    /// Stores a statement that has passed all checks.
-    pub fn add(&mut self, core: &Core, statement: &Statement, bytes: &[u8]) -> Result<()> {
+    /// Stores statements that have passed all checks: all of them or none, also if the process is killed.
+    pub fn add_all(&mut self, core: &Core, new: &[(Statement, &[u8])]) -> Result<()> {
+        if new.is_empty() {
+            return Ok(());
+        }
+        self.check_room(core, new)?;
+        if let [(statement, bytes)] = new {
+            return self.add(core, statement, bytes);
+        }
+        let first = self.next_number;
+        self.disk.create(&self.unfinished_path(first))?;
+        let added = new.iter().try_for_each(|(statement, bytes)| self.add(core, statement, bytes));
+        let finished = added.and_then(|()| Ok(self.disk.remove(&self.unfinished_path(first))?));
+        finished.inspect_err(|_| self.take_back(core, first))
+    }
+
+    /// Undoes an [`add_all`](Self::add_all) that has not ended.
+    fn take_back(&mut self, core: &Core, first: u64) {
+        for number in Vec::from_iter(self.kept.range(first..).map(|(number, _)| *number)) {
+            self.remove(core, number);
+        }
+        self.disk.remove(&self.unfinished_path(first)).ok();
+    }
+
+    fn add(&mut self, core: &Core, statement: &Statement, bytes: &[u8]) -> Result<()> {
         let (path, label) = (self.path(&statement.id), [self.next_number, time_of_day(core, core.clock.now)]);
         let file = self.disk.create(&path)?;
-        let written = file.write_at(LABEL_BYTES as u64, bytes);
-        written.and_then(|()| file.write_at(0, label.map(u64::to_le_bytes).as_flattened())).inspect_err(|_| {
+        // In this order, a file that has its whole length has its label.
+        let written = file.write_at(0, label.map(u64::to_le_bytes).as_flattened());
+        written.and_then(|()| file.write_at(LABEL_BYTES as u64, bytes)).inspect_err(|_| {
             self.disk.remove(&path).ok();
         })?;
         self.note(statement, label, bytes.len());
@@ -165,6 +203,7 @@ impl Pouch {
     pub fn remove(&mut self, core: &Core, number: u64) {
         let Some(kept) = self.kept.remove(&number) else { return };
         self.numbers.remove(&kept.id);
+        self.removals += 1;
         self.has_news |= kept.author != core.config.key.id();
         if let Err(error) = self.disk.remove(&self.path(&kept.id)) {
             tracing::warn!(%error, "a shared batch stays on the disk until the next opening");

@@ -36,8 +36,10 @@ impl Replica {
     /// Whether erased content is still being taken off the disk, and the disk lets that go on.
     pub fn is_wiping(&self) -> bool {
         let has_payloads = || self.spaces.values().any(|space| space.local().trees().is_removing_erased_payloads());
+        // The first step of closing sweeps them.
+        let has_pouches = || !self.core.is_closing && self.pouches.values().any(|it| it.is_unswept(&self.core));
         self.core.check_disk().is_ok()
-            && (self.core.store.is_wiping() && self.wiping.failure.is_none() || has_payloads())
+            && (self.core.store.is_wiping() && self.wiping.failure.is_none() || has_payloads() || has_pouches())
     }
 
     /// Whether large payloads that a backup has would leave the disk if the device stayed open for a moment. They go only once

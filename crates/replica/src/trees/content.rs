@@ -126,7 +126,7 @@ impl Trees {
         if ty.is_members() {
             self.members.apply(change);
             self.snapshots.note_edit();
-            self.has_new_members = true;
+            self.note_new_members();
             if change.kind == Kind::Extension {
                 self.note_retention(core);
             }

@@ -133,8 +133,9 @@ impl Trees {
             for ty in &dropped {
                 let kept = pinned.iter().filter(|(of, _)| keeps_pinned && of == ty).map(|(_, tree)| *tree);
                 let may_await_purge = self.pending(core, ty) > 0;
+                let is_withdrawn = reach.forbids(ty) && self.has_anything_of(core, ty);
                 core.store.narrow(self.space, ty, &Vec::from_iter(kept))?;
-                if may_await_purge {
+                if may_await_purge || is_withdrawn {
                     self.wipe_strays(core, ty)?;
                 }
             }

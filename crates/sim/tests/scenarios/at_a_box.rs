@@ -1,7 +1,7 @@
 //! What a tablet gets from an honest box without turning to the cluster, and what its status says meanwhile.
 
 use instep_model::{Role, SpaceId, TreeId};
-use instep_replica::{Link, PREPARE_JOB, Passage, Problem, State};
+use instep_replica::{Link, PREPARE_JOB, Pace, Passage, Problem, State};
 use instep_sim::{Crash, Host, Options, Site, Tablet, Uplink, World, ms, secs};
 
 use crate::{cluster, fill};
@@ -126,6 +126,36 @@ fn a_pinned_object_of_a_skipped_type_comes_from_an_owner_beside_the_box() {
         world.list(tablet).unwrap().iter().any(|it| it.id == note && it.state == State::Present)
     });
     depot.world.settle();
+}
+
+#[test]
+#[should_panic(expected = "the pinned object has not come")]
+fn with_the_uplink_down_a_pinned_object_comes_from_a_box_that_holds_its_type() {
+    let mut depot = Depot::new(3);
+    let log = fill(&mut depot.world, depot.office, "log", 1, None)[0];
+    depot.sync_at_the_box();
+    depot.world.set_uplink_cut(depot.site, true);
+    depot.pin(log);
+    let (tablet, space) = (depot.tablet, depot.space);
+    let is_present = |world: &mut World| world.replica(tablet).entry(space, log).unwrap().state == State::Present;
+    let came = depot.world.run_until(secs(60), is_present);
+    assert_eq!(depot.world.source_of(tablet), Some(depot.the_box));
+    assert!(came.is_some(), "the pinned object has not come");
+}
+
+#[test]
+#[should_panic(expected = "the order has not come")]
+fn with_the_uplink_down_a_type_that_the_box_lacks_holds_up_no_other() {
+    let mut depot = Depot::new(4);
+    let (tablet, office, order) = (depot.tablet, depot.office, depot.order);
+    fill(&mut depot.world, office, "note", 1, None);
+    depot.world.set_pace(tablet, Pace::Paused).unwrap();
+    depot.world.select(tablet, &["order", "note"]);
+    depot.miss_edits_and_return_offline(&[order]);
+    depot.world.set_pace(tablet, Pace::Live).unwrap();
+    assert!(!depot.has_heads_of_office(order));
+    let came = depot.world.run_until(secs(120), |world| world.heads(tablet, order) == world.heads(office, order));
+    assert!(came.is_some(), "the order has not come");
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use instep_model::{Change, Heads, Kind, Payload, Role, SecretKey, SpaceId};
 use instep_replica::{ChangeState, Error};
-use instep_sim::{Crash, Options, Tablet, Uplink, World, ms, secs};
+use instep_sim::{Crash, Host, Options, Site, Tablet, Uplink, World, ms, secs};
 use instep_wire::{
     Record,
     bundle::{self, BUNDLE_BYTES, Statement},
@@ -27,6 +27,30 @@ fn enter_tunnel(world: &mut World, crew: [Tablet; 2]) {
     for tablet in crew {
         world.isolate(tablet);
     }
+}
+
+/// Three tablets that are in step at a box.
+fn depot(seed: u64) -> (World, Site, Host, [Tablet; 3]) {
+    let options = Options { check_each_step: false, overlay_bytes: None, ..Options::small(seed) };
+    let (mut world, space, _) = cluster(options);
+    let site = world.add_site(Uplink::new(20.0, 5.0, ms(30)));
+    let the_box = world.add_box(site, &[space]);
+    let crew = [(); 3].map(|()| world.join(space, TYPES));
+    for tablet in crew {
+        bring_to(&mut world, site, tablet);
+    }
+    (world, site, the_box, crew)
+}
+
+fn bring_to(world: &mut World, site: Site, tablet: Tablet) {
+    world.sync(tablet);
+    world.move_to(tablet, Some(site));
+    world.call(tablet, |replica, now| replica.wake(now));
+    world.wait_until("it is at the box", secs(30), |world| world.is_in_step_at_a_box(tablet));
+}
+
+fn await_proposals(world: &mut World, tablet: Tablet, count: usize) {
+    world.wait_until("the proposals are shown", secs(30), |world| world.proposals(tablet).unwrap().len() == count);
 }
 
 fn hand_over(world: &mut World, [from, to]: [Tablet; 2]) -> instep_replica::Result<u64> {
@@ -115,11 +139,15 @@ fn no_change_in_a_bundle_has_a_signature_and_no_changed_bundle_is_taken() {
     assert_eq!(world.receive(ben, &sound).unwrap(), 1);
 }
 
+fn made_up_edit(ty: &str, of: &instep_replica::Written, author: &SecretKey, time_ms: u64) -> Record {
+    let patch = Payload::Inline(r#"{"by":"eve"}"#.into());
+    let change = Change::sign(author, of.object, Heads::one(of.change), time_ms, Kind::Patch, patch).unwrap();
+    Record { ty: ty.parse().unwrap(), nonce: None, change }
+}
+
 /// The bundle in which the holder of `key` says that it has made this edit, in an object of that type.
 fn made_up(key: &SecretKey, space: SpaceId, ty: &str, of: &instep_replica::Written, author: &SecretKey) -> Vec<u8> {
-    let patch = Payload::Inline(r#"{"by":"eve"}"#.into());
-    let change = Change::sign(author, of.object, Heads::one(of.change), 1, Kind::Patch, patch).unwrap();
-    bundle::join(space, &[Statement::sign(key, space, &[Record { ty: ty.parse().unwrap(), nonce: None, change }])])
+    bundle::join(space, &[Statement::sign(key, space, &[made_up_edit(ty, of, author, 1)])])
 }
 
 #[test]
@@ -177,16 +205,7 @@ fn a_proposal_leaves_the_disk_with_its_erased_object_its_revoked_author_or_after
 
 #[test]
 fn a_box_passes_shared_work_on_within_a_second_while_its_uplink_is_down() {
-    let (mut world, space, _) = cluster(Options { check_each_step: false, overlay_bytes: None, ..Options::small(5) });
-    let site = world.add_site(Uplink::new(20.0, 5.0, ms(30)));
-    let the_box = world.add_box(site, &[space]);
-    let crew @ [ada, ben, late] = [(); 3].map(|()| world.join(space, TYPES));
-    for tablet in crew {
-        world.sync(tablet);
-        world.move_to(tablet, Some(site));
-        world.call(tablet, |replica, now| replica.wake(now));
-        world.wait_until("it is at the box", secs(30), |world| world.is_in_step_at_a_box(tablet));
-    }
+    let (mut world, site, the_box, crew @ [ada, ben, late]) = depot(5);
     world.crash(late, Crash::Kill);
     world.set_uplink_cut(site, true);
     world.run_for(secs(60));
@@ -203,7 +222,7 @@ fn a_box_passes_shared_work_on_within_a_second_while_its_uplink_is_down() {
     world.crash(the_box, Crash::Kill);
     world.start(the_box);
     world.start(late);
-    world.wait_until("a latecomer has them", secs(30), |world| world.proposals(late).unwrap().len() == 2);
+    await_proposals(&mut world, late, 2);
     world.set_uplink_cut(site, false);
     world.settle();
     world.run_for(secs(2));
@@ -242,4 +261,121 @@ fn a_new_object_of_a_skipped_type_is_proposed_no_more_once_it_exists() {
     world.sync(ada);
     world.settle();
     assert_eq!(world.proposals(ben).unwrap(), []);
+}
+
+#[test]
+fn a_latecomer_gets_the_mail_of_an_author_whom_it_hears_of_only_from_the_box() {
+    let (mut world, site, _, [late, other, _]) = depot(8);
+    world.crash(late, Crash::Kill);
+    // The members then take longer to come than a small batch does.
+    for round in 0..400 {
+        let types = Vec::from_iter((0..30).map(|number| format!("{round:030}{number:030}")));
+        let grant = world.grant_types(other, &Vec::from_iter(types.iter().map(String::as_str)), &[]);
+        world.wait_saved(grant);
+    }
+    let ada = world.join(late.space, TYPES);
+    bring_to(&mut world, site, ada);
+    world.set_uplink_cut(site, true);
+    world.create(ada, "order");
+    world.run_for(secs(2));
+    world.share(ada, TYPES).unwrap();
+    world.run_for(secs(2));
+    world.start(late);
+    await_proposals(&mut world, late, 1);
+}
+
+#[test]
+fn mail_that_finds_no_room_is_fetched_again_once_there_is_some() {
+    for is_box_full in [false, true] {
+        let (mut world, site, the_box, [ada, ben, _]) = depot(9);
+        let full = if is_box_full { the_box } else { ben.into() };
+        world.set_uplink_cut(site, true);
+        world.set_free_bytes(full, Some(2_000_000));
+        world.try_create(ada, "photo", Some(3_000_000)).unwrap();
+        world.run_for(secs(60));
+        world.share(ada, TYPES).unwrap();
+        world.run_for(secs(10));
+        let bytes = world.wire_bytes(full);
+        world.run_for(secs(30));
+        assert!(world.proposals(ben).unwrap().is_empty() && world.wire_bytes(full) - bytes < 500_000);
+        world.set_free_bytes(full, None);
+        await_proposals(&mut world, ben, 1);
+    }
+}
+
+#[test]
+fn colleagues_who_fill_a_pouch_do_not_keep_its_device_from_sharing() {
+    let (mut world, space, _) = cluster(Options { check_each_step: false, ..Options::small(10) });
+    let [ada, ben, cy] = [(); 3].map(|()| world.join(space, TYPES));
+    let order = world.create(ben, "order");
+    world.sync(ben);
+    enter_tunnel(&mut world, [ada, ben]);
+    for key in [ada, cy].map(|it| world.replica(it).key().clone()) {
+        let statement = |number: u64| Statement::sign(&key, space, &[made_up_edit("order", &order, &key, number)]);
+        let received = world.receive(ben, &bundle::join(space, &Vec::from_iter((1..=2048).map(statement))));
+        assert_eq!(received.unwrap(), 2048);
+    }
+    world.create(ben, "order");
+    assert_eq!(hand_over(&mut world, [ben, ada]).unwrap(), 1);
+}
+
+#[test]
+fn a_name_that_a_rival_has_taken_does_not_keep_the_rest_of_a_bundle_out() {
+    let (mut world, space, _) = cluster(Options::small(11));
+    let crew @ [ada, ben] = [(); 2].map(|()| world.join(space, TYPES));
+    let grant = world.grant_types(ada, &["order"], &["signoff"]);
+    world.wait_saved(grant);
+    enter_tunnel(&mut world, crew);
+    world.reconnect(ben);
+    for (tablet, row) in [(ada, r#"{"by":"ada"}"#), (ben, r#"{"by":"ben"}"#)] {
+        world.put_named(tablet, "signoff", "order-17", row).unwrap();
+    }
+    world.sync(ben);
+    let order = world.create(ada, "order").object;
+    assert_eq!(hand_over(&mut world, crew).unwrap(), 1);
+    assert_eq!(Vec::from_iter(world.proposals(ben).unwrap().iter().map(|it| it.object)), [order]);
+}
+
+#[test]
+fn a_kill_at_any_write_leaves_all_of_a_bundle_or_none() {
+    for writes in 0.. {
+        let (mut world, [ada, ben]) = tunnel(12);
+        world.create(ada, "order");
+        hand_over(&mut world, [ada, ben]).unwrap();
+        for _ in 0..3 {
+            world.create(ada, "order");
+        }
+        world.run_for(secs(2));
+        let bundle = world.share(ada, TYPES).unwrap();
+        world.crash_after_writes(ben, writes, Crash::Kill, ms(10));
+        if world.call(ben, |replica, now| replica.receive(ben.space, &bundle, now)).is_ok() {
+            assert!(writes > 6 && world.proposals(ben).unwrap().len() == 4);
+            return;
+        }
+        world.run_for(secs(2));
+        let shown = world.proposals(ben).unwrap().len();
+        assert!(shown == 1 || shown == 4, "{shown} are shown after {writes} writes");
+        assert_eq!(world.receive(ben, &bundle).unwrap() as usize, 4 - shown);
+        world.crash(ben, Crash::Kill);
+        world.start(ben);
+        assert_eq!(world.proposals(ben).unwrap().len(), 4);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a saved edit is shown as proposed")]
+fn a_saved_edit_of_a_skipped_object_is_proposed_no_more() {
+    let (mut world, space, _) = cluster(Options::small(13));
+    let crew @ [ada, ben] = [TYPES, &["photo"]].map(|types| world.join(space, types));
+    let order = fill(&mut world, ada, "order", 1, None)[0];
+    enter_tunnel(&mut world, crew);
+    let edit = world.edit(ada, order);
+    assert_eq!(hand_over(&mut world, crew).unwrap(), 1);
+    world.edit(ada, order);
+    world.reconnect(ada);
+    world.sync(ada);
+    world.reconnect(ben);
+    world.sync(ben);
+    assert!(world.is_saved(edit));
+    assert!(world.proposals(ben).unwrap().is_empty(), "a saved edit is shown as proposed");
 }

@@ -85,6 +85,19 @@ fn content_comes_and_goes_with_the_grant_while_the_tablet_follows_a_ring() {
 }
 
 #[test]
+fn no_file_keeps_content_that_the_tablet_may_no_longer_read() {
+    let mut story = Story::new(21);
+    story.let_read(&[PAY]);
+    story.edit_pay();
+    story.world.sync(story.tablet);
+    let (tablet, pay) = (story.tablet, story.pay.clone());
+    assert!(!story.world.files_with(story.world.disk(tablet), &pay).is_empty());
+    story.let_read(&[]);
+    story.world.wait_until("it is wiped", secs(60), |world| world.files_with(world.disk(tablet), &pay).is_empty());
+    story.world.settle();
+}
+
+#[test]
 fn a_pin_goes_with_the_right_to_read() {
     let mut story = Story::new(3);
     story.world.select(story.tablet, &["order"]);
