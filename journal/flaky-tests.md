@@ -104,9 +104,9 @@ A wait for a healthy cluster before the stop left 1 of 160. With the usual minut
 
 ## A put that was taken for an offline one
 
-`puts::a_pending_object_takes_no_import…` once saw one of its 20 puts succeed on a busy machine. It now takes up to two such puts if each has waited 5 s, and still demands 20 refusals. Nobody else has checked that, and the cause of that failure is not proven.
+`puts::a_pending_object_takes_no_import…` once saw one of its 20 puts succeed on a busy machine. It now takes up to two such puts if each has waited 5 s, and still demands 20 refusals. Nobody else has checked that.
 A script got the same answer by freezing the nodes for 6 s, and the refusal with freezes of up to 4.6 s. The manual allows that: after 5 s without a node, a device counts as offline.
-The code suggests a second way, which we have not reproduced: the put's inquiry names its object, so a look-up may fetch the photo at a thrifty pace.
+The test failed again, in 3 of 26 runs with stops or delayed threads, with a put that had taken under 5 s. [The put had fetched the photo](bugs/thrifty-put-fetches-photos.md). A script with a device that is 5,000 objects behind showed that 6 times of 6, and never with the fix.
 
 ## A status that was ahead of the box
 

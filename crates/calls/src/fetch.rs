@@ -42,9 +42,18 @@ impl Inquiry {
     pub const EVERY_OBJECT: TreeId = TreeId([0; 32]);
 
     /// Asks for the barrier. The `timeout` counts from now, over all slices.
-    pub fn begin(Space { host, id: space }: Space<'_, impl Host>, object: TreeId, timeout: Duration) -> Result<Self> {
-        let began = host.uptime();
-        let named = Some(object).filter(|object| *object != Self::EVERY_OBJECT);
+    pub fn begin(space: Space<'_, impl Host>, object: TreeId, timeout: Duration) -> Result<Self> {
+        Self::ask(space, object, object != Self::EVERY_OBJECT, timeout)
+    }
+
+    /// The same. Only if it `may_fetch` is the object looked up, which brings its large payloads at any pace.
+    pub(crate) fn ask(
+        Space { host, id: space }: Space<'_, impl Host>,
+        object: TreeId,
+        may_fetch: bool,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let (began, named) = (host.uptime(), may_fetch.then_some(object));
         let barrier = match host.update(|access, now| Ok(access.replica.ask_barrier(space, named, now)?)) {
             Err(Error::ReadOnly) => None,
             asked => Some(asked?),

@@ -246,13 +246,14 @@ impl<H: Host> Space<'_, H> {
             if !is_pending(&entry) || arrivals.patience.is_zero() {
                 return Ok(entry);
             }
-            let (started, inquiry) = (self.host.uptime(), Inquiry::begin(self, object, arrivals.patience)?);
+            let is_live = self.host.read(|replica| Ok(replica.pace()))? == Pace::Live;
+            let (started, inquiry) = (self.host.uptime(), Inquiry::ask(self, object, is_live, arrivals.patience)?);
             // The status cannot tell: the device may be dialling, or have just lost its network.
             if arrivals.is_offline.is_none() {
                 arrivals.is_offline = Some(matches!(inquiry.check(self.host, Duration::MAX).await, Ok(false)));
             }
             let is_offline = arrivals.is_offline == Some(true);
-            let may_fetch = !is_offline && self.host.read(|replica| Ok(replica.pace()))? == Pace::Live;
+            let may_fetch = !is_offline && is_live;
             // The entry says all that a put needs to know of a failure.
             let has_come = may_fetch
                 && matches!(inquiry.fetch_if_kept(self.host, Duration::MAX).await, Ok(_) | Err(Error::Erased(_)));

@@ -122,6 +122,26 @@ fn a_pending_object_takes_no_import_and_no_put_that_could_be_lost_unseen() {
 }
 
 #[test]
+fn a_put_on_a_thrifty_device_that_is_behind_fetches_no_photo() {
+    let cluster = Cluster::start();
+    let [office, thrifty] = ["office", "thrifty"].map(|name| cluster.device(name, "order"));
+    let order = put(&office, OPEN);
+    thrifty.sync();
+    thrifty.run("pace thrifty").text();
+    office.pipe(&format!("put - --object {order} --as bytes --wait"), noise_bytes("photo", 20_000)).text();
+    thrifty.pipe(IMPORT, OPEN).fails(4, "pending");
+    office.pipe("import --records - --type order", "{}\n".repeat(5000)).text();
+    office.sync();
+    let started = Instant::now();
+    let outcome = thrifty.pipe("put - --type order --name A-1", CLOSED);
+    // After that long it counts as offline.
+    if started.elapsed() < Duration::from_secs(5) {
+        outcome.fails(4, "is pending");
+    }
+    assert_ne!(thrifty.run("status --json").json()["pending"], 0);
+}
+
+#[test]
 fn a_put_waits_for_a_photo_that_is_on_its_way() {
     let cluster = Cluster::start();
     let [office, tablet] = ["office", "tablet"].map(|name| cluster.device(name, "order"));
