@@ -18,5 +18,4 @@ and is opened when it is sent. Purges pass every permit, or a device would keep 
 
 **The fast path.** A ring's riders share frames by which types they select, and a permit only takes types out of that set. It costs one comparison of a name's start when a track is made, and nothing for a frame.
 
-**What is left.** A space gets its mark with the first grant that names a private type. One whose private types are read only by unlimited writers has none, so a node that is rolled back to 0.10.0 would serve it.
-A tablet of 0.10.0 does not salt its writes.
+**What is left.** A tablet of 0.10.0 does not salt its writes, and they [need no mark](bugs/an-old-node-serves-an-unmarked-private-type.md).

@@ -158,6 +158,7 @@ impl From<instep_replica::Error> for Error {
             | Cause::AuthorNotPermitted(..)
             | Cause::TypeNotPermitted(_)
             | Cause::TypeNotReadable(_)
+            | Cause::PrivateNotAllowed(_)
             | Cause::CreateOnly(_)
             | Cause::SpaceDeleted => Self::NotPermitted(text),
             Cause::NotHeld(_) | Cause::Damaged => Self::NotHeld(text),

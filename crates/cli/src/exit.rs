@@ -70,6 +70,7 @@ pub fn report(outcome: anyhow::Result<()>) -> ExitCode {
                 "`instep select --add TYPE` selects one more type, and `instep select --all` every type. If the type is on demand, `instep pin OBJECT` lets that one be changed",
             ),
         ),
+        Some(Code::NotPermitted) if format!("{error:#}").contains("`instep space allow-private`") => (5, None),
         Some(Code::NotPermitted) if format!("{error:#}").contains("\"private/") => {
             (5, Some("an admin can name the type in this device's grant: see `instep space grant --help`"))
         }

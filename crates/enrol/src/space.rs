@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use instep_model::{
-    Change, ChangeId, DeviceId, Extension, Grant, Heads, Kind, Members, Payload, Role, Root, SecretKey, SpaceId,
-    TreeId, TypeName, TypeRights,
+    Change, ChangeId, DeviceId, Grant, Heads, Kind, Members, Payload, Role, Root, SecretKey, SpaceId, TreeId, TypeName,
+    TypeRights,
     limits::{INLINE_PAYLOAD_BYTES, PARENTS},
 };
 use instep_net::{Client, ClientError, clock_ms};
@@ -150,8 +150,8 @@ impl Space {
         let (own, signed_in): (Vec<_>, Vec<_>) = Members::by_sign_in(&edits).unzip();
         self.known.extend(edits.iter().map(Change::id));
         self.own.extend(own);
+        let is_marked = members.allows_private();
         let members = members.iter().filter(|(_, role)| can_lapse(*role)).map(|(device, _)| device).collect();
-        let is_marked = edits.iter().any(|edit| matches!(Extension::of(edit), Some(Ok(Extension::PrivateTypes))));
         Ok((Census { members, signed_in: signed_in.concat() }, is_marked))
     }
 

@@ -72,8 +72,7 @@ pub enum Extension {
     },
     /// Marks a member as the box of a site, or takes that mark away. It is optional.
     Site(Site),
-    /// Says that the space has private types. It is critical, and does nothing else: a node of 0.10.0 would send those to
-    /// every member, and so has to stop.
+    /// Allows writes to private types. It is critical: a node of 0.10.0 would send those to every member, and so has to stop.
     PrivateTypes,
 }
 

@@ -190,6 +190,9 @@ pub struct Members {
     /// Each after the time of its edit. The latest counts. They are known likewise.
     #[serde(skip)]
     sites: BTreeMap<DeviceId, (u64, Site)>,
+    /// It is known likewise.
+    #[serde(skip)]
+    allows_private: bool,
 }
 
 impl Members {
@@ -213,6 +216,7 @@ impl Members {
             copies: BTreeSet::new(),
             repeats: BTreeSet::new(),
             sites: BTreeMap::new(),
+            allows_private: false,
         }
     }
 
@@ -264,6 +268,7 @@ impl Members {
             }
             Extension::Repeat { edit, saved_by } if change.author == self.admin => self.note_repeat(edit, saved_by),
             Extension::Site(site) => self.note_site(change.time_ms, site),
+            Extension::PrivateTypes => self.allows_private = true,
             _ => {}
         }
         match Deletion::of(self.space, &TypeName::members(), change.tree(), change) {
@@ -373,16 +378,16 @@ impl Members {
 
     /// The whole state, for the same version to read again.
     pub fn snapshot(&self) -> Vec<u8> {
-        let Self { copies, repeats, sites, .. } = self;
-        postcard::to_stdvec(&(VERSION, self, copies, repeats, sites))
+        let Self { copies, repeats, sites, allows_private, .. } = self;
+        postcard::to_stdvec(&(VERSION, self, copies, repeats, sites, allows_private))
             .expect("members have no part that fails to encode")
     }
 
     /// Reads that. Another version may make more or less of the same edits.
     pub fn from_snapshot(bytes: &[u8]) -> Option<Self> {
         let (_, rest) = postcard::take_from_bytes::<&str>(bytes).ok().filter(|(version, _)| *version == VERSION)?;
-        let (members, copies, repeats, sites): (Self, _, _, _) = postcard::from_bytes(rest).ok()?;
-        Some(Self { copies, repeats, sites, ..members })
+        let (members, copies, repeats, sites, allows_private): (Self, _, _, _, _) = postcard::from_bytes(rest).ok()?;
+        Some(Self { copies, repeats, sites, allows_private, ..members })
     }
 
     /// Adds an excerpt that is no older than this state.
@@ -412,6 +417,11 @@ impl Members {
     /// When the space was created, in milliseconds since 1970.
     pub fn created_ms(&self) -> Option<u64> {
         self.created_ms
+    }
+
+    /// Whether the space has [its mark](Extension::PrivateTypes), so that no node of 0.10.0 serves it.
+    pub fn allows_private(&self) -> bool {
+        self.allows_private
     }
 
     /// Whether the cluster's admin has deleted the space. Its members stay, and its name is never used again.

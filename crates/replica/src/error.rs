@@ -26,6 +26,11 @@ pub enum Error {
     /// The type is private, and its grant does not cover it.
     #[error("the type {0:?} is private, and this device is not permitted to read it")]
     TypeNotReadable(TypeName),
+    /// The type is private and new, and the space has no mark for such types.
+    #[error(
+        "the type {0:?} is private, and as far as this device knows the space does not allow private types yet: an admin can run `instep space allow-private`"
+    )]
+    PrivateNotAllowed(TypeName),
     /// Its grant lets it only create objects of the type, and this one exists.
     #[error("this device may only create objects of the type {0:?}, and not change, replace or delete one that exists")]
     CreateOnly(TypeName),
@@ -93,6 +98,7 @@ impl Error {
             | Self::AuthorNotPermitted(..)
             | Self::TypeNotPermitted(_)
             | Self::TypeNotReadable(_)
+            | Self::PrivateNotAllowed(_)
             | Self::CreateOnly(_)
             | Self::SpaceDeleted => "not_permitted",
             Self::NotHeld(_) | Self::Damaged => "not_held",

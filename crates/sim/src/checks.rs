@@ -131,6 +131,7 @@ impl World {
         let allowed = allowed && !self.record.may_be_lost(change);
         let allowed = allowed && !(why == Refusal::Named && self.is_named_under_retention(change));
         let allowed = allowed && !(why == Refusal::SecondObject && self.record.second_objects.contains(&change));
+        let allowed = allowed && !self.is_private_too_soon(change);
         assert!(!allowed, "{} refused the valid {change:?}: {why:?}", self.name(node));
     }
 

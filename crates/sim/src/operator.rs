@@ -148,6 +148,11 @@ impl World {
         self.edit_members_as(OPERATOR, space, edit)
     }
 
+    /// Starts to allow private types in a space. Returns the change that does so.
+    pub fn allow_private(&mut self, space: SpaceId) -> ChangeId {
+        self.change_members(OPERATOR, space, Kind::Extension, Extension::PrivateTypes.payload())
+    }
+
     /// Starts to delete a space. Returns the change that does so.
     pub fn delete_space(&mut self, space: SpaceId) -> ChangeId {
         let id = self.change_members(OPERATOR, space, Kind::Extension, Extension::DeleteSpace.payload());

@@ -227,7 +227,7 @@ impl Record {
             && self.is_within_limits(change)
     }
 
-    fn follows(&self, change: &Written, earlier: ChangeId) -> bool {
+    pub(crate) fn follows(&self, change: &Written, earlier: ChangeId) -> bool {
         self.changes[&earlier].saved.is_some_and(|place| place < change.saved_before)
     }
 

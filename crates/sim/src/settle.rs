@@ -238,6 +238,7 @@ impl World {
                     || self.record.may_lack_support(id)
                     || !self.record.was_always_allowed(change)
                     || self.is_named_under_retention(id)
+                    || self.is_private_too_soon(id)
                     || self.record.second_objects.contains(&id)
                     || self.deletion_of(id).is_some();
                 assert!(deserved, "{} lists its valid {id:?} as refused: {why}", self.name(host));

@@ -219,6 +219,10 @@ impl World {
         self.spaces.push(space);
         let change = self.edit_members(space, MemberEdit::Create { name });
         self.wait_saved(change);
+        if self.options.types.iter().any(|name| crate::app::type_name(name).is_private()) {
+            let mark = self.allow_private(space);
+            self.wait_saved(mark);
+        }
         space
     }
 

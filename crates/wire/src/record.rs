@@ -31,6 +31,11 @@ impl Record {
         Some(PayloadKey { space, ty: self.ty.clone(), tree: self.change.tree(), hash, len })
     }
 
+    /// Whether it is of a private type, and no purge.
+    pub fn has_private_content(&self) -> bool {
+        self.ty.is_private() && !self.change.is_purge()
+    }
+
     /// The part of its encoded size that can be large.
     pub fn bulk(&self) -> usize {
         let inline = if let Payload::Inline(bytes) = &self.change.payload { bytes.len() } else { 0 };

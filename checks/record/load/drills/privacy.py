@@ -20,6 +20,7 @@ def change_readers(stage: Stage) -> None:
     rig, box, in_space = stage.rig, stage.dice.choice(stage.world.boxes), stage.cluster.in_space
     space = rig.new_space("payroll")
     stage.cluster.must("site", "admit", box.id, f"--address={HOST}:{box.port}", f"--space={space}", *rig.admin)
+    in_space("allow-private", space)
     office = rig.device("paymaster", spaces=[space])
     tablets = [rig.device(f"payee{number}", spaces=[space], role="reader") for number in range(2)]
     for tablet in tablets:

@@ -108,8 +108,8 @@ pub async fn give(
 
     if let Some(old) = client.guard_private_types(space, grant).await.map_err(in_space(given))? {
         note(format_args!(
-            "node {} runs 0.10.0, so every member can read private types until all nodes are upgraded",
-            old.index
+            "node {old} runs 0.10.0, so every member can read private types until all nodes are upgraded; run \
+             `instep space allow-private` then"
         ));
     }
     let may_demote = grant.role() != Role::Admin;

@@ -46,6 +46,15 @@ pub enum Command {
     #[command(after_help = "All members of the space can read the labels.\n\n\
                       Example:\n  instep space label north \"$TABLET\" --as \"Van 3\" --cluster cluster.toml --admin admin.key")]
     Label(grants::Labelling),
+    /// Let devices write types whose names start with private/; a grant that names such a type does that too
+    #[command(after_help = "From then on no node of 0.10.0 serves the space.\n\n\
+                      Example:\n  instep space allow-private north --cluster cluster.toml --admin admin.key")]
+    AllowPrivate {
+        /// The space's name, or its whole id
+        space: String,
+        #[command(flatten)]
+        access: Access,
+    },
     /// Take devices out of a space, and return once that is saved
     #[command(
         after_help = "Example:\n  instep space revoke north \"$LOST_TABLET\" --cluster cluster.toml --admin admin.key"
@@ -146,6 +155,10 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Grant(granting) => granting.run().await,
         Command::Label(labelling) => labelling.run().await,
+        Command::AllowPrivate { space, access } => {
+            let client = access.client()?;
+            client.allow_private_types(space_id(&client, &space)).await.map_err(in_space(&space))
+        }
         Command::Revoke { whom, when_drained, access } => grants::revoke(&access, whom, when_drained).await,
         Command::Delete { space, yes, access } => delete_space(&access, &space, yes).await,
         Command::Erase(erase) => erase.run().await,

@@ -13,6 +13,10 @@ fn content_follows_the_grant_and_reaches_no_other_folder() {
     let [office, tablet] = ["office", "tablet"].map(|name| cluster.device(name, "--all"));
     let grant = |rights| cluster.admin(&format!("grant depot {} --role writer --types order {rights}", tablet.id));
     grant("");
+    office.sync();
+    office.pipe("put - --type private/pay", "{}").fails(5, "instep space allow-private");
+    cluster.admin("allow-private depot");
+    office.sync();
     let secret = noise_bytes("payslip", 100_000);
     let slip = office.pipe("put - --type private/pay", &secret).text();
     let rate = office.pipe("put - --type private/pay --name ada", r#"{"rate": 41.5}"#).text();

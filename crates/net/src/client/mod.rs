@@ -71,7 +71,7 @@ pub enum ClientError {
     /// A grant would widen the rights of these devices, so it has changed nothing.
     #[error("{} of the devices have limits, which only a grant that may widen them lifts", .0.len())]
     Limited(Vec<DeviceId>),
-    /// A grant names a private type that this owner would send to every member, so it has changed nothing.
+    /// This owner would send private types to every member, so nothing has been changed.
     #[error(
         "nothing was changed: node {0} runs 0.10.0, which lets every member read private types; upgrade all nodes first"
     )]

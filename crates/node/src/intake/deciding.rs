@@ -266,6 +266,7 @@ impl Intake {
                 space,
                 kind,
                 sender: self.loads.get(&conn).map(|load| load.sender),
+                is_sender_old: self.old_senders.contains(&conn),
                 fit: orphan.map_or(Fit::New(&changes), Fit::Orphan),
                 deleted,
                 members,

@@ -56,7 +56,7 @@ use growth::Growth;
 use head_start::HeadStart;
 use instep_model::{ChangeId, DeviceId, Role, SpaceId};
 use instep_rules::intake::{OfferKind, is_essential};
-use instep_wire::{BatchName, ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
+use instep_wire::{BatchName, Capabilities, ConnId, Now, Offered, PayloadKey, Record, Standing, Verdict};
 use isolation::Isolation;
 use live_names::LiveNames;
 use lost_cutoffs::Restored;
@@ -185,6 +185,8 @@ pub(crate) struct Intake {
     isolation: Isolation,
     vouched: Vouched,
     loads: BTreeMap<ConnId, Load>,
+    /// The connections of programs that know no private types.
+    old_senders: BTreeSet<ConnId>,
     total: Load,
     offered: BTreeSet<SpaceId>,
     /// The space that was last given its share.
@@ -208,6 +210,13 @@ impl Intake {
         intake.uploads.memory = memory;
         intake.head_start.begin(now);
         intake
+    }
+
+    /// Takes in what a device has said that it can do.
+    pub fn greeted(&mut self, conn: ConnId, capabilities: Capabilities) {
+        if !capabilities.has(Capabilities::PRIVATE_TYPES) {
+            self.old_senders.insert(conn);
+        }
     }
 
     pub fn offer(
@@ -476,6 +485,7 @@ impl Intake {
     /// Forgets a device. Returns the payloads that were wanted for its sake.
     pub fn closed(&mut self, conn: ConnId) -> Vec<PayloadKey> {
         self.loads.remove(&conn);
+        self.old_senders.remove(&conn);
         self.admission.closed(conn);
         self.proofs.closed(conn);
         self.restorers.remove(conn);

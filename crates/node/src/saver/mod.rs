@@ -223,6 +223,9 @@ impl Saver {
         if capabilities != Capabilities::NONE {
             self.capabilities.insert(conn, capabilities);
         }
+        if self.devices.contains_key(&conn) {
+            self.intake.greeted(conn, capabilities);
+        }
     }
 
     /// What the other end of a connection has said that it can do.

@@ -59,6 +59,12 @@ impl Outbox {
         &self.trees[&self.changes[&seq].tree].ty
     }
 
+    /// Whether a batch has a change of a private type that is no purge.
+    pub fn has_private_content(&self, last: Seq) -> bool {
+        let mut changes = self.members(last).filter_map(|seq| self.changes.get(&seq));
+        changes.any(|it| self.trees[&it.tree].ty.is_private() && it.id != it.tree.erased_head())
+    }
+
     /// The sum of a batch's large payloads.
     pub fn payload_bytes(&self, last: Seq) -> u64 {
         self.members(last).filter_map(|seq| self.changes.get(&seq)?.large.as_ref()).map(|key| key.len).sum()

@@ -6,15 +6,18 @@ use instep_wire::Record;
 use crate::{Error, Result, core::Core, outbox::Local};
 
 impl Local {
+    /// A join gets the membership from its start, and only a device that it names is served.
+    fn knows_members(&self, core: &Core) -> bool {
+        self.trees.members().has_named(&core.config.key.id()) && self.trees.has_members(core)
+    }
+
     /// What the device may write in a type. Until it knows, it leaves that to the nodes.
     fn right(&self, core: &Core, ty: &TypeName) -> Right {
         let (members, me) = (self.trees.members(), core.config.key.id());
-        // A join gets the membership from its start, and only a device that it names is served.
-        let knows_role = || members.has_named(&me) && self.trees.has_members(core);
         match members.right(&me, ty) {
             _ if members.name().is_none() => Right::Write,
             _ if self.is_denied => Right::None,
-            right if right == Right::Write || knows_role() => right,
+            right if right == Right::Write || self.knows_members(core) => right,
             _ => Right::Write,
         }
     }
@@ -27,6 +30,15 @@ impl Local {
             _ if is_writer() => Err(Error::TypeNotPermitted(ty.plain())),
             _ => Err(Error::NotPermitted),
         }
+    }
+
+    /// A private type can begin only in a space that allows that. Writes to one from the time of 0.10.0 are queued, and wait.
+    pub(super) fn check_private_is_allowed(&self, core: &Core, ty: &TypeName) -> Result<()> {
+        let is_barred = ty.is_private()
+            && !self.trees.members().allows_private()
+            && self.knows_members(core)
+            && !core.store.types(self.id).any(|(other, it)| it.trees > 0 && other.plain_str() == ty.plain_str());
+        if is_barred { Err(Error::PrivateNotAllowed(ty.plain())) } else { Ok(()) }
     }
 
     /// Fails as a write to `ty` would that needs this right.

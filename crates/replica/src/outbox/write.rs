@@ -340,7 +340,8 @@ impl Local {
         } else if !self.trees.selects(ty) && !self.trees.is_on_demand(ty) {
             Err(Error::TypeNotSelected(ty.plain()))
         } else {
-            self.check_right(core, ty, Right::Create)
+            self.check_right(core, ty, Right::Create)?;
+            self.check_private_is_allowed(core, ty)
         }
     }
 }

@@ -35,6 +35,9 @@ impl Replica {
     pub fn greeted(&mut self, conn: ConnId, capabilities: instep_wire::Capabilities) {
         if let Some(link) = self.core.links.open.get_mut(&conn) {
             link.capabilities = capabilities;
+            // Private content has waited for this.
+            self.stirred = true;
+            self.agenda.stir_all();
         }
     }
 

@@ -13,7 +13,7 @@ use std::{
 
 use instep_model::{ChangeId, TreeId};
 use instep_wire::{
-    ConnId, Record, Standing, ToNode, Verdict,
+    Capabilities, ConnId, Record, Standing, ToNode, Verdict,
     limits::{DEVICE_FRAME_BYTES, OFFER_CHANGES},
 };
 
@@ -130,10 +130,17 @@ impl Handback {
             return Ok(0);
         }
         self.conn = self.conn.or_else(|| core.dial(route.owner(self.failures)));
-        match self.conn.filter(|conn| core.using(*conn) == Some(true)) {
-            Some(conn) => self.offer_round(core, local, conn),
-            None => Ok(0),
+        let Some(conn) = self.conn.filter(|conn| core.using(*conn) == Some(true)) else { return Ok(0) };
+        let capabilities = core.links.open[&conn].capabilities;
+        if capabilities.has(Capabilities::PRIVATE_TYPES) || !self.round.iter().any(Record::has_private_content) {
+            return self.offer_round(core, local, conn);
         }
+        // It runs 0.10.0, unless its hello has yet to come.
+        if capabilities != Capabilities::NONE {
+            self.turn_to_next_owner(core);
+            core.clock.again();
+        }
+        Ok(0)
     }
 
     /// A change with a large payload ends its round, since a node logs it only once it has fetched that.

@@ -2,7 +2,7 @@
 
 use instep_model::{NodeIndex, SpaceId, TypeName};
 use instep_payload::Share;
-use instep_wire::{ConnId, Now};
+use instep_wire::{Capabilities, ConnId, Now};
 
 use super::{Facts, OfferState, Sent, Uploader, lingering::Progress, offers::Stage};
 use crate::{
@@ -20,18 +20,27 @@ pub(super) struct Round {
     pub space: SpaceId,
     pub conn: ConnId,
     pub node: NodeIndex,
+    /// What the node has said that it can do.
+    pub capabilities: Capabilities,
     pub now: Now,
     pub facts: Facts,
     pub takes_uploads: bool,
     pub spacing: Spacing,
     pub frame_bytes: usize,
     pub looks: usize,
+    /// The batch that has ended the frame, since it may not go to this node.
+    pub withheld: Option<Seq>,
 }
 
 impl Round {
     pub fn sent(&self, size: Size, stage: Stage) -> Sent {
         let (conn, at, membership_agreed) = (self.conn, self.now, self.facts.membership_agreed);
         Sent { conn, at, place: 0, size, stage, progress: Progress::default(), membership_agreed }
+    }
+
+    /// A node of 0.10.0 would send private content to every member, so it gets none.
+    pub fn may_send(&self, outbox: &Outbox, last: Seq) -> bool {
+        self.capabilities.has(Capabilities::PRIVATE_TYPES) || !outbox.has_private_content(last)
     }
 
     fn may_upload(&self, clock: &mut Clock) -> bool {
@@ -121,6 +130,10 @@ impl Uploader {
             let Some(commit) = outbox.commit_of(choice.last).filter(|_| self.offers.sent(choice.last).is_none()) else {
                 continue;
             };
+            if !self.aside.holds(choice.last) && !round.may_send(outbox, choice.last) {
+                round.withheld = Some(choice.last);
+                return None;
+            }
             let Some(obstacle) = self.clear_way(outbox, choice.last, commit, round, clock) else { return Some(choice) };
             // What it follows may be far back among another type's.
             if let (OfferState::Blocked(parent), Some(ty)) = (&obstacle, &choice.turn) {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, mem::take, time::Duration};
 use bytes::Bytes;
 use instep_model::TypeName;
 use instep_rules::OpenOffers;
-use instep_wire::{ConnId, Now, Offered, ShortName, Standing, ToNode, encode, limits::OFFER_CHANGES};
+use instep_wire::{Capabilities, ConnId, Now, Offered, ShortName, Standing, ToNode, encode, limits::OFFER_CHANGES};
 
 use super::{
     Facts, Io, Uploader,
@@ -58,11 +58,12 @@ impl Uploader {
         if !links.has_room(conn, is_backlog(outbox)) {
             return Ok(());
         }
-        let node = links.open[&conn].node;
+        let (node, capabilities) = (links.open[&conn].node, links.open[&conn].capabilities);
         let mut round = Round {
             space: io.space(),
             conn,
             node,
+            capabilities,
             now: io.now(),
             facts,
             // The owner of choice may have most of an upload already, so another does not get it for answering a dial sooner.
@@ -70,6 +71,7 @@ impl Uploader {
             spacing: links.spacing(),
             frame_bytes: links.frame_bytes(),
             looks: 0,
+            withheld: None,
         };
         self.ask_after_unanswered(io, outbox, &round);
         // A batch that has begun goes on even while no other may begin.
@@ -81,7 +83,21 @@ impl Uploader {
             io.clock().again();
         }
         io.links_mut().keep_spacing(round.spacing);
+        if let Some(last) = round.withheld {
+            self.withhold(io, outbox, &round, last);
+        }
         Ok(())
+    }
+
+    /// A batch that may not go to a node counts as turned away by it, unless the node has yet to say what it can do.
+    fn withhold(&mut self, io: &mut impl Io, outbox: &Outbox, round: &Round, last: Seq) {
+        if round.capabilities != Capabilities::NONE {
+            self.aside.note_turned_away(io, last, outbox.payload_bytes(last), false);
+            self.hedging.pass_over(round.conn, round.now);
+            io.clock().again();
+        }
+        self.offers.take(last);
+        self.offer_again(last);
     }
 
     /// Lets the batches go whose pause is over, or whose disk works again.
@@ -134,7 +150,8 @@ impl Uploader {
             if outbox.commit_of(last).is_none() {
                 continue;
             }
-            if self.offers.begun_at(last) == Some(round.node) && !self.releases.is_held(outbox, round.facts, last) {
+            let may_go = round.may_send(outbox, last) && !self.releases.is_held(outbox, round.facts, last);
+            if self.offers.begun_at(last) == Some(round.node) && may_go {
                 self.begin_parts(io, outbox, round, Choice { last, turn: None });
             } else if outbox.size(last).payload.is_some() || outbox.is_batch(last) {
                 // A recall tells only that the node shows a change, and nothing of its large payloads. Nor does it tell of

@@ -69,7 +69,25 @@ impl<'a, E: Evidence> Checks<'a, E> {
         self.standing_is_current()?;
         self.parents_are_here()?;
         self.space_exists()?;
+        self.private_content_is_allowed()?;
         self.retention_allows()
+    }
+
+    /// No log has private content ahead of the space's mark, which stops a node of 0.10.0 from serving it.
+    ///
+    /// A new type is refused. The rest waits for the mark: a restore has lost that, or the type is from the time of 0.10.0.
+    fn private_content_is_allowed(&self) -> Check {
+        let Offer { kind, members, is_sender_old, .. } = *self.offer;
+        if members.allows_private() || is_sender_old {
+            return Ok(());
+        }
+        let mut private = self.records().filter(|record| record.has_private_content()).peekable();
+        if private.peek().is_none() {
+            return Ok(());
+        }
+        let is_new = |record: &Record| !self.evidence.types().any(|ty| ty.plain_str() == record.ty.plain_str());
+        ensure(kind != OfferKind::Fresh || !private.any(is_new), Outcome::refused(Refusal::NotPermitted))?;
+        Err(Outcome::Now(Verdict::Contested))
     }
 
     pub fn new_changes(&self) -> &'a [NewChange<'a>] {

@@ -74,6 +74,8 @@ pub struct Offer<'a> {
     pub kind: OfferKind,
     /// The key that has offered it, unless its connection has ended since.
     pub sender: Option<DeviceId>,
+    /// Whether the sender is a program of 0.10.0, to which a private type is like any other.
+    pub is_sender_old: bool,
     /// How it relates to the log.
     pub fit: Fit<'a>,
     /// How much of it has been deleted.

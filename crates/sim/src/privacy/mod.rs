@@ -7,7 +7,7 @@ mod snoop;
 
 use std::collections::BTreeSet;
 
-use instep_model::{ChangeId, TypeName, limits::INLINE_PAYLOAD_BYTES};
+use instep_model::{ChangeId, Extension, TypeName, limits::INLINE_PAYLOAD_BYTES};
 use instep_replica::State;
 use memchr::memmem;
 
@@ -59,6 +59,15 @@ impl Record {
 }
 
 impl World {
+    /// Whether a change is of a private type, and was made before its space allowed those.
+    pub(crate) fn is_private_too_soon(&self, change: ChangeId) -> bool {
+        let written = &self.record.changes[&change];
+        let tree = &self.record.trees[&written.tree];
+        let mut marks =
+            self.member_edits(tree.space).filter(|it| Extension::of(it) == Some(Ok(Extension::PrivateTypes)));
+        tree.ty.is_private() && !marks.any(|mark| self.record.follows(written, mark.id()))
+    }
+
     /// A frame has no content that was written when its receiver surely could not read that type.
     pub(crate) fn check_keeps_secrets(&self, from: Host, to: Host, frame: &[u8]) {
         self.check_has_no_secret((from, to), frame, |written_after| written_after);

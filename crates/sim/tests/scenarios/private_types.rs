@@ -172,3 +172,48 @@ fn one_who_asks_for_everything_gets_nothing_private_from_nodes_or_a_box() {
     story.world.end_snooping();
     story.world.settle();
 }
+
+#[test]
+fn a_private_type_begins_only_in_a_space_that_allows_that() {
+    let (mut world, space, _) = cluster(Options::small(7));
+    let office = world.add_device(space);
+    let grant = world.grant(&[office], Some(Role::Writer));
+    world.wait_saved(grant);
+    world.isolate(office);
+    world.select(office, &[PAY]);
+    let early = world.try_create(office, PAY, None).unwrap().change;
+    world.settle();
+    assert!(matches!(world.replica(office).save_state(space, early), Ok(SaveState::Refused(_))));
+    assert!(matches!(world.try_create(office, PAY, None), Err(Error::PrivateNotAllowed(_))));
+
+    let mark = world.allow_private(space);
+    world.wait_saved(mark);
+    world.sync(office);
+    let late = world.try_create(office, PAY, None).unwrap().change;
+    world.wait_saved(late);
+}
+
+#[test]
+fn private_work_comes_back_behind_the_mark_that_a_restore_has_lost() {
+    let (mut world, space, _) = cluster(Options::small(8));
+    let office = world.join(space, &[PAY]);
+    world.sync(office);
+    let backups = world.back_up_cluster();
+    let mark = world.allow_private(space);
+    world.wait_saved(mark);
+    world.sync(office);
+    let saved = world.try_create(office, PAY, None).unwrap().change;
+    world.sync(office);
+    world.isolate(office);
+    let unsaved = world.try_create(office, PAY, None).unwrap().change;
+    world.restore_cluster(&backups);
+    world.run_for(secs(10));
+    world.heal();
+    let owners = world.owners(space);
+    world.wait_until("all is back", secs(120), |world| {
+        let has = |change| owners.iter().any(|owner| world.is_durable_on(change, *owner));
+        assert!(has(mark) || !has(saved) && !has(unsaved), "private content is ahead of the mark");
+        has(saved) && has(unsaved)
+    });
+    world.settle();
+}
