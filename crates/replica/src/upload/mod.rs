@@ -10,6 +10,7 @@ mod choosing;
 mod doubts;
 mod head_start;
 mod hedging;
+mod holders;
 mod io;
 mod lingering;
 mod offers;

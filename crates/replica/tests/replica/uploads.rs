@@ -243,7 +243,6 @@ fn an_upload_or_a_long_batch_goes_on_while_the_links_between_the_owners_blink() 
 }
 
 #[test]
-#[should_panic(expected = "the upload took")]
 fn an_upload_that_ends_during_a_long_blink_is_saved_soon_after() {
     // A long blink is waited out only from the second on.
     let took = save_while_owners_blink(1, 7);
