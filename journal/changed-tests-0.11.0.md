@@ -134,7 +134,7 @@ The new `huge_programs` races the 10 s of a query, so it is not run on Arm, whic
 | enrolment's `an_idle_tablet_lapses…` and `each_wrong_request_is_told_why…` (new in this round) | The first one's endless wait fails after 120 s. The second tries three more wrong tokens. | A miss hung the test, and more tokens are refused. | stricter |
 | the model of deposits in crates/rules, with `each_part_of_the_rule_for_deposits_is_needed` | An owner can also leave a space and stay in the map with its record. Two more flaws must do harm. | A later change of the map can bring such a node back. | stricter |
 | `remote_places_have_a_scheme_and_folders_have_none` | It moved to crates/cli/src/location.rs unchanged. | The file was replaced. | as strict |
-| `an_upload_or_a_long_batch_goes_on_while_the_links_between_the_owners_blink` | Its third case, with blinks of 7 s, is a test of its own with the same limit of 75 s, and is expected to fail. | It passed at b2278e4d, and takes 100.6 s at 07ee312a. The upload now ends just inside a blink. The device is told that the owner is unavailable, goes round the owners, and offers to one that lacks the payload when they are in touch again. The likely cure is to go back to the owner that has all of it. | weaker: a regression that is open |
+| `an_upload_or_a_long_batch_goes_on_while_the_links_between_the_owners_blink` | Its third case, with blinks of 7 s, is a test of its own with the same limit of 75 s, for three more sizes too. | It passed at b2278e4d, and takes 100.6 s at 07ee312a. That [regression](bugs/an-upload-that-ends-in-a-blink-is-turned-away.md) is fixed. | stricter |
 | the cases `space_past_the_limit_on_types_fails_or_keeps_growing` and `too_many_types_lock_every_device_out` | The two owners are a round trip of 1 s apart while the writers race, where they were 0.2 s. | At 07ee312a the first one's set-up lost that race 7 times of 7, so the space never passed the limit. With 1 s it won 4 times of 4. What narrowed the window was not traced. | as strict: the verdicts are the same |
 | the simulator's check that a bundle moves no digest | A digest that cannot be read afterwards passes if the machine has crashed in that call. | In seed 15200040 of `--bundles` it crashed while it stored the bundle. | as strict for a machine that lives |
 | the rule "an expired object stays gone" of `checks/record` | A `fetch` that answers `erased` is held to the device's last `sync`, like a `get`. A new falsification shows that this can fail. | A device that had not heard of the expiry answered so from its own store. An erasure is final, and the answer has no content. | narrower in that one answer |

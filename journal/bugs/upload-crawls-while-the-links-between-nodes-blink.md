@@ -6,7 +6,7 @@
 
 **Cause.** Since [an earlier fix](an-upload-stays-with-an-owner-that-is-cut-off.md), a node turned away every unfinished upload after 1 s without a co-owner. The other owners were no better off and did the same. So the device paused for ever longer, and sent again what only one owner had. A long batch fared the same.
 
-**Fix.** The node keeps an unfinished upload for 1 s more, or for twice as long as it has lately been out of touch, up to 30 s. It forgets that after a minute in which no upload was held up. A complete upload is still turned away at once.
+**Fix.** The node keeps an unfinished upload for 1 s more, or for twice as long as it has lately been out of touch, up to 30 s. It forgets that after a minute in which no upload was held up. A complete upload was still turned away at once, which was [a bug](an-upload-that-ends-in-a-blink-is-turned-away.md).
 
 **What failed.** A first wait of 3 s sent more to an owner that stays cut off than the earlier fix's test allows. No fixed wait suits blinks of any length, either.
 

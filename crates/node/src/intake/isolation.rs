@@ -1,4 +1,4 @@
-//! When a node that has lost touch with its co-owners sends unfinished uploads on to another.
+//! When a node that has lost touch with its co-owners sends uploads on to another.
 //!
 //! It cannot tell whether the others are any better off. If all links blink, the device loses its time going round the
 //! owners, and the bytes that only this node has. So the node waits a little. It waits long only with an upload that,

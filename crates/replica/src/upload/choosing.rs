@@ -38,14 +38,14 @@ impl Round {
         Sent { conn, at, place: 0, size, stage, progress: Progress::default(), membership_agreed }
     }
 
+    /// A node of 0.10.0 would send private content to every member, so it gets none.
+    pub fn may_send(&self, outbox: &Outbox, last: Seq) -> bool {
+        self.capabilities.has(Capabilities::PRIVATE_TYPES) || !outbox.has_private_content(last)
+    }
+
     fn may_upload(&self, clock: &mut Clock) -> bool {
         self.takes_uploads && clock.due(self.spacing.next_at)
     }
-}
-
-/// A node of 0.10.0 would send private content to every member, so it gets none.
-pub(super) fn may_send(node: Capabilities, outbox: &Outbox, last: Seq) -> bool {
-    node.has(Capabilities::PRIVATE_TYPES) || !outbox.has_private_content(last)
 }
 
 /// A batch that is to go now.
@@ -130,7 +130,7 @@ impl Uploader {
             let Some(commit) = outbox.commit_of(choice.last).filter(|_| self.offers.sent(choice.last).is_none()) else {
                 continue;
             };
-            if !self.aside.holds(choice.last) && !may_send(round.capabilities, outbox, choice.last) {
+            if !self.aside.holds(choice.last) && !round.may_send(outbox, choice.last) {
                 round.withheld = Some(choice.last);
                 return None;
             }

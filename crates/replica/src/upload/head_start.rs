@@ -13,7 +13,7 @@ use super::{Io, Sent, Uploader, parts::Parts};
 use crate::outbox::{Outbox, Seq};
 
 /// The pause before each question, besides a lag.
-pub(super) const ASK_EVERY: Duration = Duration::from_secs(1);
+const ASK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct HeadStart {

@@ -27,13 +27,6 @@ pub(super) struct Progress {
     end: Option<(ConnId, u64)>,
 }
 
-impl Progress {
-    /// Whether the last byte of its payloads has been sent.
-    pub fn is_whole(&self) -> bool {
-        self.end.is_some()
-    }
-}
-
 #[derive(Debug, Default)]
 pub(super) struct Lingering {
     /// Only a batch that has been moved can raise it, or one slow node would teach the device to wait for it.

@@ -10,7 +10,6 @@ mod choosing;
 mod doubts;
 mod head_start;
 mod hedging;
-mod holders;
 mod io;
 mod lingering;
 mod offers;

@@ -9,7 +9,7 @@ use instep_model::{NodeIndex, TypeName};
 use instep_payload::Share;
 use instep_wire::{ConnId, Now, RequestId, limits::BATCH_PAYLOADS};
 
-use super::{holders::Holder, lingering::Progress, parts::Parts, places::Places, turns::Turns};
+use super::{lingering::Progress, parts::Parts, places::Places, turns::Turns};
 use crate::outbox::{Seq, Size};
 
 /// What a batch waits for.
@@ -94,8 +94,6 @@ pub(super) struct Past {
     pub orphaned: Option<(Now, Now)>,
     /// How often its upload has been taken from a node that was slow over it.
     pub moves: u32,
-    /// The owner that has last turned its upload away when it had all of that.
-    pub holder: Option<Holder>,
 }
 
 #[derive(Debug, Default)]

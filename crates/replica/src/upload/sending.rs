@@ -9,7 +9,7 @@ use instep_wire::{Capabilities, ConnId, Now, Offered, ShortName, Standing, ToNod
 
 use super::{
     Facts, Io, Uploader,
-    choosing::{Choice, LOOKS, Round, may_send},
+    choosing::{Choice, LOOKS, Round},
     offers::Stage,
     parts::goes_in_parts,
 };
@@ -35,23 +35,12 @@ pub(super) fn is_backlog(outbox: &Outbox) -> bool {
     outbox.unsaved_record_bytes() > BACKLOG_BYTES
 }
 
-/// Adds a batch to the `records` of an offer that is about to be sent.
-pub(super) fn add_batch(io: &impl Io, outbox: &mut Outbox, last: Seq, records: &mut Vec<u8>) -> Result<()> {
-    Offered::begin_batch(records, outbox.size(last).changes);
-    for seq in outbox.members(last) {
-        records.extend_from_slice(&io.record(seq)?);
-    }
-    outbox.count_offers(last, OpenOffers::note_offer);
-    Ok(())
-}
-
 impl Uploader {
     /// Offers a frame of what is durable and not yet on its way.
     pub fn offer(&mut self, io: &mut impl Io, outbox: &mut Outbox, facts: Facts) -> Result<()> {
         self.follow(outbox);
         self.take_back_overdue(io);
         self.ask_after_head_start(io, outbox);
-        self.ask_holders(io, outbox)?;
         self.end_waits(io, &facts);
         if !self.has_any_to_send(outbox, &facts) {
             // A connection that ends under an offer must count against its node, or that is dialled again without a pause.
@@ -161,8 +150,7 @@ impl Uploader {
             if outbox.commit_of(last).is_none() {
                 continue;
             }
-            let may_go =
-                may_send(round.capabilities, outbox, last) && !self.releases.is_held(outbox, round.facts, last);
+            let may_go = round.may_send(outbox, last) && !self.releases.is_held(outbox, round.facts, last);
             if self.offers.begun_at(last) == Some(round.node) && may_go {
                 self.begin_parts(io, outbox, round, Choice { last, turn: None });
             } else if outbox.size(last).payload.is_some() || outbox.is_batch(last) {
@@ -211,7 +199,11 @@ impl Uploader {
                 sent_bytes += records.len();
                 self.send_offer(io, outbox, round, take(&mut records), &take(&mut lasts));
             }
-            add_batch(io, outbox, last, &mut records)?;
+            Offered::begin_batch(&mut records, size.changes);
+            for seq in outbox.members(last) {
+                records.extend_from_slice(&io.record(seq)?);
+            }
+            outbox.count_offers(last, OpenOffers::note_offer);
             self.note_sent(last, round.sent(size, Stage::Offered));
             lasts.push(last);
         }
@@ -230,13 +222,9 @@ impl Uploader {
     }
 
     fn send_offer(&mut self, io: &mut impl Io, outbox: &Outbox, round: &Round, records: Vec<u8>, lasts: &[Seq]) {
-        let frame = self.offer_frame(io, outbox, records, lasts);
-        self.send_for(io, round.conn, frame, lasts);
-    }
-
-    pub(super) fn offer_frame(&self, io: &impl Io, outbox: &Outbox, records: Vec<u8>, lasts: &[Seq]) -> Bytes {
         let standing = Some(self.standing(io, outbox, lasts));
-        ToNode::Offer { space: io.space(), standing, records: records.into() }.pack()
+        let offer = ToNode::Offer { space: round.space, standing, records: records.into() };
+        self.send_for(io, round.conn, offer.pack(), lasts);
     }
 
     /// How long to gather batches after an offer that has taken all there were.

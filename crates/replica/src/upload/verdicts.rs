@@ -112,9 +112,6 @@ impl Uploader {
         }
         match verdict {
             Verdict::Unavailable | Verdict::NoRoom if is_upload => {
-                if verdict == Verdict::Unavailable {
-                    self.note_holder(io, last);
-                }
                 self.note_head_start(io, last);
                 self.aside.note_turned_away(io, last, outbox.payload_bytes(last), verdict == Verdict::NoRoom);
                 self.send_again(last);

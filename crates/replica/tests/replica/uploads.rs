@@ -210,14 +210,15 @@ fn a_batch_goes_back_to_the_owner_that_has_most_of_it_once_that_is_in_touch_agai
     }
 }
 
-/// The time to save `count` payloads that need 40 s, while the owners reach each other for 4 s and then not for `dark_s`.
-fn save_while_owners_blink(count: usize, dark_s: u64) -> Duration {
+/// The time to save `count` payloads of so many `bytes` in all, while the owners reach each other for 4 s and then not for `dark_s`.
+/// The link carries 500 KB in 40 s.
+fn save_while_owners_blink(bytes: usize, count: usize, dark_s: u64) -> Duration {
     let Depot { mut world, crew, .. } = Depot::new(2);
     world.set_link(crew, Link { delay: ms(150), ..link(100) });
     world.crash(crew, Crash::Kill);
     world.start(crew);
     world.run_for(secs(3));
-    let edits = vec![(Target::Create(ty("order")), Some(500_000 / count)); count];
+    let edits = vec![(Target::Create(ty("order")), Some(bytes / count)); count];
     let change = world.write_batch(crew, edits).unwrap().last().unwrap().change;
     let (owners, mut took) = (world.owners(crew.space), secs(0));
     while took < secs(200) {
@@ -238,15 +239,33 @@ fn save_while_owners_blink(count: usize, dark_s: u64) -> Duration {
 
 #[test]
 fn an_upload_or_a_long_batch_goes_on_while_the_links_between_the_owners_blink() {
-    let times = [1, 100].map(|count| save_while_owners_blink(count, 2));
+    let times = [1, 100].map(|count| save_while_owners_blink(500_000, count, 2));
     assert!(times.iter().all(|took| *took < secs(55)), "{times:?}");
 }
 
 #[test]
 fn an_upload_that_ends_during_a_long_blink_is_saved_soon_after() {
     // A long blink is waited out only from the second on.
-    let took = save_while_owners_blink(1, 7);
-    assert!(took < secs(75), "the upload took {took:?}");
+    for bytes in [420_000, 500_000, 520_000, 540_000] {
+        let took = save_while_owners_blink(bytes, 1, 7);
+        assert!(took < secs(75), "{bytes} bytes took {took:?}");
+    }
+}
+
+#[test]
+fn an_upload_that_ends_at_an_owner_that_stays_cut_off_leaves_it() {
+    // The link carries it in 8 s, and the next owner may have none of it.
+    for cut_at_ms in [7000, 7500, 8000] {
+        let mut depot = Depot::new(2);
+        let (crew, home, world) = (depot.crew, depot.home(), &mut depot.world);
+        world.set_link(crew, link(100));
+        let change = world.try_create(crew, "order", Some(100_000)).unwrap().change;
+        world.run_for(ms(cut_at_ms));
+        assert!(!world.is_saved(change), "it is saved before the cut");
+        let others = Vec::from_iter(world.owners(crew.space).into_iter().filter(|owner| *owner != home));
+        world.separate(home, &others);
+        world.wait_until("it is saved", secs(8 + 5), |world| world.is_saved(change));
+    }
 }
 
 #[test]
