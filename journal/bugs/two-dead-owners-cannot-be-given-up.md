@@ -17,7 +17,7 @@ A change whose two new owners died at the fence waited in the same way, and so d
 **What was built.** Once the third owner has missed both for 30 s during a change, it closes their spaces as for two lost disks. That closure is the decision: it is durable, goes ahead of every `Pong`, and has a name that any node can work out. So it takes no new message or stored fact.
 Each count of owners is now `has_enough`, for which the third is enough beside two that are written off. The wait keeps a restart from closing anything. A third owner that has restarted needs no acknowledgement from the two.
 
-A node that gains a space and cannot write no longer says that it is fit for the fence. So two such leave the change where it can be withdrawn.
+A node that gains a space and cannot write no longer says that it is fit for the fence. So two such leave the change where it can be withdrawn. That part only delays the fence, and has been put back.
 
 **Why it was taken out.** It was neither modelled nor played by seeds, and somebody who had not written it broke it on real processes within a quarter of an hour. The two owners were only cut off, and went on saving.
 

@@ -39,9 +39,12 @@ pub(super) fn own_presence(ledger: &Ledger, replication: &Replication, now: Now)
         replication.disk_failing_since().is_some_and(|since| now >= since + PATIENCE)
             || ledger.topology().moves.iter().any(|of| of.old.iter().filter(is_away).count() >= QUORUM)
     };
+    // Two such would stop a space past the seal, where nothing can be withdrawn.
+    let is_full_newcomer = replication.disk_failing_since().is_some()
+        && ledger.topology().moves.iter().any(|of| !of.old.contains(&ledger.me()));
     if ledger.layout.is_sealed() && !ledger.settled && is_stuck() {
         Presence::Away
-    } else if replication.groups().is_fit_to_seal(ledger) {
+    } else if replication.groups().is_fit_to_seal(ledger) && !is_full_newcomer {
         Presence::Fit
     } else {
         Presence::Reading

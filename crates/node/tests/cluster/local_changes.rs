@@ -194,6 +194,45 @@ fn a_change_ends_although_two_new_owners_of_a_space_die_at_the_seal() {
     assert!(!cluster.status(survivor).transition.is_some_and(|change| change.sealed), "the change waits");
 }
 
+/// Two new owners of a space are left so many free bytes once they have copied it. It then gets a change of `len` bytes, and the
+/// last new node starts. Returns the space's third new owner.
+fn fill_two_new_owners(free_bytes: u64, len: usize) -> (Cluster, usize) {
+    let (mut cluster, spaces) = in_zones(12, 24);
+    let (old, mut next) = (cluster.map.clone(), cluster.successor(0..13));
+    next.groups.rotate_left(5);
+    let is_apart = |it: &&SpaceId| BTreeSet::from(old.owners(it)).is_disjoint(&next.owners(it).into());
+    let space = *spaces.iter().filter(is_apart).find(|it| !next.owners(it).contains(&12)).unwrap();
+    let [one, other, third] = next.owners(&space).map(usize::from);
+    cluster.propose_map(next.signed(&admin()).unwrap());
+    cluster.until("all others have copied", seconds(20), |it| {
+        it.status(0).transition.is_some_and(|it| it.waiting_for == [12])
+    });
+    for disk in [one, other].map(|node| &cluster.machines[node].disk) {
+        disk.set_capacity(Some(disk.used_bytes() + free_bytes));
+    }
+    cluster.write(old.owners(&space)[0].into(), space, 100, len);
+    cluster.run(seconds(3));
+    cluster.start(12);
+    cluster.run(seconds(45));
+    (cluster, third)
+}
+
+#[test]
+fn a_change_can_still_be_withdrawn_if_two_new_owners_of_a_space_fill_up_before_the_seal() {
+    let (mut cluster, third) = fill_two_new_owners(0, 10_000);
+    assert!(cluster.status(third).transition.is_some_and(|change| !change.sealed));
+    cluster.withdraw(third);
+    cluster.until("it is withdrawn", seconds(10), Cluster::has_changed_map);
+}
+
+/// A known issue: past the seal, a change can neither be withdrawn nor end without two new owners of each space.
+#[test]
+#[should_panic(expected = "the change waits")]
+fn a_change_ends_although_two_new_owners_of_a_space_have_no_room_for_its_last_payloads() {
+    let (cluster, third) = fill_two_new_owners(4 << 20, 100_000);
+    assert!(!cluster.status(third).transition.is_some_and(|change| change.sealed), "the change waits");
+}
+
 #[test]
 fn a_withdrawal_drops_what_was_copied_and_the_next_change_copies_it_again() {
     let (mut cluster, spaces) = in_zones(12, 36);
