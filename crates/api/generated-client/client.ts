@@ -27,9 +27,21 @@ export const onlyWake: [Vague] extends ["wake"] ? true : Vague = true;
 const [baseUrl, space = ""] = process.argv.slice(2);
 const client = createClient<paths>({ baseUrl, headers: { authorization: `Bearer ${process.env.TOKEN}` } });
 
+type Told = operations["stream_events"]["responses"][200]["content"]["text/event-stream"];
+const stream = await client.GET("/v1/spaces/{space}/events", { params: { path: { space } }, parseAs: "stream" });
+
 const named = { params: { path: { space, type: "order", name: "A-1" } } };
 const put = await client.PUT("/v1/spaces/{space}/named/{type}/{name}", { ...named, body: { title: "axle", crew: 7 } });
 ok(put.data, put.error?.message);
+
+let [unread, isSaved] = ["", false];
+for await (const text of stream.data!.pipeThrough(new TextDecoderStream()) as unknown as AsyncIterable<string>) {
+  const lines = (unread + text).split("\n");
+  unread = lines.pop()!;
+  const events = lines.filter((line) => line.startsWith("data: ")).map((line) => JSON.parse(line.slice(6)) as Told);
+  if ((isSaved = events.some((told) => told.event === "saved" && told.change === put.data.change))) break;
+}
+ok(isSaved);
 
 const byId = { params: { path: { space, object: put.data.id } } };
 for (const { data } of [

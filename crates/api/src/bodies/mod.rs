@@ -1,6 +1,7 @@
 //! The JSON that the API takes and gives. Rust clients can use these types too.
 
 mod changes;
+mod events;
 mod objects;
 mod scalars;
 mod sharing;
@@ -10,6 +11,7 @@ mod transfer;
 mod writes;
 
 pub use changes::{Change, Changed, ChangedInSpace, ChangedInSpaces, ChangedObjects, Changes};
+pub use events::{Denial, Event, LocalChange};
 pub use instep_device::{Pace, State};
 pub use objects::{
     Conflict, Conflicted, Content, Contents, Entries, Entry, Listed, Object, ObjectWithValue, Opaque, Pinned, Side,

@@ -199,9 +199,7 @@ pub struct SiteStatus {
 impl Status {
     pub(crate) fn of(space: &device::Space) -> device::Result<Self> {
         let status = space.status()?;
-        let progress = status.progress.map(|device::Progress { done, pending, bytes, bytes_left, seconds_left }| {
-            Progress { done, pending, bytes, bytes_left, seconds_left }
-        });
+        let progress = status.progress.map(Progress::from);
         let by_type = status.by_type.into_iter().map(|(ty, counts)| {
             (ty.to_string(), Counts { present: counts.present, pending: counts.pending, skipped: counts.skipped })
         });
@@ -265,4 +263,10 @@ pub struct Progress {
     pub bytes_left: u64,
     /// An estimate from the rate so far.
     pub seconds_left: Option<f64>,
+}
+
+impl From<device::Progress> for Progress {
+    fn from(device::Progress { done, pending, bytes, bytes_left, seconds_left }: device::Progress) -> Self {
+        Self { done, pending, bytes, bytes_left, seconds_left }
+    }
 }

@@ -12,11 +12,11 @@ use axum::{
 use futures_util::{StreamExt, stream};
 use instep_device::{Error, EventCursor, Space};
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 use utoipa::IntoParams;
 
 use crate::{
-    Code,
+    Code, bodies,
     error::Result,
     extract::{Joined, Query, SpacePath},
     limits,
@@ -38,7 +38,7 @@ pub struct Resume {
 /// be resumed, or that the client read too slowly, so the client must read the current state again.
 #[utoipa::path(
     get, path = "/v1/spaces/{space}/events", tag = "spaces", params(SpacePath, Resume),
-    responses((status = 200, description = "An endless stream", body = String, content_type = "text/event-stream")),
+    responses((status = 200, description = "An endless stream. The schema is that of each event's `data`", body = bodies::Event, content_type = "text/event-stream")),
 )]
 pub async fn stream_events(space: Joined, Query(resume): Query<Resume>, headers: HeaderMap) -> Result<Response> {
     let header = headers.get("last-event-id").map(|header| String::from_utf8_lossy(header.as_bytes()).into_owned());
@@ -59,28 +59,26 @@ pub async fn stream_events(space: Joined, Query(resume): Query<Resume>, headers:
         };
         async move { space.call(wait).await.ok() }
     });
-    let events = stream::iter([frame(cursor, &json!({"event": "ready"}))]).chain(later.flat_map(stream::iter));
+    let events = stream::iter([frame(cursor, bodies::Event::Ready)]).chain(later.flat_map(stream::iter));
     let events = events.take_until(stopping).map(Ok::<_, Infallible>);
     Ok(Sse::new(events).keep_alive(KeepAlive::default()).into_response())
 }
 
 /// The events after `cursor`, if any come soon, and the cursor after them.
 fn next_events(space: &Space, cursor: EventCursor) -> Result<(Vec<Event>, EventCursor)> {
-    use instep_device::Event::{SelectedSynced, SyncDenied, Synced};
     let events = match space.events(cursor, WAIT_SLICE) {
         Err(Error::EventsMissed) => {
             let now = space.event_cursor();
-            return Ok((vec![frame(now, &json!({"event": "missed"}))], now));
+            return Ok((vec![frame(now, bodies::Event::Missed)], now));
         }
         events => events?,
     };
-    // The ends of syncs concern only the requests that started them.
-    let shown =
-        events.iter().filter(|(_, event)| !matches!(event, SelectedSynced { .. } | Synced { .. } | SyncDenied { .. }));
-    let frames = shown.map(|(cursor, event)| frame(*cursor, &json!(event))).collect();
-    Ok((frames, events.last().map_or(cursor, |(last, _)| *last)))
+    let last = events.last().map_or(cursor, |(last, _)| *last);
+    let frames = events.into_iter().filter_map(|(cursor, event)| Some(frame(cursor, bodies::Event::of(event)?)));
+    Ok((frames.collect(), last))
 }
 
-fn frame(cursor: EventCursor, data: &Value) -> Event {
+fn frame(cursor: EventCursor, event: bodies::Event) -> Event {
+    let data = json!(event);
     Event::default().id(cursor.to_string()).event(data["event"].as_str().unwrap_or_default()).data(data.to_string())
 }
