@@ -60,18 +60,21 @@ export function answerOf(json: string): unknown {
 
 /** `JSON.stringify`, which refuses what that would quietly turn into something else. In a patch, null removes a field. */
 export function encode(request: unknown): string {
-  return JSON.stringify(request, (field, value: unknown) => {
-    const isLost =
-      typeof value === "number"
-        ? !Number.isFinite(value)
-        : typeof value === "bigint" || (typeof value === "object" && value !== null && isOpaque(value));
+  return JSON.stringify(request, function (this: Record<string, unknown>, field, value: unknown) {
+    const isLost = isBent(value, this[field]);
     if (isLost) throw new InstepError("invalid", `JSON cannot hold the value of ${JSON.stringify(field)}`);
     return value;
   });
 }
 
-function isOpaque(value: object): boolean {
-  return !Array.isArray(value) && (Symbol.iterator in value || Symbol.toStringTag in value);
+/** `value` is what `toJSON` has made of `given`. For an invalid date that is null. */
+function isBent(value: unknown, given: unknown): boolean {
+  if (typeof value === "number") return !Number.isFinite(value);
+  if (typeof value !== "object") return typeof value === "bigint";
+  if (value === null) return given !== null;
+  if (ArrayBuffer.isView(given)) return true;
+  if (Array.isArray(value)) return false;
+  return Symbol.iterator in value || Object.prototype.toString.call(value) !== "[object Object]";
 }
 
 /** The fields in which names are the app's own. */

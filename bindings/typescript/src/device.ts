@@ -1,6 +1,7 @@
 import { type Calls, encode } from "./calls.js";
 import { closed, InstepError } from "./error.js";
 import { type Shared, Space } from "./space.js";
+import { Turns } from "./turns.js";
 import type { AnySchema, Pace } from "./types.js";
 
 /** An open device, which syncs its spaces in the background. */
@@ -8,12 +9,13 @@ export class Device {
   /** The public key, which a space's admin grants access to. */
   readonly id: string;
   readonly #shared: Shared;
+  readonly #spaces = new Map<string, unknown>();
   #closing: Promise<void> | undefined;
 
   /** @internal */
   constructor(id: string, calls: Calls, offlineWrites: boolean) {
     this.id = id;
-    this.#shared = { calls, offlineWrites, turns: new Map(), writing: new Set(), isClosing: false };
+    this.#shared = { calls, offlineWrites, turns: new Turns(), writing: new Map(), isClosing: false };
   }
 
   /**
@@ -26,14 +28,18 @@ export class Device {
     { onDemand = [] }: { onDemand?: readonly (keyof Schema & string)[] } = {},
   ): Promise<Space<Schema>> {
     if (types !== "all" && !Array.isArray(types)) throw new InstepError("invalid", 'give a list of types, or "all"');
-    const space = await this.spaceId(name);
-    await this.#call({ join: { space, types: types === "all" ? null : types, onDemand } });
-    return this.space(space);
+    const selection = { types: types === "all" ? null : [...types], onDemand: onDemand.slice() };
+    return this.#shared.turns.take([`$selection/${name}`], async () => {
+      const space = await this.spaceId(name);
+      await this.#call({ join: { space, ...selection } });
+      return this.space(space);
+    });
   }
 
-  /** The space with this id. Its calls fail unless the device has joined it. */
+  /** The space with this id, as the same object each time. Its calls fail unless the device has joined it. */
   space<Schema = AnySchema>(id: string): Space<Schema> {
-    return new Space(this.#shared, id);
+    if (!this.#spaces.has(id)) this.#spaces.set(id, new Space(this.#shared, id));
+    return this.#spaces.get(id) as Space<Schema>;
   }
 
   spaceId(name: string): Promise<string> {
@@ -61,7 +67,7 @@ export class Device {
 
   /** Changes how freely the device uses its link. That lasts across openings. */
   async setPace(pace: Pace): Promise<void> {
-    await this.#call({ setPace: { pace } });
+    await this.#shared.turns.take(["$pace"], () => this.#call({ setPace: { pace } }));
   }
 
   /** The network is back: reconnect now. A browser's device sees that by itself. */
@@ -69,11 +75,17 @@ export class Device {
     await this.#call({ wake: {} });
   }
 
-  /** Finishes storing the writes that are under way, ends all waits, and lets go of the storage. Other tabs go on. */
+  /**
+   * Finishes storing the writes that have been called, ends all waits, and lets go of the storage. Other tabs go on. A write whose
+   * stream is still open fails.
+   */
   close(): Promise<void> {
     const { calls, writing } = this.#shared;
     this.#shared.isClosing = true;
-    this.#closing ??= Promise.allSettled(writing).then(() => calls.port.close().finally(() => calls.shut(closed())));
+    for (const uploads of writing.values()) uploads?.endStreams(closed());
+    this.#closing ??= Promise.allSettled(writing.keys()).then(() =>
+      calls.port.close().finally(() => calls.shut(closed())),
+    );
     return this.#closing;
   }
 

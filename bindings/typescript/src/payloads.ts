@@ -60,19 +60,29 @@ function isBytes(content: unknown): content is Bytes {
   );
 }
 
-async function* partsOf(bytes: Bytes, signal: AbortSignal | undefined): AsyncGenerator<Uint8Array> {
-  if (bytes instanceof ArrayBuffer || ArrayBuffer.isView(bytes)) {
-    const view = ArrayBuffer.isView(bytes) ? bytes : new Uint8Array(bytes);
-    const all = new Uint8Array(view.buffer, view.byteOffset, view.byteLength);
-    // A message to a worker has the whole of a view's buffer, so each part is a copy.
-    for (let at = 0; at < all.length; at += PART_BYTES) yield all.slice(at, at + PART_BYTES);
-    return;
-  }
-  const source = iteratorOf(bytes instanceof Blob ? bytes.stream() : bytes);
+/** A message to a worker has the whole of a view's buffer, and the app may use that again, so each part is a copy. */
+function copiesOf(bytes: ArrayBuffer | ArrayBufferView): Uint8Array[] {
+  const view = ArrayBuffer.isView(bytes) ? bytes : new Uint8Array(bytes);
+  const all = new Uint8Array(view.buffer, view.byteOffset, view.byteLength);
+  const parts = [];
+  for (let at = 0; at < all.length; at += PART_BYTES) parts.push(all.slice(at, at + PART_BYTES));
+  return parts;
+}
+
+type Stream = ReadableStream<Uint8Array> | AsyncIterable<Uint8Array>;
+
+/** A stream that has been read yields nothing more, which would pass for empty content. */
+const usedStreams = new WeakSet<Stream>();
+
+/** `signals` end a wait for the stream. */
+async function* partsOf(stream: Stream, ...signals: (AbortSignal | undefined)[]): AsyncGenerator<Uint8Array> {
+  if (usedStreams.has(stream)) throw new InstepError("invalid", "an earlier write has read this stream");
+  usedStreams.add(stream);
+  const source = iteratorOf(stream);
   try {
-    for (let next; !(next = await unlessAborted(source.next(), signal)).done;) {
+    for (let next; !(next = await signals.reduce(unlessAborted, source.next())).done;) {
       if (!ArrayBuffer.isView(next.value)) throw new InstepError("invalid", "a stream of content has to yield bytes");
-      yield* partsOf(next.value, signal);
+      yield* copiesOf(next.value);
     }
   } finally {
     // A source that hangs must not hold up the end of the call.
@@ -81,7 +91,7 @@ async function* partsOf(bytes: Bytes, signal: AbortSignal | undefined): AsyncGen
 }
 
 /** Safari cannot iterate over a stream. */
-function iteratorOf(source: ReadableStream<Uint8Array> | AsyncIterable<Uint8Array>): AsyncIterator<Uint8Array> {
+function iteratorOf(source: Stream): AsyncIterator<Uint8Array> {
   if (!(source instanceof ReadableStream)) return (source as AsyncIterable<Uint8Array>)[Symbol.asyncIterator]();
   const reader = source.getReader();
   return { next: () => reader.read(), return: async () => ({ done: true, value: await reader.cancel() }) };
@@ -91,7 +101,9 @@ function iteratorOf(source: ReadableStream<Uint8Array> | AsyncIterable<Uint8Arra
 export class Uploads {
   readonly #calls: Calls;
   readonly #space: string;
-  readonly #waiting = new Map<string, Bytes>();
+  readonly #waiting = new Map<string, (signal?: AbortSignal) => Iterable<Uint8Array> | AsyncIterable<Uint8Array>>();
+  /** One for each of the app's streams that has yet to end. */
+  readonly #open = new Set<AbortController>();
 
   constructor(calls: Calls, space: string) {
     this.#calls = calls;
@@ -102,25 +114,49 @@ export class Uploads {
     return this.#waiting.size === 0;
   }
 
+  /** Whether the app has yet to give some of the bytes. */
+  get isOpen(): boolean {
+    return this.#open.size > 0;
+  }
+
+  /** Fails the write, if it is open. */
+  endStreams(error: Error): void {
+    for (const stream of this.#open) stream.abort(error);
+  }
+
   /** What stands for this content in a request. */
   content(content: unknown): object {
     if (!isBytes(content)) return { patch: content };
     const upload = this.#calls.newId();
-    this.#waiting.set(upload, content);
+    if (content instanceof Blob) {
+      this.#waiting.set(upload, (signal) => partsOf(content.stream(), signal));
+    } else if (content instanceof ArrayBuffer || ArrayBuffer.isView(content)) {
+      const parts = copiesOf(content);
+      this.#waiting.set(upload, () => parts);
+    } else {
+      const stop = new AbortController();
+      this.#open.add(stop);
+      this.#waiting.set(upload, (signal) => this.#read(content, stop, signal));
+    }
     return { upload };
+  }
+
+  async *#read(stream: Stream, stop: AbortController, signal: AbortSignal | undefined): AsyncGenerator<Uint8Array> {
+    yield* partsOf(stream, signal, stop.signal);
+    this.#open.delete(stop);
   }
 
   /** Sends the bytes, and keeps them there during `write`. */
   async during<T>(write: () => Promise<T>, signal: AbortSignal | undefined): Promise<T> {
     const cancels = [];
     try {
-      for (const [id, bytes] of this.#waiting) {
+      for (const [id, parts] of this.#waiting) {
         const request = { id, json: encode({ upload: {} }), isRepeatable: false };
         cancels.push(this.#calls.start(request, { resolve() {}, reject() {} }));
         const json = encode({ space: [this.#space, { append: { upload: id } }] });
         const append = (part: Uint8Array) => this.#calls.call(json, { bytes: part, signal, isRepeatable: false });
         let isBegun = false;
-        for await (const part of partsOf(bytes, signal)) {
+        for await (const part of parts(signal)) {
           await append(part);
           isBegun = true;
         }

@@ -21,8 +21,17 @@ export function useQuery<Row = Record<string, Cell>>(
   params: readonly Json[] = [],
 ): QueryState<Row> {
   const watch = (signal: AbortSignal) => space.watch<Row>(sql, params, { signal });
-  const { item, error } = useLatest(space, encode([sql, params]), watch);
+  const { item, error } = useLatest(space, keyOf(sql, params), watch);
   return { ...(item ?? NOTHING), loading: !item && !error, error };
+}
+
+/** Parameters that JSON cannot hold fail the query, and not the drawing. */
+function keyOf(sql: string, params: readonly Json[]): string {
+  try {
+    return encode([sql, params]);
+  } catch (error) {
+    return String(error);
+  }
 }
 
 /** The space's status, once it has been read. It is undefined again if the device closes. */

@@ -1,6 +1,7 @@
 import { type Calls, encode, type Sending, unlessAborted } from "./calls.js";
 import { closed, InstepError } from "./error.js";
 import { Payload, Uploads } from "./payloads.js";
+import type { Turns } from "./turns.js";
 import type * as t from "./types.js";
 
 const LIMIT = 1000;
@@ -15,10 +16,9 @@ interface Table {
 export interface Shared {
   calls: Calls;
   offlineWrites: boolean;
-  /** For each object that is being written, when the last of those writes is stored. */
-  turns: Map<string, Promise<unknown>>;
-  /** The writes that have been sent, and have no answer yet. Closing waits for them, so that each is told the truth. */
-  writing: Set<Promise<unknown>>;
+  turns: Turns;
+  /** The writes that have been called and are not stored yet. */
+  writing: Map<Promise<unknown>, Uploads | undefined>;
   isClosing: boolean;
 }
 
@@ -26,7 +26,7 @@ export interface Shared {
  * A space that the device has joined. `Schema` gives the value of each type.
  *
  * A write resolves once it is saved on two nodes, or with `offlineWrites` once it is stored here. Reads show it from then on at
- * the latest. Changes to one object take effect in the order of their calls, and so do puts under one name.
+ * the latest. Changes to one object take effect in the order of their calls, and so do puts under one name, and pins.
  */
 export class Space<Schema = t.AnySchema> {
   readonly id: string;
@@ -51,7 +51,12 @@ export class Space<Schema = t.AnySchema> {
   }
 
   /** Changes an object as it was shown. If a change that has arrived since writes the same field, that is a conflict. */
-  edit<T>(shown: t.Shown<T>, content: t.Patch<NoInfer<T>> | t.Bytes, options?: t.CallOptions): Promise<t.Written> {
+  async edit<T>(
+    shown: t.Shown<T>,
+    content: t.Patch<NoInfer<T>> | t.Bytes,
+    options?: t.CallOptions,
+  ): Promise<t.Written> {
+    if (!Array.isArray(shown?.heldHeads)) throw new InstepError("invalid", "edit takes what get or objectOf has given");
     return only(this.batch([{ change: shown.id, parents: shown.heldHeads, content: content as object }], options));
   }
 
@@ -115,7 +120,10 @@ export class Space<Schema = t.AnySchema> {
   }
 
   /** Resolves once the device has all that was saved before the call, and its own earlier writes are saved or refused. */
-  sync(options?: t.CallOptions): Promise<{ refused: t.RefusedChange[] }> {
+  async sync(options?: t.CallOptions): Promise<{ refused: t.RefusedChange[] }> {
+    // A write whose stream is still open has not been made yet.
+    const earlier = [...this.#shared.writing].flatMap(([write, uploads]) => (uploads?.isOpen ? [] : write));
+    await unlessAborted(Promise.allSettled(earlier), options?.signal);
     return this.#call({ sync: {} }, options);
   }
 
@@ -126,16 +134,17 @@ export class Space<Schema = t.AnySchema> {
 
   /** Gets an object ahead of all other content, with all that was saved before the call. One of a skipped type is pinned. */
   fetch<T = t.Json>(id: string, options?: t.CallOptions): Promise<t.ObjectView<T>> {
-    return this.#call({ fetch: { id } }, options);
+    const fetch = () => this.#call<t.ObjectView<T>>({ fetch: { id } }, options);
+    return unlessAborted(this.#shared.turns.after([`$pin/${id}`], fetch), options?.signal);
   }
 
   /** Keeps one object of a skipped type, and keeps it current. */
   async pin(id: string, options?: t.CallOptions): Promise<void> {
-    await this.#call({ pin: { id } }, options);
+    await this.#callInTurn(`$pin/${id}`, { pin: { id } }, options);
   }
 
   async unpin(id: string): Promise<void> {
-    await this.#call({ unpin: { id } });
+    await this.#callInTurn(`$pin/${id}`, { unpin: { id } });
   }
 
   /** The object's last opaque content, or null if none is held. With `change`, that change's payload, even if it is refused. */
@@ -246,11 +255,11 @@ export class Space<Schema = t.AnySchema> {
     type: keyof Schema & string,
     { indexes = [], search = [], ...options }: { indexes?: string[][]; search?: string[] } & t.CallOptions = {},
   ): Promise<void> {
-    await this.#call({ keepTable: { type, indexes, search } }, options);
+    await this.#callInTurn(`$table/${this.id}/${type}`, { keepTable: { type, indexes, search } }, options);
   }
 
   async dropTable(type: keyof Schema & string): Promise<void> {
-    await this.#call({ dropTable: { type } });
+    await this.#callInTurn(`$table/${this.id}/${type}`, { dropTable: { type } });
   }
 
   /** Runs one statement that only reads. `params` fill its `?`s. Each row has its columns' names as fields. */
@@ -289,6 +298,14 @@ export class Space<Schema = t.AnySchema> {
     return this.#shared.calls.call(this.#encode(call), sending);
   }
 
+  #callInTurn(subject: string, call: object, sending?: Sending): Promise<unknown> {
+    const [json, { calls, turns }] = [this.#encode(call), this.#shared];
+    return unlessAborted(
+      turns.take([subject], () => calls.call(json, sending)),
+      sending?.signal,
+    );
+  }
+
   #page<Page, Query extends t.PageOptions>(name: string, { signal, limit = LIMIT, ...query }: Query): Promise<Page> {
     return this.#call({ [name]: { ...query, limit } }, { signal });
   }
@@ -303,18 +320,18 @@ export class Space<Schema = t.AnySchema> {
     uploads: Uploads | undefined,
     sending: Sending,
   ): Promise<Result[]> {
-    const { calls, offlineWrites, writing } = this.#shared;
+    const { calls, offlineWrites, turns, writing, isClosing } = this.#shared;
+    if (isClosing) throw closed();
     let isSafeHere: Promise<boolean> | undefined;
-    const write = async () => {
-      if (this.#shared.isClosing) throw closed();
+    const write = () => {
       // The two run side by side. Storage that is cleared between them might as well have been cleared just after both.
       if (offlineWrites) isSafeHere = calls.port.isIntact();
-      const answer = calls.call<Result[]>(json, sending);
-      writing.add(answer);
-      return answer.finally(() => writing.delete(answer));
+      return calls.call<Result[]>(json, sending);
     };
     const store = () => (uploads ? uploads.during(write, sending.signal) : write());
-    const written = await unlessAborted(this.#inTurn(objects, store), sending.signal);
+    const storing = unlessAborted(turns.take(objects, store), sending.signal);
+    writing.set(storing, uploads);
+    const written = await storing.finally(() => writing.delete(storing));
     if (!(await isSafeHere)) {
       await this.waitSaved(written, { signal: sending.signal }).catch((error: unknown) => {
         const isVerdict = !(error instanceof InstepError) || error.code === "refused" || error.code === "erased";
@@ -323,17 +340,6 @@ export class Space<Schema = t.AnySchema> {
       });
     }
     return written;
-  }
-
-  /** Does `work` after the earlier writes to these objects. */
-  #inTurn<T>(objects: string[], work: () => Promise<T>): Promise<T> {
-    const { turns } = this.#shared;
-    const earlier = objects.flatMap((object) => turns.get(object) ?? []);
-    const done = earlier.length > 0 ? Promise.all(earlier).then(work) : work();
-    const forget = () => objects.forEach((object) => turns.get(object) === ended && turns.delete(object));
-    const ended: Promise<unknown> = done.then(forget, forget);
-    for (const object of objects) turns.set(object, ended);
-    return done;
   }
 }
 

@@ -9,7 +9,7 @@ export type Patch<T> = T extends readonly unknown[]
     ? { [Field in keyof T]?: Patch<T[Field]> | null }
     : T;
 
-/** Opaque content, such as a photo. It is copied a part at a time, so it may be larger than memory. */
+/** Opaque content, such as a photo. An array is copied at the call. A blob or a stream may be larger than memory, and a stream serves one write. */
 export type Bytes = Uint8Array | ArrayBuffer | Blob | ReadableStream<Uint8Array> | AsyncIterable<Uint8Array>;
 
 /** The schema of a space that has none: any type, with any value. */

@@ -100,6 +100,7 @@ describe("in Chromium", { concurrency: 3 }, () => {
     await last.evaluate(() => tab.space.keepTable("work_order").then(tab.draw));
     const ids = [await create(first, "a"), await create(second, "b")];
     await last.getByText("crew 1: a,b; 0").waitFor();
+    await last.getByTitle("InstepError").waitFor();
 
     world.site.cut(true);
     equal(await startWrite(last), false);

@@ -11,8 +11,14 @@ function Crew({ space }: { space: instep.Space<helpers.Schema> }) {
   const [crew, setCrew] = useState(1);
   const sql = "SELECT value->>'title' AS title FROM work_order WHERE value->>'crew' = ? ORDER BY 1";
   const { rows, loading, error } = useQuery<{ title: string }>(space, sql, [crew]);
+  const bad = useQuery(space, sql, [NaN]).error;
   const titles = error?.message ?? (loading ? "loading" : rows.map(({ title }) => title).join());
-  return <button onClick={() => setCrew(crew + 1)}>{`crew ${crew}: ${titles}; ${useStatus(space)?.unsaved}`}</button>;
+  return (
+    <button
+      title={bad?.name}
+      onClick={() => setCrew(crew + 1)}
+    >{`crew ${crew}: ${titles}; ${useStatus(space)?.unsaved}`}</button>
+  );
 }
 
 const page = {

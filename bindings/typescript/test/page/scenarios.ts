@@ -126,6 +126,47 @@ export const scenarios: Record<string, (world: World) => Promise<void>> = {
     );
   },
 
+  async "bytes are written as they were at the call, and a stream only once"(world) {
+    const [space, device] = await member(world, "one");
+    await device.setPace("paused");
+    const valuesIn = async (written: Promise<{ id: string }>) => {
+      const bytes = await (await space.payload((await written).id))!.bytes();
+      return [bytes.length, ...new Set(bytes)];
+    };
+    const buffer = new Uint8Array(2_500_000);
+    const writes = [1, 2, 3].map((value) => space.create("photo", buffer.fill(value)));
+    structuredClone(buffer, { transfer: [buffer.buffer] });
+    same(
+      await Promise.all(writes.map(valuesIn)),
+      [1, 2, 3].map((value) => [2_500_000, value]),
+    );
+    const stream = (async function* () {
+      yield Uint8Array.of(7);
+    })();
+    same(await valuesIn(space.create("photo", stream)), [1, 7]);
+    same(await outcomeOf(space.create("photo", stream)), "invalid");
+  },
+
+  async "a sync covers the writes that were called before it, and pins keep their order"(world) {
+    const [[space], [other]] = [await member(world, "one"), await member(world, "other")];
+    const { id } = await space.create("work_order", { title: "count" });
+    const [photo, stop] = [await space.create("photo", noise(10)), new AbortController()];
+    const open = outcomeOf(space.create("photo", new ReadableStream(), { signal: stop.signal }));
+    const writes = Array.from({ length: 100 }, (_, crew) => space.change(id, { crew }));
+    await space.sync();
+    same((await other.fetch<Order>(id)).value?.crew, 99);
+    await Promise.all(writes);
+    stop.abort();
+    same(await open, "AbortError");
+    await other.sync();
+    for (let round = 0; round < 20; round++) {
+      await Promise.all([other.pin(photo.id), other.unpin(photo.id)]);
+      same((await other.get(photo.id)).pinned, false);
+      await Promise.all([other.pin(photo.id), other.unpin(photo.id), other.fetch(photo.id)]);
+      same((await other.get(photo.id)).pinned, true);
+    }
+  },
+
   async "tables, searches and live queries, also after a restart"(world) {
     const [[office], [space, device]] = [await member(world, "office"), await member(world, "crew")];
     const order = (at: number) => ({ create: "work_order" as const, content: { title: `clip ${at}`, crew: at % 10 } });
@@ -208,10 +249,14 @@ export const scenarios: Record<string, (world: World) => Promise<void>> = {
     const [space, device] = await member(world, "one");
     const write = (at: number) => outcomeOf(space.put("work_order", `${at}`, { title: "late" }));
     const before = Array.from({ length: 100 }, (_, at) => write(at));
+    const queued = [1, 2, 3].map((crew) => space.put("work_order", "0", { title: "late", crew }));
+    before.push(...[...queued, space.create("work_order", new Blob([noise(2_000_000)]))].map(outcomeOf));
+    const open = outcomeOf(space.create("photo", new ReadableStream()));
     const [closing, after] = [device.close(), write(100)];
     await closing;
-    same([...new Set(await Promise.all(before)), await after], ["done", "closed"]);
-    same((await (await world.open("one")).space(space.id).status()).present, 100);
+    same([...new Set(await Promise.all(before)), await after, await open], ["done", "closed", "closed"]);
+    const again = (await world.open("one")).space(space.id);
+    same([(await again.status()).present, (await again.get<Order>((await queued[0]!).id)).value?.crew], [101, 3]);
   },
 
   async "a refusal is told, listed and retried"(world) {
@@ -263,12 +308,18 @@ export const scenarios: Record<string, (world: World) => Promise<void>> = {
     same(await outcomeOf(world.open("one", { cluster: "no cluster" })), "invalid");
     const [space, device] = await member(world, "one");
     const loose = device.space(space.id);
+    same(loose === device.space(space.id), true);
     const calls = [
       loose.get("nonsense"),
       loose.create("work_order", { crew: NaN }),
       loose.create("work_order", { tags: new Set([1]) }),
       loose.create("work_order", { photo: noise(1) }),
+      loose.create("work_order", { due: new Date("never") }),
+      loose.create("work_order", { cause: new Error("lost") }),
+      loose.create("work_order", { photo: Object.assign(noise(1), { toJSON: () => ({ type: "Buffer" }) }) }),
       loose.create("work_order", undefined),
+      loose.edit({ id: "0".repeat(63) + "1" } as never, {}),
+      loose.query("SELECT sqrt(4)"),
       loose.create("", {}),
       loose.list({ limit: 0 }),
       loose.list({ limit: -1 }),
