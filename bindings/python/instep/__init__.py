@@ -4,10 +4,12 @@ All of it is generated from crates/ffi. This file adds names that type checkers 
 and events, `patch`, `query`, the two `watch`es, and a `Device` that works in a `with`.
 """
 
+import atexit
 import json
 import os
+from collections import deque
 from collections.abc import AsyncIterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import timedelta
 from decimal import Decimal
 from typing import TYPE_CHECKING, Any
@@ -65,6 +67,9 @@ if TYPE_CHECKING:
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_native.close_inherited_locks)
 
+# A thread that calls into Python while that shuts down aborts the process.
+atexit.register(_native.stop_resuming_calls)
+
 _crossing.install()
 _mending.check_arguments()
 _mending.show_and_compare_records()
@@ -100,26 +105,39 @@ def query(space: Space, sql: str, *params: Any, after: str | None = None, timeou
     return _rows_of(space.query(sql, _parameters(params), after, timeout))
 
 
-async def watch(space: AsyncSpace, sql: str, *params: Any) -> AsyncIterator[Rows]:
-    """Yields a query's result, and again whenever it changes."""
-    results = space.live_query(sql, _parameters(params))
-    result = await results.next()
-    while True:
-        yield _rows_of(result)
-        result = await results.next(result.next)
+def watch(space: AsyncSpace, sql: str, *params: Any) -> AsyncIterator[Rows]:
+    """Yields a query's result, and again whenever it changes. It goes on after a wait that has timed out."""
+    return _Results(space.live_query(sql, _parameters(params)))
 
 
 def watch_events(space: AsyncSpace, cursor: str | None = None) -> AsyncIterator[Event]:
-    """Yields the events after `cursor`, by default those after this call."""
+    """Yields the events after `cursor`, by default those after this call. It too goes on after a time-out."""
+    return _Events(space, cursor or space.event_cursor())
 
-    async def follow(after: str) -> AsyncIterator[Event]:
-        while True:
-            page = await space.events(after)
-            for event in page.events:
-                yield event
-            after = page.cursor
 
-    return follow(cursor or space.event_cursor())
+# These two are no generators, since a time-out would end one.
+@dataclass
+class _Results(AsyncIterator[Rows]):
+    results: LiveResults
+    after: str | None = None
+
+    async def __anext__(self) -> Rows:
+        result = await self.results.next(self.after)
+        self.after = result.next
+        return _rows_of(result)
+
+
+@dataclass
+class _Events(AsyncIterator[Event]):
+    space: AsyncSpace
+    after: str
+    unread: deque[Event] = field(default_factory=deque)
+
+    async def __anext__(self) -> Event:
+        while not self.unread:
+            page = await self.space.events(self.after)
+            self.unread, self.after = deque(page.events), page.cursor
+        return self.unread.popleft()
 
 
 def _parameters(params: tuple[Any, ...]) -> str:

@@ -89,7 +89,14 @@ impl<H: Host> Space<'_, H> {
 }
 
 /// A page of the objects that have changed in any space. It waits for one in the `log` of this `host`'s events.
-pub async fn changed_in_all_spaces(host: &impl Host, log: &EventLog, query: &ChangedQuery) -> Result<ChangedPage> {
+///
+/// `fill` has to run [`fill_changed`]. That can take long, so it may do so on another thread.
+pub async fn changed_in_all_spaces(
+    host: &impl Host,
+    log: &EventLog,
+    query: &ChangedQuery,
+    fill: impl AsyncFn(ChangedPage) -> Result<ChangedPage>,
+) -> Result<ChangedPage> {
     check_limit(query.limit)?;
     let began = host.uptime();
     let first = || host.update(|access, now| Ok(access.replica.first_cursor_of_all_spaces(now)?));
@@ -97,7 +104,7 @@ pub async fn changed_in_all_spaces(host: &impl Host, log: &EventLog, query: &Cha
     let mut page = ChangedPage { left: Vec::new(), objects: Vec::new(), more: false, next };
     loop {
         let seen = log.cursor();
-        fill(host, &mut page, query).await?;
+        page = fill(page).await?;
         let time_left = query.timeout.saturating_sub(host.since(began));
         if !page.objects.is_empty() || !page.left.is_empty() || time_left.is_zero() {
             break;
@@ -110,7 +117,8 @@ pub async fn changed_in_all_spaces(host: &impl Host, log: &EventLog, query: &Cha
     Ok(page)
 }
 
-async fn fill(host: &impl Host, page: &mut ChangedPage, query: &ChangedQuery) -> Result<()> {
+/// Adds to `page` what has changed since its cursor.
+pub async fn fill_changed(host: &impl Host, mut page: ChangedPage, query: &ChangedQuery) -> Result<ChangedPage> {
     let (mut places, mut value_bytes) = (HashMap::<TreeId, usize>::new(), 0);
     let step = if query.with_values { VALUES_PER_STEP } else { usize::MAX };
     let began = host.uptime();
@@ -120,7 +128,7 @@ async fn fill(host: &impl Host, page: &mut ChangedPage, query: &ChangedQuery) ->
         match host.read(|replica| replica.changed_in_all_spaces(&mut page.next, query.ty.as_ref(), limit))? {
             _ if page.next == before => {
                 if !tell_of_expiries(host)? {
-                    return Ok(());
+                    return Ok(page);
                 }
             }
             Passed::Leaving(space) => {
@@ -143,7 +151,7 @@ async fn fill(host: &impl Host, page: &mut ChangedPage, query: &ChangedQuery) ->
         }
     }
     page.more = true;
-    Ok(())
+    Ok(page)
 }
 
 /// Adds to the log some of the expired objects that it lacks, and says whether it lacked any.

@@ -31,7 +31,7 @@ mod write;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use brought_back::Identity;
-pub use changed::{ChangedPage, ChangedQuery, HeldValue, changed_in_all_spaces};
+pub use changed::{ChangedPage, ChangedQuery, HeldValue, changed_in_all_spaces, fill_changed};
 pub use device::{DISK_PAUSE, Device};
 pub use error::{Error, Result};
 pub use event_log::{EventCursor, EventLog};

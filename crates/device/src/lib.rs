@@ -53,7 +53,7 @@ mod space;
 mod spaces;
 mod views;
 
-pub use background::Background;
+pub use background::{Background, is_cancelled};
 #[doc(hidden)]
 pub use derived::Derived;
 #[cfg(not(target_family = "wasm"))]

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use instep_calls::{Host, changed_in_all_spaces, check_limit};
+use instep_calls::{Host, changed_in_all_spaces, check_limit, fill_changed};
 use instep_model::{DeviceId, Enrolment, Selection, SpaceId};
 #[cfg(not(target_family = "wasm"))]
 use instep_net::fresh_random;
@@ -11,7 +11,7 @@ use instep_replica::{Pace, Replica};
 use rand::random as fresh_random;
 
 use crate::{
-    ChangedPage, ChangedQuery, Device, Result, Space,
+    Background, ChangedPage, ChangedQuery, Device, Result, Space,
     driver::{Stop, block_on},
 };
 
@@ -69,15 +69,23 @@ impl Device {
     /// [`Space::changed`] over all spaces, those that are joined later included. The cursor's size, and the cost of a call
     /// that finds nothing, do not depend on their number.
     pub fn changed(&self, query: &ChangedQuery) -> Result<ChangedPage> {
-        block_on(self.next_changed(query))
+        block_on(self.next_changed(query, None))
     }
 
-    /// [`Device::changed`], for [`Background`](crate::Background).
+    /// [`Device::changed`], as a future. Given a `background`, the reads are that one's work, and this only waits.
     #[doc(hidden)]
-    pub async fn next_changed(&self, query: &ChangedQuery) -> Result<ChangedPage> {
+    pub async fn next_changed(&self, query: &ChangedQuery, background: Option<&Background>) -> Result<ChangedPage> {
         check_limit(query.limit)?;
         self.driver.ensure_unforked()?;
-        changed_in_all_spaces(&*self.driver, &self.driver.events, query).await
+        let fill = async |page| {
+            let (driver, query) = (self.driver.clone(), query.clone());
+            let read = async move || fill_changed(&*driver, page, &query).await;
+            match background {
+                Some(background) => background.work(read).await,
+                None => read().await,
+            }
+        };
+        changed_in_all_spaces(&*self.driver, &self.driver.events, query, fill).await
     }
 
     /// How freely the device uses its link.

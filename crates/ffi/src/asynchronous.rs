@@ -35,9 +35,16 @@ fn background() -> Result<Background> {
     })
 }
 
+/// Call it before the language's runtime shuts down, so that no thread calls into that. Suspended calls then never resume, and
+/// further ones fail. The Python package does so by itself.
+#[uniffi::export]
+pub fn stop_resuming_calls() {
+    background().iter().for_each(Background::fall_silent);
+}
+
 /// A space whose calls suspend. Each does what the one of its name does in `Space`.
 ///
-/// A write that is cancelled is either absent, or whole and saved like any other.
+/// A write that is cancelled is either absent, or whole and saved like any other. It never lands after a later one.
 #[derive(uniffi::Object)]
 pub struct AsyncSpace(Arc<Space>);
 
@@ -250,7 +257,7 @@ impl Device {
     ) -> Result<FeedPage> {
         let (device, after, ty) = (self.0.clone(), parse(after)?, parse(type_name)?);
         let query = ChangedQuery { after, ty, with_values: values, limit: limit as usize, timeout: FOR_EVER };
-        // Its reads can be long.
-        Ok(background()?.work(async move || device.next_changed(&query).await).await?.into())
+        let reads = background()?;
+        Ok(background()?.wait(async move || device.next_changed(&query, Some(&reads)).await).await?.into())
     }
 }

@@ -14,7 +14,7 @@ mod sharing;
 mod space;
 mod tables;
 
-pub use asynchronous::{AsyncSpace, LiveResults};
+pub use asynchronous::{AsyncSpace, LiveResults, stop_resuming_calls};
 pub use changed::{FeedItem, FeedPage};
 pub use device::{Device, close_inherited_locks, init_device, verify_device};
 pub use error::InstepError;

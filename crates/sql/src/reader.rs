@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use instep_device::Error;
+use instep_device::{Error, is_cancelled};
 use rusqlite::{
     Connection, ErrorCode, OpenFlags, Statement,
     config::DbConfig,
@@ -108,7 +108,7 @@ impl Reader {
         let deadline = Instant::now() + QUERY_TIME;
         self.deadline = deadline;
         let is_closed = self.is_closed.clone();
-        let must_stop = move || is_closed.load(Relaxed) || Instant::now() > deadline;
+        let must_stop = move || is_closed.load(Relaxed) || is_cancelled() || Instant::now() > deadline;
         self.connection.progress_handler(STEPS_PER_LOOK, Some(must_stop))?;
         let mut statement = self.connection.prepare_cached("SELECT 1 FROM sqlite_schema")?;
         // A snapshot lasts while any statement is unfinished.

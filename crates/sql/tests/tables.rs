@@ -1,8 +1,10 @@
 //! Tables and queries on real devices, beside a real cluster.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf, sync::mpsc, time::Duration};
 
-use instep_device::{Content, Device, Error, Options, Query, Role, Selection, Space, SpaceId, State, Write, types};
+use instep_device::{
+    Background, Content, Device, Error, Options, Query, Role, Selection, Space, SpaceId, State, Write, types,
+};
 use instep_server::testing::{TestCluster, wait_for};
 use instep_sql::{Sql, Table};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
@@ -712,4 +714,23 @@ fn no_query_overflows_a_small_stack() {
     };
     let small = std::thread::Builder::new().stack_size(128 << 10);
     std::thread::scope(|scope| small.spawn_scoped(scope, run).unwrap().join().unwrap());
+}
+
+#[test]
+fn a_query_stops_when_its_call_is_cancelled() {
+    let cluster = TestCluster::start(3);
+    let tablet = Tablet::join(&cluster, cluster.create_space("north"));
+    let sql = "WITH RECURSIVE r(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM r LIMIT 100000) SELECT count(*) FROM r";
+    let ((tell, told), (hold, held), space) = (mpsc::channel(), mpsc::channel::<()>(), tablet.space.clone());
+    let background = Background::new().unwrap();
+    let call = background.work(async move || {
+        tell.send(space.query(sql, &[]).is_ok()).unwrap();
+        held.recv().unwrap_err();
+        tell.send(space.query(sql, &[]).is_ok()).unwrap();
+        Ok(())
+    });
+    assert!(told.recv().unwrap());
+    drop((call, hold));
+    assert!(!told.recv().unwrap());
+    assert_eq!(tablet.space.query(sql, &[]).unwrap().rows, [[json!(100_000)]]);
 }

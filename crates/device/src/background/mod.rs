@@ -3,17 +3,25 @@
 //! A call's own future is made, polled and dropped elsewhere, so it need not be `Send`. In a browser that is the worker's one thread.
 
 pub(crate) mod alarm;
+mod cancelling;
 pub(crate) mod tasks;
 #[cfg(not(target_family = "wasm"))]
 mod threads;
 
-use std::{future::poll_fn, io, pin::pin, task::Poll};
+use std::{
+    future::poll_fn,
+    io, mem,
+    pin::pin,
+    sync::{Arc, PoisonError, RwLock, RwLockReadGuard},
+    task::Poll,
+};
 
 use futures_channel::oneshot;
 
-use self::tasks::Start;
+pub use self::cancelling::is_cancelled;
 #[cfg(not(target_family = "wasm"))]
 pub(crate) use self::threads::{Threads as Runner, run_apart};
+use self::{cancelling::Interest, tasks::Start};
 #[cfg(target_family = "wasm")]
 pub(crate) use crate::driver::{Runner, run_apart};
 use crate::{Error, Result};
@@ -21,11 +29,20 @@ use crate::{Error, Result};
 /// Where such calls run. It has threads only while it has calls.
 #[doc(hidden)]
 #[derive(Clone)]
-pub struct Background(Runner);
+pub struct Background {
+    runner: Runner,
+    /// Read while a caller is being woken.
+    is_silent: Arc<RwLock<bool>>,
+}
 
 impl Background {
     pub fn new() -> Result<Self> {
-        Ok(Self(Runner::new()?))
+        Ok(Self { runner: Runner::new()?, is_silent: Arc::default() })
+    }
+
+    /// From its return on no caller is woken, so that its language can shut down. Open calls never end, and further ones fail.
+    pub fn fall_silent(&self) {
+        *self.is_silent.write().unwrap_or_else(PoisonError::into_inner) = true;
     }
 
     /// Starts a call that may compute or use the disk for long, and waits only briefly. Dozens run side by side.
@@ -35,8 +52,8 @@ impl Background {
         F: Future<Output = Result<T>> + 'static,
         M: FnOnce() -> F + Send + 'static,
     {
-        let (start, outcome) = prepare(make);
-        self.0.work(start);
+        let (start, outcome) = prepare(make, self.is_silent.clone());
+        self.runner.work(start);
         outcome
     }
 
@@ -47,28 +64,44 @@ impl Background {
         F: Future<Output = Result<T>> + 'static,
         M: FnOnce() -> F + Send + 'static,
     {
-        let (start, outcome) = prepare(make);
-        self.0.wait(start);
+        let (start, outcome) = prepare(make, self.is_silent.clone());
+        self.runner.wait(start);
         outcome
     }
 }
 
 fn prepare<T: Send + 'static, F: Future<Output = Result<T>> + 'static>(
     make: impl FnOnce() -> F + Send + 'static,
+    is_silent: Arc<RwLock<bool>>,
 ) -> (Start, impl Future<Output = Result<T>> + Send) {
-    let (mut tell, told) = oneshot::channel();
+    let (mut tell, mut told) = oneshot::channel();
+    let (interest, is_too_late) = (Interest::default(), *read(&is_silent));
+    if is_too_late {
+        told.close();
+    }
+    let wanted = interest.watch();
     let run = async move || {
         let mut call = pin!(async { make().await });
         let outcome = poll_fn(|context| match tell.poll_canceled(context) {
             Poll::Ready(()) => Poll::Ready(None),
-            Poll::Pending => call.as_mut().poll(context).map(Some),
+            Poll::Pending => wanted.during(|| call.as_mut().poll(context)).map(Some),
         });
         if let Some(outcome) = outcome.await {
-            let _ = tell.send(outcome);
+            let is_silent = read(&is_silent);
+            // Dropping it would wake the caller too.
+            if *is_silent { mem::forget(tell) } else { drop(tell.send(outcome)) }
         }
     };
     let lost = |_| Err(Error::Io(io::Error::other("the call ended with an internal error")));
-    (Box::new(|| Box::pin(run())), async move { told.await.unwrap_or_else(lost) })
+    let outcome = async move {
+        let _interest = interest;
+        if is_too_late { Err(Error::Closed) } else { told.await.unwrap_or_else(lost) }
+    };
+    (Box::new(|| Box::pin(run())), outcome)
+}
+
+fn read(flag: &RwLock<bool>) -> RwLockReadGuard<'_, bool> {
+    flag.read().unwrap_or_else(PoisonError::into_inner)
 }
 
 #[cfg(test)]

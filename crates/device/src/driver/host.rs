@@ -12,7 +12,7 @@ use instep_model::{ChangeId, SpaceId, TreeId};
 use instep_replica::{Now, Replica, Stager};
 
 use super::{Driver, Signal, locked};
-use crate::{Error, Event, Observer, Result, background::alarm};
+use crate::{Error, Event, Observer, Result, background::alarm, is_cancelled};
 
 impl Clock for Driver {
     fn uptime(&self) -> Duration {
@@ -66,6 +66,10 @@ impl Host for Driver {
         let gate = space.map(|space| self.gates.of(space));
         let passage = gate.as_ref().map(|gate| gate.enter());
         let made = shared.update(|core, now| {
+            // The app has moved on, and this must not land on top of what it writes next. Under the lock, nothing can come between.
+            if space.is_some() && is_cancelled() {
+                return Err(Error::Closed);
+            }
             if let Some(passage) = passage {
                 passage.count_change();
             }

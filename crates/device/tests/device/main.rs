@@ -1,6 +1,7 @@
 //! The library as an app uses it: on real disks, and against real nodes over loopback sockets.
 
 mod access;
+mod cancelling;
 mod content;
 mod deleted;
 mod edits;
