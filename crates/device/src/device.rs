@@ -14,8 +14,9 @@ use instep_replica::{Config, Now, Replica};
 use crate::{
     Error, Event, Result, Verified,
     derived::Derivations,
-    driver::{ClusterFile, Driver, Handle},
+    driver::{ClusterFile, Driver},
     folder::{self, NewKey},
+    hosting::Handle,
 };
 
 /// An opening goes on without an fsync that takes this long.

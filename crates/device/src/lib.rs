@@ -41,6 +41,7 @@ mod device;
 mod driver;
 #[cfg(not(target_family = "wasm"))]
 mod folder;
+mod hosting;
 #[cfg(not(target_family = "wasm"))]
 mod key;
 mod moments;
@@ -58,10 +59,12 @@ pub use background::{Background, is_cancelled};
 pub use derived::Derived;
 #[cfg(not(target_family = "wasm"))]
 pub use device::{Device, Observer, Options, repair, verify};
+#[doc(hidden)]
+pub use driver::block_on;
 #[cfg(target_family = "wasm")]
 pub use driver::{Device, Heard, Sockets, poll_calls, turn};
 #[doc(hidden)]
-pub use driver::{block_on, fair_lock::FairLock};
+pub use hosting::FairLock;
 #[doc(hidden)]
 pub use instep_calls::Identity;
 pub use instep_calls::{

@@ -13,12 +13,12 @@ use instep_replica::{Config, ConnId, Now, Replica};
 use web_time::Instant;
 
 use super::{
-    Core, Driver, Handle,
+    Core, Driver,
     host::Audience,
     links::{Heard, Links, Sockets},
     turns::DRIVER,
 };
-use crate::{Error, Result, derived::Derivations};
+use crate::{Error, Result, derived::Derivations, hosting::Handle};
 
 /// It has the key, and then the cluster's admin.
 const KEY_FILE: &str = "device.key";

@@ -4,29 +4,14 @@ use std::{
     future::poll_fn,
     sync::{Arc, Mutex},
     task::Poll,
-    time::Duration,
 };
 
-use instep_calls::{Access, Clock, EventLog, Host, Listener, Turns};
+use instep_calls::{Access, EventLog, Host, Listener, Turns};
 use instep_model::{ChangeId, SpaceId, TreeId};
 use instep_replica::{Now, Stager};
 
 use super::Driver;
-use crate::{Error, Event, Result, background::alarm, derived::Derivations};
-
-impl Clock for Driver {
-    fn uptime(&self) -> Duration {
-        self.started.elapsed()
-    }
-
-    fn wall_clock_ms(&self) -> u64 {
-        crate::time_of_day_ms()
-    }
-
-    fn sleep(&self, time: Duration) -> impl Future<Output = ()> {
-        alarm::sleep(time)
-    }
-}
+use crate::{Error, Event, Result, derived::Derivations};
 
 impl Host for Driver {
     fn ensure_writable(&self) -> Result<()> {

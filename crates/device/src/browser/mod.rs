@@ -1,39 +1,29 @@
-//! Runs a [`Replica`] on the one thread of a browser's worker. It stands in for the native driver.
+//! Runs a [`Replica`](instep_replica::Replica) on the one thread of a browser's worker. It stands in for the native driver.
 //!
 //! JavaScript calls [`turn`] whenever something has happened or is due. A turn polls the app's calls, and does the replica's
 //! jobs and a slice of its work. A call that blocks may wait only for the disk, since nothing else arrives meanwhile.
 
 mod core;
 mod device;
-#[path = "../driver/fair_lock.rs"]
-pub(crate) mod fair_lock;
-#[path = "../driver/handle.rs"]
-mod handle;
 mod host;
 mod links;
 mod turns;
-#[path = "../driver/whole_reads.rs"]
-mod whole_reads;
 
 use std::sync::{Arc, Mutex};
 
 pub(crate) use instep_calls::locked;
 use instep_calls::{EventLog, Turns};
-use instep_model::SpaceId;
-use instep_replica::{Commit, Now, Replica, Stager};
+use instep_replica::{Now, Stager};
 use web_time::Instant;
 
 use self::core::Core;
+pub(crate) use self::turns::{Runner, run_apart};
 pub use self::{
     device::Device,
     links::{Heard, Sockets},
     turns::{block_on, poll_calls, turn},
 };
-pub(crate) use self::{
-    handle::Handle,
-    turns::{Runner, run_apart},
-};
-use crate::{Error, Result, derived::Derivations, moments::Moments};
+use crate::{Error, Result, derived::Derivations, hosting::Gates, moments::Moments};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stop {
@@ -41,12 +31,12 @@ pub(crate) enum Stop {
     Abruptly,
 }
 
-/// What an app's `Device` and `Space`s share, through [`Handle`]s.
+/// What an app's `Device` and `Space`s share, through [`Handle`](crate::hosting::Handle)s.
 pub(crate) struct Driver {
     /// `None` once stopped.
     core: Mutex<Option<Core>>,
-    gates: whole_reads::Gates,
-    started: Instant,
+    pub(crate) gates: Gates,
+    pub(crate) started: Instant,
     stager: Stager,
     put_turns: Turns,
     pub(crate) moments: Moments,
@@ -74,20 +64,6 @@ impl Driver {
             core.drain(now);
             result
         })
-    }
-
-    /// Changes what the device keeps of a space, or a setting of its own, and waits until that is durable.
-    pub(crate) fn set(
-        &self,
-        space: Option<SpaceId>,
-        change: impl FnOnce(&mut Replica, Now) -> instep_replica::Result<Commit>,
-    ) -> Result<()> {
-        block_on(instep_calls::Device::set(self, space, change))
-    }
-
-    /// Waits until all commits so far are durable.
-    pub(crate) fn make_durable(&self) -> Result<()> {
-        block_on(instep_calls::Device::make_durable(self))
     }
 
     pub(crate) fn stop(&self, how: Stop) -> Result<()> {

@@ -19,7 +19,8 @@ use super::Derivations;
 use crate::{
     Error, Result, Space,
     background::{alarm::sleep, run_apart},
-    driver::{Driver, Handle, locked},
+    driver::{Driver, locked},
+    hosting::Handle,
 };
 
 const STAMP: &str = "last-erasure";

@@ -4,29 +4,14 @@ use std::{
     panic,
     sync::{Arc, LazyLock, Mutex, PoisonError, atomic::Ordering::Relaxed},
     thread,
-    time::Duration,
 };
 
-use instep_calls::{Access, Clock, EventLog, Host, Listener, Turns};
+use instep_calls::{Access, EventLog, Host, Listener, Turns};
 use instep_model::{ChangeId, SpaceId, TreeId};
 use instep_replica::{Now, Replica, Stager};
 
 use super::{Driver, Signal, locked};
-use crate::{Error, Event, Observer, Result, background::alarm, is_cancelled};
-
-impl Clock for Driver {
-    fn uptime(&self) -> Duration {
-        self.started.elapsed()
-    }
-
-    fn wall_clock_ms(&self) -> u64 {
-        crate::time_of_day_ms()
-    }
-
-    fn sleep(&self, time: Duration) -> impl Future<Output = ()> {
-        alarm::sleep(time)
-    }
-}
+use crate::{Error, Event, Observer, Result, is_cancelled};
 
 impl Host for Driver {
     fn ensure_writable(&self) -> Result<()> {

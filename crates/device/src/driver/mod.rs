@@ -7,14 +7,11 @@
 mod blocking;
 mod cluster_file;
 mod core;
-pub(crate) mod fair_lock;
-mod handle;
 mod host;
 pub(crate) mod jobs;
 mod links;
 #[cfg(test)]
 mod tests;
-mod whole_reads;
 
 use std::{
     io, mem,
@@ -33,9 +30,8 @@ use std::{
 
 use instep_calls::{DISK_PAUSE, EventLog, Host, Turns, Waiters};
 use instep_disk::Job;
-use instep_model::SpaceId;
 use instep_net::Endpoint;
-use instep_replica::{Commit, Now, Replica, Stager};
+use instep_replica::{Now, Replica, Stager};
 use tokio::{
     runtime::{Builder, Runtime},
     sync::Notify,
@@ -44,16 +40,16 @@ use tokio::{
 pub(crate) use instep_calls::locked;
 
 pub use self::blocking::block_on;
-pub(crate) use self::{cluster_file::ClusterFile, core::Core, handle::Handle};
+pub(crate) use self::{cluster_file::ClusterFile, core::Core};
 use crate::{
     Error, Options, Result,
     derived::Derivations,
     driver::{
-        fair_lock::FairLock,
         host::Audience,
         jobs::Jobs,
         links::{Inbox, Links},
     },
+    hosting::{FairLock, Gates},
 };
 
 /// Name lookups can hang for long when the network is away, so they have threads apart from the jobs'.
@@ -77,7 +73,7 @@ pub(crate) enum Stop {
     Panicked,
 }
 
-/// What an app's `Device` and `Space`s share, through [`Handle`]s.
+/// What an app's `Device` and `Space`s share, through [`Handle`](crate::hosting::Handle)s.
 pub(crate) struct Driver {
     shared: Arc<Shared>,
     thread: Mutex<Option<JoinHandle<Result<()>>>>,
@@ -85,8 +81,8 @@ pub(crate) struct Driver {
     /// The process that has the threads. A fork has a copy of the memory, in which any lock may be held for ever.
     process: u32,
     read_only: bool,
-    gates: whole_reads::Gates,
-    started: Instant,
+    pub(crate) gates: Gates,
+    pub(crate) started: Instant,
     stager: Stager,
     put_turns: Turns,
     pub(crate) moments: crate::moments::Moments,
@@ -225,20 +221,6 @@ impl Driver {
         let result = self.shared.update(change);
         self.shared.signal.work.notify_one();
         result
-    }
-
-    /// Changes what the device keeps of a space, or a setting of its own, and waits until that is durable.
-    pub(crate) fn set(
-        &self,
-        space: Option<SpaceId>,
-        change: impl FnOnce(&mut Replica, Now) -> instep_replica::Result<Commit>,
-    ) -> Result<()> {
-        block_on(instep_calls::Device::set(self, space, change))
-    }
-
-    /// Waits until all commits so far are durable.
-    pub(crate) fn make_durable(&self) -> Result<()> {
-        block_on(instep_calls::Device::make_durable(self))
     }
 
     /// A device that is opened only to save would otherwise keep the photos that a backup has until its disk runs short.

@@ -9,7 +9,8 @@ use instep_replica::{Config, Now, Replica};
 
 use crate::{
     Content, Error, Options, Result, Space,
-    driver::{Driver, Handle, Stop},
+    driver::{Driver, Stop},
+    hosting::Handle,
     types,
 };
 

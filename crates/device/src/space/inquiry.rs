@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use instep_model::TreeId;
 
-use crate::{
-    Object, Result, Space,
-    driver::{Handle, block_on},
-};
+use crate::{Object, Result, Space, driver::block_on, hosting::Handle};
 
 /// An [`instep_calls::Inquiry`] whose calls block.
 #[doc(hidden)]

@@ -15,7 +15,8 @@ use instep_model::{Selection, SpaceId, TreeId, TypeName};
 pub use self::{inquiry::Inquiry, keeping_up::Synced};
 use crate::{
     Object, Result,
-    driver::{Driver, Handle, block_on},
+    driver::{Driver, block_on},
+    hosting::Handle,
 };
 
 /// The most objects listed under one hold of the lock.

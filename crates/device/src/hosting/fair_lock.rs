@@ -24,7 +24,7 @@ pub struct FairLock<T> {
 }
 
 impl<T> FairLock<T> {
-    pub(super) fn new(value: T) -> Self {
+    pub(crate) fn new(value: T) -> Self {
         Self { turnstile: Mutex::new(()), value: Mutex::new(value) }
     }
 

@@ -17,21 +17,24 @@ use instep_calls::Host;
 use instep_model::SpaceId;
 use web_time::Instant;
 
-use super::{Driver, fair_lock::FairLock, locked};
-use crate::Error;
+use super::FairLock;
+use crate::{
+    Error,
+    driver::{Driver, locked},
+};
 
 /// One for each space that the app has used since the device was opened.
 #[derive(Default)]
-pub(super) struct Gates(Mutex<HashMap<SpaceId, Arc<Gate>>>);
+pub(crate) struct Gates(Mutex<HashMap<SpaceId, Arc<Gate>>>);
 
 impl Gates {
-    pub(super) fn of(&self, space: SpaceId) -> Arc<Gate> {
+    pub(crate) fn of(&self, space: SpaceId) -> Arc<Gate> {
         locked(&self.0).entry(space).or_insert_with(|| Arc::new(Gate::new())).clone()
     }
 }
 
 /// What each of the app's changes to a space goes through.
-pub(super) struct Gate {
+pub(crate) struct Gate {
     passage: FairLock<()>,
     /// The thread whose read is holding changes back.
     holder: Mutex<Option<ThreadId>>,
@@ -39,7 +42,7 @@ pub(super) struct Gate {
 }
 
 /// No other thread gets through the gate while this lasts.
-pub(super) struct Passage<'a> {
+pub(crate) struct Passage<'a> {
     gate: &'a Gate,
     _turn: MutexGuard<'a, ()>,
 }
@@ -49,7 +52,7 @@ struct Hold<'a>(Passage<'a>);
 impl Passage<'_> {
     /// Call this under the replica's lock, and make the change before giving that up.
     #[cfg_attr(target_family = "wasm", expect(dead_code, reason = "one thread changes nothing while it reads"))]
-    pub(super) fn count_change(self) {
+    pub(crate) fn count_change(self) {
         self.gate.changes.fetch_add(1, SeqCst);
     }
 }
@@ -60,7 +63,7 @@ impl Gate {
     }
 
     /// Waits until no read is holding changes back.
-    pub(super) fn enter(&self) -> Passage<'_> {
+    pub(crate) fn enter(&self) -> Passage<'_> {
         Passage { gate: self, _turn: self.passage.lock() }
     }
 

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use super::{Driver, Stop};
+use crate::driver::{Driver, Stop};
 
 /// A way to the driver. It stops when the last of the app's handles is dropped.
 #[derive(Clone)]
