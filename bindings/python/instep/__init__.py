@@ -67,8 +67,7 @@ if TYPE_CHECKING:
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_native.close_inherited_locks)
 
-# A thread that calls into Python while that shuts down aborts the process.
-atexit.register(_native.stop_resuming_calls)
+atexit.register(_mending.abandon_open_calls)
 
 _crossing.install()
 _mending.check_arguments()

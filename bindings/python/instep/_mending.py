@@ -1,5 +1,6 @@
-"""What the generated module lacks: checks on arguments, and records that act as values."""
+"""What the generated module lacks: checks on arguments, records that act as values, and a safe exit."""
 
+import ctypes
 from collections.abc import Collection, Mapping
 from dataclasses import is_dataclass
 from datetime import timedelta
@@ -85,3 +86,11 @@ def show_and_compare_records() -> None:
             mended: Any = record
             mended.__repr__ = _show
             mended.__eq__ = _equals
+
+
+def abandon_open_calls() -> None:
+    """The library must not call into a Python that is shutting down, or the process crashes."""
+    _native.stop_resuming_calls()
+    # Freeing a suspended call would do that too. This keeps each of them alive.
+    if len(waiting := _native._UniffiContinuationHandleMap):
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object((waiting, _native._uniffi_continuation_callback)))

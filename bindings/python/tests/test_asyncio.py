@@ -93,6 +93,7 @@ device = instep.Device(sys.argv[1], offline=True)
 space, loop = device.join(device.space_id("any"), None).asynchronous(), asyncio.new_event_loop()
 count = "WITH RECURSIVE r(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM r LIMIT ?) SELECT count(*) FROM r"
 calls = [loop.create_task(space.query(count, f"[{2**power}]")) for power in range(12, 22)]
+calls.append(loop.create_task(space.sync()))
 loop.run_until_complete(calls[0])
 """
 

@@ -3,10 +3,11 @@
 import { equal } from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, rm } from "node:fs/promises";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
+import { openDevice } from "instep";
 import type { Locator, Page } from "playwright-core";
 import { launch } from "./chromium.js";
 
@@ -93,6 +94,20 @@ test("the crew's app", { timeout: 900_000 }, async (context) => {
   await seePicture(two, /Taken/);
   await two.getByRole("button", { name: "started", pressed: true }).waitFor();
   await two.getByText("Conflict").waitFor({ state: "detached" });
+
+  // Another writer can put anything in a field.
+  const cluster = await readFile(join(data, "cluster/cluster.toml"), "utf8");
+  const other = await openDevice({ name: join(data, "other"), cluster });
+  const headers = { "content-type": "application/json" };
+  equal((await fetch(`${url}enrol`, { method: "POST", headers, body: JSON.stringify(other.id) })).status, 200);
+  const [space, markup, odd] = [await other.join("north", "all"), "<b>Bold</b> & co", { toString: 1, valueOf: 1 }];
+  await space.sync();
+  await space.put("work_order", "odd", { title: markup, place: odd, due: "23:00", photos: { none: odd } });
+  await space.put("sign_off", "odd", { tablet: odd, timeMs: odd });
+  await space.sync();
+  await other.close();
+  await press(two, markup);
+  await see(two, /^Signed off on .* at an unknown time/);
 
   // With the office and the cluster gone, it still opens, finds and writes.
   await one.evaluate(async () => void (await navigator.serviceWorker.ready));

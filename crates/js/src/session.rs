@@ -78,6 +78,13 @@ impl Session {
     }
 }
 
+/// Each open call keeps the device open, and its folder locked. A worker thread of Node.js can end with some.
+impl Drop for Session {
+    fn drop(&mut self) {
+        let _cancelled = std::mem::take(&mut *locked(&self.0.calls));
+    }
+}
+
 impl Shared {
     async fn perform(&self, request: Request, bytes: Vec<u8>, caller: &Caller) -> Result<Answer> {
         let device = || self.device.get().ok_or(Error::Closed);

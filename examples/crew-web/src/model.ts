@@ -57,6 +57,7 @@ export function text(value: unknown): string {
   return typeof value === "string" ? value : (JSON.stringify(value) ?? "");
 }
 
-export function timeOf(ms: number): string {
+export function timeOf(ms: unknown): string {
+  if (typeof ms !== "number") return "an unknown time";
   return new Date(ms).toLocaleTimeString("en-GB", { hour: "2-digit", minute: "2-digit" });
 }
