@@ -203,6 +203,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Planted bugs of 0.10.0](planted-bugs-of-0.10.0.md)
 - [Testing what apps and admins call, for 0.11.0](testing-0.11.0-apps-and-grants.md)
 - [Testing the backup that follows, the digest in each beat, and what operators are told](testing-0.11.0-backup-digests-and-reports.md)
+- [Testing TypeScript, the browser and waits that can be cancelled](testing-0.11.0-typescript-and-waits.md)
 - [Testing what comes back after a disaster](testing-0.11.0-restores.md)
 - [Testing refusals, keys and fetches from outside](testing-refusals-and-keys.md)
 - [Backups, restores and deletion, tried from outside](backups-from-outside.md)
