@@ -20,7 +20,8 @@ const instep = (/** @type {string[]} */ ...words) => promisify(execFile)("instep
 const nodes = spawn("instep", ["cluster", "up", folder], { env, stdio: ["ignore", "ignore", "inherit"] });
 nodes.on("exit", (code) => process.exit(code));
 process.on("exit", () => nodes.kill());
-for (const signal of ["SIGINT", "SIGTERM"]) process.on(signal, () => nodes.kill());
+const stopOnSignals = () => ["SIGINT", "SIGTERM"].forEach((signal) => process.on(signal, () => nodes.kill()));
+stopOnSignals();
 await instep("cluster", "status", folder, "--wait", "300");
 await instep("space", "create", SPACE);
 
@@ -57,5 +58,8 @@ const server = await preview({
   preview: { host: "127.0.0.1", port: Number(process.argv[2] ?? 8400), strictPort: true, cors: false },
   plugins: [{ name: "enrol", configurePreviewServer: ({ middlewares }) => void middlewares.use("/enrol", enrol) }],
 });
+// Vite's own listener would end this process while the nodes still run.
+process.removeAllListeners("SIGINT").removeAllListeners("SIGTERM");
+stopOnSignals();
 const url = server.resolvedUrls?.local[0];
 console.log(`Open ${url}, and ${url}?tablet=2 for a colleague's tablet.`);
