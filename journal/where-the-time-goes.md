@@ -281,9 +281,9 @@ The first four changes were made together, and the machine was calmer for them, 
 | change | by its own measure |
 |---|---|
 | [A return that rests is told so](bugs/tablets-leave-a-box-that-makes-them-rest.md) | Rests still reach 30 s, and no tablet leaves during one. In the simulator, this change alone keeps a crowd of 24 at its box |
-| Heads cannot push content out of the memory for runs | A crowd that comes one by one shares few heads: it had 1,000 runs made in a second, which filled the 128 MiB every two seconds. So the 23 MB of content that all share were coded again and again. zstd and the codebook had over a quarter of the box's samples, and now have about 2%. In the same 20 s of the crowd, the box went from 2.6 cores to 1.2 |
+| Heads cannot push content out of the memory for runs | A crowd that comes one by one shares few heads: it had 1,000 runs made in a second, which filled the 128 MiB every two seconds. So the 23 MB of content that all share were coded again and again. zstd and the codebook had 31% of the box's samples, and now have 5%. In the same 20 s of the crowd, the box went from 2.6 cores to 1.2 |
 | On a box, jobs for content and for tablets nearly in step go first | **No gain has been shown.** The line of jobs was mostly empty once the content stayed in memory. It is for a slower box |
-| A box gives freed memory back at once | 270 to 330 MB less at the peak. Before, it still had 900 MB when it held no run at all. Page faults and unmapping now take about 6% of its samples |
+| A box gives freed memory back at once | 270 to 330 MB less at the peak. Before, it still had 900 MB when it held no run at all. Page faults and unmapping now take 5% of its samples, where they took 3% |
 | [The end of a long round keeps what that earned](bugs/a-long-round-ends-a-box-s-allowance.md) | The last 16 departures, and 1.1 Mbit/s of the uplink's mean |
 
 **Wrong guesses.** That the box's own thread was full: it waited for a third of the time or more in most seconds of the crowd, and four fifths of the CPU were in jobs. That tablets in step crowd out the returns there: they cost the box 0.35 cores, though they do take two fifths of the radios.
@@ -299,7 +299,22 @@ The first four changes were made together, and the machine was calmer for them, 
 | rests of at most 5 s | 71.0 | 11.8 |
 | no rest once the tablet has under 20 s of allowance, in place of the bound of 35 s | 68.9 | 12.4 |
 
-So order does not bring work orders to 10 s. The slow ones are those that come around the restart: they wait 3 s for the box and 2 to 3 s for its first runs, and then 20 to 30 of them need 9 MB each at once.
+So order alone does not bring work orders to 10 s. The slow ones are those that come around the restart: they wait 3 s for the box and 2 to 3 s for its first runs, and then 20 to 30 of them need 9 MB each at once.
 
 **The office's lag is not the site's.** Its p99 was 18, 0.1 and 7.7 s in these runs, and 40 s in the quiet one before them. It grows steadily from before the node's death, and goes with the time that the machine loses. The office signs 4,500 changes a second
 and applies 5,000, so it may be at the limit of one thread. That has not been traced.
+
+## Against the code before, on a steady machine
+
+This is a shift change with a million objects, an absence of 100 s, returns within 12 s, one photo each and six real tablets. The box has two cores. Both runs count.
+**It is one pair, where three were meant.** The other four runs refused to start, since the first had written to a file of their `--cache` through a link, and there was no time for more.
+
+| | be617f11 | with the five changes |
+|---|---|---|
+| time to step: median; p99; the last | 21.1; 42.9; 55.9 s | 23.1; 32.6; 41.5 s |
+| work orders, p99 | 30.5 s | 30.5 s |
+| at the site: saves; content lag, p99 | 0.66; 6.3 s | 0.65; 4.0 s |
+| the uplink, down | 5.0 Mbit/s | 3.1 |
+| the box: core-seconds; memory | 65; 638 MB | 66; 550 MB |
+
+The box's CPU gains nothing here. A crowd that comes within 12 s probably shares its heads, which then push nothing out. The work orders showed [a third bug](bugs/a-return-just-after-a-restart-keeps-an-old-goal.md).

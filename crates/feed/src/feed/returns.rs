@@ -89,7 +89,9 @@ impl Feed {
                 stream.cursor_range(space).map(|it| [it.end(), it.start()].map(|at| source.age_at(space.id, *at)));
             let waited = ages.filter(|[least, most]| 2 * *least < *most).map_or(Duration::ZERO, |[least, _]| least);
             let arrival = self.now + EPOCH - waited.min(OVERDUE);
-            let stale_since = (self.now > space.cuts.current_at(Offset::MAX) + STALE).then_some(self.now);
+            let current_at = space.cuts.current_at(Offset::MAX);
+            // A box that has just started knows of no such time, and its clock is as young.
+            let stale_since = (current_at.is_zero() || self.now > current_at + STALE).then_some(self.now);
             let begun = Return {
                 arrival,
                 rests_until: Now::ZERO,

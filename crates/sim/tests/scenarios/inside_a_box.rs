@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use instep_model::{Role, SpaceId, TreeId};
-use instep_sim::{Crash, DiskSpeed, Host, Options, Site, Tablet, Uplink, World, ms, secs};
+use instep_sim::{Crash, DiskSpeed, Host, Options, SharedLink, Site, Tablet, Uplink, World, ms, secs};
 
 use crate::{cluster, fill, link};
 
@@ -210,6 +210,30 @@ fn a_return_that_began_at_an_old_cut_gets_its_first_type_as_soon_as_the_box_has_
         if step == 10 {
             world.set_uplink_cut(*site, false);
         }
+        assert!(step < 100 || world.heads(tablet, order) == world.heads(*office, order));
+    });
+}
+
+#[test]
+fn a_return_in_the_first_second_after_a_restart_does_not_keep_its_old_goal() {
+    let mut depot = Depot::new(5);
+    depot.world.keep_on_box(depot.the_box, depot.space, &["signoff", "order", "note"]);
+    depot.world.select(depot.office, &["order", "log", "note"]);
+    let logs = fill(&mut depot.world, depot.office, "log", 12_000, None);
+    let order = fill(&mut depot.world, depot.office, "order", 1, None)[0];
+    let tablet = depot.absentees(1)[0];
+    // A box that has just started judges the length of a return by its log.
+    fill(&mut depot.world, depot.office, "note", 300, Some(2000));
+    depot.edit(&logs);
+    depot.await_box();
+    depot.world.crash(depot.the_box, Crash::Kill);
+    depot.edit(&[order]);
+    depot.world.sync(depot.office);
+    let far = SharedLink::new(20.0, ms(300), ms(30));
+    depot.world.set_uplink(depot.site, Uplink { down: far, up: far });
+    depot.world.set_link(tablet, link(0.15, 4));
+    depot.world.start(depot.the_box);
+    depot.bring_back(tablet, |Depot { world, office, .. }, step| {
         assert!(step < 100 || world.heads(tablet, order) == world.heads(*office, order));
     });
 }
