@@ -264,3 +264,33 @@ fn a_box_says_that_it_is_stale_only_once_it_has_stopped_serving() {
     }
     assert_eq!(world.box_status(relay, space).unwrap().served, Selection::from_iter([]));
 }
+
+#[test]
+fn a_tablet_that_joins_at_a_box_that_is_behind_calls_no_saved_object_absent() {
+    let mut depot = Depot::new(Options::large(1), 1, 500);
+    let (world, space) = (&mut depot.world, depot.space);
+    let newcomer = world.add_device(space);
+    let grant = world.grant(&[newcomer], Some(Role::Writer));
+    world.wait_saved(grant);
+    world.run_for(secs(3));
+    let nodes = world.nodes().to_vec();
+    world.separate(depot.relay, &nodes);
+    let late = fill(world, depot.office, "order", 1, None)[0];
+
+    world.move_to(newcomer, Some(depot.site));
+    world.select(newcomer, &["order"]);
+    world.wait_until("the box has given all that it has", secs(10), |world| {
+        world.status(newcomer).counts.present >= 500
+    });
+    world.run_for(secs(2));
+    assert!(
+        !world.is_in_step_at_a_box(newcomer) && world.status(newcomer).counts.present == 500,
+        "an owner has served it"
+    );
+    let found = world.replica(newcomer).entry(space, late);
+    assert!(matches!(found, Err(instep_replica::Error::NotHeld(_))), "a saved object is called absent: {found:?}");
+
+    world.heal();
+    world.wait_until("the index is complete", secs(60), |world| world.status(newcomer).index_complete);
+    world.check_device(newcomer);
+}

@@ -297,9 +297,6 @@ impl Stream {
                 self.position.note_whole(&core.store, |ty| site.stands.contains_key(ty));
                 following.take_signed_beat(core, local.trees(), &cut);
                 self.visits.note_passed(cut.seal());
-                if !core.store.needs_scrub() {
-                    local.change_trees(core, |trees, core| trees.set_index_complete(core, true))?;
-                }
                 self.review_freshness(core);
             }
             _ => {}
