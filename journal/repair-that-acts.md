@@ -14,8 +14,8 @@ node that was cut off, full or hung stayed for good. Two critical alerts fired w
 A spare gets its number when it is used, since numbers may never fall behind the highest that a cluster has had.
 
 A spare that died or was cut off during its copy held the change up for good, with a second one standing by. The repair now withdraws such a change, also while it is
-waiting for it. Nothing records who has begun a change, so it goes by the shape: only missed nodes leave, and only failed spares join. An operator's replacement of a running
-node is thus never withdrawn, and neither is a repair's of a full one. A withdrawal uses the spare up, so a spare gets at least 30 s.
+waiting for it. At first it knew its own change by the shape, which [missed three cases](bugs/a-repair-waits-for-a-failed-spare.md), so it now notes
+its spares. A withdrawal uses the spare up, so a spare gets at least 30 s.
 
 ## Of no use for how long
 

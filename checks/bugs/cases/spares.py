@@ -11,20 +11,23 @@ from cases.backups import _lacking
 from catalogue import Seen, case
 from disks import Disk
 from network import Link
-from processes import FIRST_NODE_PORT, Json, Node
+from processes import FIRST_NODE_PORT, HOST, Device, Json, Node
 from rig import Ran, Rig
 from waits import NEVER, Repeating, need, shell, until, waited
 
 
-def _spare(rig: Rig) -> Node:
+def _spare(rig: Rig, disk: Disk | None = None, zone: str = "") -> Node:
     spare = rig.new_node()
-    spare.key = Path(rig.instep("cluster", "spare", "add", rig.cluster, spare.address))
+    if disk:
+        spare.data = disk.path / spare.name
+    place = f"{spare.address}@{zone}".rstrip("@")
+    spare.key = Path(rig.instep("cluster", "spare", "add", rig.cluster, place))
     # It keeps the cluster file of this moment, as a machine of its own would.
     spare.map = rig.folder / f"{spare.name}.toml"
     spare.map.write_bytes(rig.map.read_bytes())
     spare.flags += ["--spare", "--listen", spare.address]
     spare.start()
-    until(lambda: f"{spare.address} stands by" in rig.instep("cluster", "spare", "list", rig.cluster), "it stands by")
+    until(lambda: f"{place} stands by" in rig.instep("cluster", "spare", "list", rig.cluster), "it stands by")
     return spare
 
 
@@ -180,12 +183,16 @@ def _first_spare_fails(rig: Rig, dies: bool) -> Seen:
     if dies:
         until(lambda: "Replacing node 0" in _repair(rig, "--no-wait").error, "the first spare is called up")
         first.wipe()
+    return _next_spares_join(rig, tablet, written, [second])
+
+
+def _next_spares_join(rig: Rig, tablet: Device, written: list[Json], spares: Sequence[Node]) -> Seen:
     runs: list[Ran] = []
 
     def is_mended() -> bool:
         written.append(tablet.save("order", {"n": 1}))
         runs.append(_repair(rig))
-        return runs[-1].code is None or (_in_map(rig, second) and rig.is_healthy(20))
+        return runs[-1].code is None or (all(_in_map(rig, it) for it in spares) and rig.is_healthy(20))
 
     if waited(is_mended, 180, 1) == NEVER or runs[-1].code is None:
         return True, f"the last of {len(runs)} runs gave {runs[-1]}"
@@ -202,3 +209,54 @@ def a_repair_waits_for_good_for_a_spare_that_has_died(rig: Rig) -> Seen:
 @case(70)
 def a_repair_waits_for_good_for_a_spare_that_is_cut_off(rig: Rig) -> Seen:
     return _first_spare_fails(rig, dies=False)
+
+
+@case(70)
+def a_repair_waits_for_good_for_a_spare_that_fills_up(rig: Rig) -> Seen:
+    disk = rig.disk(Disk, 300)
+    nodes, first, second = rig.start(), _spare(rig, disk), _spare(rig)
+    tablet = rig.device("tablet")
+    written = [tablet.save("photo", os.urandom(3_000_000)) for _ in range(3)]
+    need(rig.is_healthy(30), "the cluster is healthy")
+    if rig.is_control:
+        return False, "no node fails"
+    rig.firewall.part(first, nodes)
+    nodes[0].wipe()
+    until(lambda: "Replacing node 0" in _repair(rig, "--no-wait").error, "the first spare is called up")
+    until(lambda: first.metric("disk_bytes") > 0, "it runs as a node")
+    disk.fill(leave=2 << 20)
+    until(lambda: first.metric("storage_full") > 0, "it notices")
+    rig.firewall.join(first, nodes)
+    return _next_spares_join(rig, tablet, written, [second])
+
+
+@case(90)
+def a_repair_waits_for_good_for_the_spare_of_a_full_node(rig: Rig) -> Seen:
+    """The spare is cut off, and the node that it replaces keeps its links."""
+    disk = rig.disk(Disk, 300, rig.init()[0])
+    nodes, first, second = rig.start(), _spare(rig), _spare(rig)
+    tablet = rig.device("tablet")
+    written = [tablet.save("photo", os.urandom(300_000))]
+    need(rig.is_healthy(30), "the cluster is healthy")
+    if rig.is_control:
+        return False, "no node fails"
+    rig.firewall.part(first, nodes)
+    disk.fill()
+    return _next_spares_join(rig, tablet, written, [second])
+
+
+@case(90)
+def a_repair_waits_for_good_for_one_of_two_spares(rig: Rig) -> Seen:
+    """Both nodes of a zone are dead."""
+    rig.init(6, places=[f"{HOST}:{FIRST_NODE_PORT + index}@{zone}" for index, zone in enumerate("abcabc")])
+    nodes = rig.start()
+    first, _, *others = (_spare(rig, zone="a") for _ in range(4))
+    tablet = rig.device("tablet")
+    written = [tablet.save("photo", os.urandom(300_000))]
+    need(rig.is_healthy(30), "the cluster is healthy")
+    if rig.is_control:
+        return False, "no node fails"
+    rig.firewall.part(first, rig.nodes)
+    for node in (nodes[0], nodes[3]):
+        node.wipe()
+    return _next_spares_join(rig, tablet, written, others)

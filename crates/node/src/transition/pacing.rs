@@ -73,13 +73,20 @@ pub(super) fn unfinished(ledger: &Ledger) -> impl Iterator<Item = NodeIndex> {
 
 /// Whether all of those have been waited for long enough.
 pub(super) fn may_go_on(ledger: &Ledger, presences: &Presences) -> bool {
-    // A new node may simply not have been started yet. Only a further proposal says that it is not coming.
+    // Before the seal, a new node may simply not have been started yet. Only a further proposal says that it is not coming.
+    let has_run = |node| ledger.layout.is_sealed() || ledger.layout.origin().node(node).is_some();
     unfinished(ledger).all(|node| match ledger.agreement.proposals.is_empty() {
-        true => ledger.layout.origin().node(node).is_some() && presences.of(node) == Some(Presence::Away),
+        true => has_run(node) && presences.of(node) == Some(Presence::Away),
         false => presences.of(node) >= Some(Presence::Missed),
     })
 }
 
 pub(super) fn may_seal(ledger: &Ledger, presences: &Presences) -> bool {
-    may_go_on(ledger, presences) && ledger.topology().change.may_seal(|node| presences.of(node) == Some(Presence::Fit))
+    // A new node that has copied and cannot write would be of no use, and only now can it be withdrawn.
+    let is_ailing = |node: &NodeIndex| {
+        ledger.layout.origin().node(*node).is_none() && presences.of(*node) == Some(Presence::Reading)
+    };
+    may_go_on(ledger, presences)
+        && !(ledger.agreement.proposals.is_empty() && ledger.topology().new_owners.iter().any(is_ailing))
+        && ledger.topology().change.may_seal(|node| presences.of(node) == Some(Presence::Fit))
 }

@@ -194,6 +194,26 @@ fn a_change_ends_although_two_new_owners_of_a_space_die_at_the_seal() {
     assert!(!cluster.status(survivor).transition.is_some_and(|change| change.sealed), "the change waits");
 }
 
+#[test]
+fn a_change_ends_although_its_new_node_dies_at_the_seal() {
+    let (mut cluster, spaces) = in_zones(12, 24);
+    cluster.begin_change(cluster.successor(0..13));
+    assert!(spaces.iter().any(|space| cluster.map.owners(space).contains(&12)));
+    while (0..12).all(|node| cluster.status(node).map.version == 1) {
+        assert!(cluster.now < seconds(70));
+        cluster.step();
+    }
+    cluster.stop(12);
+    cluster.run(seconds(45));
+    assert!((0..12).all(|node| cluster.status(node).transition.is_none()), "the change waits");
+    cluster.start(12);
+    cluster.until_changed();
+    cluster.run(seconds(5));
+    for space in &spaces {
+        assert_eq!(cluster.agree(*space), 2);
+    }
+}
+
 /// Two new owners of a space are left so many free bytes once they have copied it. It then gets a change of `len` bytes, and the
 /// last new node starts. Returns the space's third new owner.
 fn fill_two_new_owners(free_bytes: u64, len: usize) -> (Cluster, usize) {

@@ -64,7 +64,7 @@ impl Spare {
     }
 
     fn key_file(&self, folder: &ClusterFolder) -> PathBuf {
-        key_file(folder, self.id)
+        folder.0.join(format!("spare-{}.key", &self.id.to_string()[..8]))
     }
 
     pub fn key(&self, folder: &ClusterFolder) -> Result<SecretKey> {
@@ -84,15 +84,6 @@ impl Spare {
             Err(error) => Err(error.to_string()),
         }
     }
-}
-
-fn key_file(folder: &ClusterFolder, id: DeviceId) -> PathBuf {
-    folder.0.join(format!("spare-{}.key", &id.to_string()[..8]))
-}
-
-/// Whether a node has been a spare.
-pub fn was_spare(folder: &ClusterFolder, node: &NodeInfo) -> bool {
-    read_key(&key_file(folder, node.id)).is_ok_and(|key| key.id() == node.id)
 }
 
 pub async fn run(command: Command) -> Result<()> {

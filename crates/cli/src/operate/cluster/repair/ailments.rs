@@ -21,6 +21,10 @@ const LONGEST_GAP: Duration = Duration::from_secs(15 * 60);
 /// A folder that has grown by less has not been refilled.
 const REFILLED_BYTES: u64 = 1 << 20;
 
+pub fn has_bad_disk(status: &Status) -> bool {
+    status.storage_full || status.storage_stalled || status.lacks_room || status.payload_error.is_some()
+}
+
 /// What one run sees of a node that is of no use.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Symptoms {
@@ -42,8 +46,7 @@ impl Symptoms {
                 && !matches!(space.lacks.get(&node), Some(Lack::Payloads | Lack::LostPayloads))
         };
         let failing = owned().filter(is_failing).count();
-        let has_bad_disk =
-            status.storage_full || status.storage_stalled || status.lacks_room || status.payload_error.is_some();
+        let has_bad_disk = has_bad_disk(status);
         let behind_bytes = status.peers.iter().map(|peer| peer.behind_bytes).fold(0, u64::saturating_add);
         (failing > 0 && (has_bad_disk || 2 * failing > owned().count())).then_some(Self {
             arrears: [failing as u64, behind_bytes, status.missing_payloads],

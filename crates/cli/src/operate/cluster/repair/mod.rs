@@ -171,6 +171,7 @@ async fn remove_dead_nodes(folder: &ClusterFolder, after: Duration, waiting: Wai
             note(format_args!("Replacing node {index} with the spare at {}.", spare.address));
         }
         left.extend((!leavers.is_empty()).then(|| ("the next run removes them".into(), leavers)));
+        failed_spares::note_heirs(folder, &heirs)?;
         let replacements = heirs.iter().map(|(index, spare)| Replacement { index: *index, place: Some(spare.place()) });
         let replacing = reshape::run(folder, Reshape::Replace(replacements.collect()), false, !waiting.no_wait);
         failed_spares::watch_over(replacing, folder, &client, after).await?;
