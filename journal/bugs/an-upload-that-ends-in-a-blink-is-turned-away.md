@@ -7,9 +7,11 @@ The device then went round the owners, set the upload aside, and its growing pau
 
 **Wrong guess.** That the time went into sending the payload again. The trace shows that the next owner had followed all but 2 s of it.
 
-**Fix.** The second rule is gone. A complete upload gets the same wait as any other, and is saved the moment that a co-owner is back.
+**Fix.** That rule spares an upload that has earned the long wait. It is saved the moment that a co-owner is back.
 
-Seconds until it is saved, in the simulator:
+**What failed.** Taking the rule out altogether. A photo then stayed 1 s longer with an owner that was cut off for good, and `stalls::no_save_takes_over_two_and_a_half_seconds…` saw 2.51 s.
+
+Seconds until it is saved, in the simulator. The last two rows are with the rule taken out:
 
 | payload, KB | 100 | 380 | 420 | 460 | 480 | 500 | 520 | 540 | 560 |
 |---|---|---|---|---|---|---|---|---|---|
@@ -20,7 +22,7 @@ Seconds until it is saved, in the simulator:
 
 The device's design is the commit "Offer an upload again to the owner that has all of it".
 
-**Cost.** A complete upload stays with an owner that is cut off for good for up to 1 s more, or after a blink for as long as an unfinished one would. The device's own wait for a verdict also ends that.
+**Cost.** A complete upload stays with an owner that is cut off for good only after a long blink, and then for as long as an unfinished one would. The device's own wait for a verdict also ends that.
 
 **Left.** The first blink cannot be told from an owner that stays cut off. An upload leaves then, and what the next owner has not followed goes up again, which for 100 KB can be all.
 

@@ -62,6 +62,11 @@ impl Isolation {
         is_lasting
     }
 
+    /// Whether an upload gets the long wait.
+    pub fn keeps(&self, space: SpaceId, upload: ChangeId) -> bool {
+        self.0.get(&space).is_some_and(|spell| spell.kept.contains(&upload))
+    }
+
     /// Takes in an offer that is turned away for want of a co-owner's answer.
     pub fn note_rebuffed(
         &mut self,

@@ -153,13 +153,18 @@ impl Intake {
         for name in self.uploads.unbegun() {
             self.ask_for_room(ledger, ready, replication, name, now);
         }
-        // Those that are left wait out a time alone, whether or not they are complete.
-        let is_overdue =
-            |key: &PayloadKey, asked| now >= asked + HOLD_AGAIN && !is_alone(ledger, replication, key.space, now);
+        // A complete upload leaves a node that is alone at once, unless it has found the other owners no better off.
+        let is_overdue = |key: &PayloadKey, asked| match is_alone(ledger, replication, key.space, now) {
+            true => !self.uploads.lasts_of(key).any(|last| self.isolation.keeps(key.space, last)),
+            false => now >= asked + HOLD_AGAIN,
+        };
         let overdue = self.uploads.asked().filter(|(key, asked)| is_overdue(key, *asked));
         for key in overdue.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
             let place = ledger.place(key.space);
-            match replication.has_quorum(ledger, &place, now) && payloads.files.has(&key) {
+            match replication.has_quorum(ledger, &place, now)
+                && !is_alone(ledger, replication, key.space, now)
+                && payloads.files.has(&key)
+            {
                 true => self.fetched(ledger, ready, replication, &key, now),
                 false => self.abandon(&key, |_| true),
             }

@@ -240,6 +240,11 @@ impl Uploads {
         self.payloads.contains_key(key)
     }
 
+    /// The last change of each batch that waits for a payload.
+    pub fn lasts_of(&self, key: &PayloadKey) -> impl Iterator<Item = ChangeId> {
+        self.payloads.get(key).into_iter().flat_map(|upload| &upload.batches).map(|(_, last)| *last)
+    }
+
     /// The batches of which nothing has been asked for, since no co-owner has said that it has room.
     pub fn unbegun(&self) -> Vec<Name> {
         self.parked.iter().filter(|(_, batch)| batch.awaited.is_empty()).map(|(name, _)| *name).collect()
