@@ -336,9 +336,9 @@ impl<'a> Upload<'a> {
                     let complaint = match verdict {
                         Verdict::NoRoom => Some("its disk is full, or two owners have no room for a large payload"),
                         Verdict::Unavailable => Some("it is not ready, has no second owner, or has a full disk"),
-                        Verdict::Contested if self.manner == Manner::Offer => {
-                            Some("an expiry is under way, or a name is being claimed")
-                        }
+                        Verdict::Contested if self.manner == Manner::Offer => Some(
+                            "an expiry is under way, a name is being claimed, or the space does not allow private types yet",
+                        ),
                         _ => None,
                     };
                     lane.complaint =
