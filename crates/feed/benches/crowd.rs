@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use instep_disk::SimDisk;
 use instep_feed::{Action, Config, Feed, Recorder, Source, Switchboard};
-use instep_model::{ClusterMap, DeviceId, NodeInfo, Root, SecretKey, TreeId, TypeName};
+use instep_model::{DeviceId, Root, TreeId, TypeName};
 use instep_store::Store;
 use instep_wire::{ConnId, Now, ToDevice, ToNode, decode};
 use lone_node::{Node, SPACE};
@@ -112,14 +112,7 @@ fn step(site: &mut Site, feed: &mut Feed, devices: &mut [Device], jobs: &mut Vec
 }
 
 fn main() {
-    let admin = SecretKey::from_seed([0; 32]);
-    let info = |index| NodeInfo {
-        index,
-        id: DeviceId([index as u8; 32]),
-        address: format!("site:{index}"),
-        zone: String::new(),
-    };
-    let map = ClusterMap::new(&admin, (0..3).map(info).collect()).unwrap();
+    let map = lone_node::map();
     let site = &mut Site {
         node: Node {
             may_answer: true,

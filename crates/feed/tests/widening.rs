@@ -9,7 +9,7 @@ use std::{
 
 use instep_disk::{Job, SimDisk};
 use instep_feed::{Action, Config, Feed, Recorder, Switchboard};
-use instep_model::{ClusterMap, DeviceId, NodeInfo, Prefix, Root, SecretKey, Selection, TypeName};
+use instep_model::{DeviceId, Prefix, Root, Selection, TypeName};
 use instep_store::Store;
 use instep_wire::{BatchReader, ConnId, Fetch, Now, RequestId, ToDevice, ToNode, decode};
 use lone_node::{Node, SPACE};
@@ -123,14 +123,6 @@ struct Site {
 
 impl Site {
     fn new(slow_labels: &'static [&'static str], job_time: Duration) -> Self {
-        let key = |seed| SecretKey::from_seed([seed; 32]);
-        let info = |index: u8| NodeInfo {
-            index: index.into(),
-            id: key(index).id(),
-            address: format!("node:{}", index + 1),
-            zone: String::new(),
-        };
-        let map = ClusterMap::new(&key(9), (0..3).map(info).collect()).unwrap();
         let store = Store::open(SimDisk::new(0).shared(), instep_store::Config::node(0)).unwrap();
         let mut node = Node { store, recorder: Recorder::default(), may_answer: true };
         for _ in 0..TREES {
@@ -138,7 +130,7 @@ impl Site {
         }
         Self {
             node,
-            feed: Feed::new(Config::default(), map, SimDisk::new(0).shared()),
+            feed: Feed::new(Config::default(), lone_node::map(), SimDisk::new(0).shared()),
             ports: Switchboard::default(),
             tablets: Vec::new(),
             slow_labels,

@@ -26,7 +26,7 @@ impl StateLog {
             return;
         }
         self.next_look = now + LOOK_EVERY;
-        let new = node.status();
+        let new = node.status_of_saver();
         match &self.last {
             Some(old) => log_differences(old, &new),
             None => info!(

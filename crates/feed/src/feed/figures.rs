@@ -11,7 +11,7 @@ use crate::stats::{Stats, Totals};
 impl Feed {
     /// How many subscriptions each space has, those of relays included.
     pub fn subscriptions(&self) -> BTreeMap<SpaceId, usize> {
-        let mut counts = self.device_counts();
+        let mut counts = self.streams.counts();
         for space in self.relays.supplied() {
             *counts.entry(space).or_default() += 1;
         }
@@ -32,16 +32,6 @@ impl Feed {
     /// Whether a subscription is open.
     pub fn has_subscription(&self, conn: ConnId, channel: Channel) -> bool {
         self.connections.get(&conn).is_some_and(|connection| connection.sessions.contains_key(&channel))
-    }
-
-    pub(crate) fn device_counts(&self) -> BTreeMap<SpaceId, usize> {
-        let mut counts = BTreeMap::new();
-        for session in
-            self.connections.values().flat_map(|connection| connection.sessions.values()).filter(|it| it.has_stream())
-        {
-            *counts.entry(session.space()).or_default() += 1;
-        }
-        counts
     }
 
     /// The current figures.

@@ -15,6 +15,7 @@ mod returns;
 mod riding;
 mod sightings;
 mod state;
+mod streams;
 mod subscribing;
 mod timers;
 mod turns;

@@ -19,6 +19,8 @@ use crate::{
 const REST: Duration = Duration::from_secs(2);
 /// The most rings that publish in one visit. Most have only a beat to give.
 const RINGS_AT_ONCE: usize = 32;
+/// The same while connections wait for a visit, which serves one. Thousands of rings would otherwise leave a crowd no time.
+const RINGS_PER_VISITOR: usize = 4;
 
 impl Feed {
     /// A connection's port [has called](crate::Port::calls).
@@ -53,7 +55,7 @@ impl Feed {
 
     /// Lets a few of the rings that are due publish.
     pub(crate) fn tend_rings(&mut self, source: &mut impl Source) {
-        for _ in 0..RINGS_AT_ONCE {
+        for _ in 0..if self.has_visitors() { RINGS_PER_VISITOR } else { RINGS_AT_ONCE } {
             let Self { config, spaces, rings, runs, totals, .. } = self;
             let Some((id, ring)) = rings.next_due() else { return };
             let now = self.now;

@@ -10,7 +10,7 @@ use instep_disk::{Disk, Job};
 use instep_model::{ClusterMap, DeviceId, NodeIndex, OWNERS, SpaceId};
 use instep_wire::{Channel, ConnId, End, Now, ToDevice, ToNode};
 
-use super::{gate::Gates, returns::Returns, sightings::Sightings, waiting::Waiting};
+use super::{gate::Gates, returns::Returns, sightings::Sightings, streams::StreamsBySpace, waiting::Waiting};
 use crate::{
     config::Config,
     connection::{Connection, Scheduler, Slack},
@@ -21,7 +21,7 @@ use crate::{
     ring::Rings,
     runs::Runs,
     seam::Notice,
-    session::Doubts,
+    session::{Doubts, Sighting},
     space::{Placing, Spaces},
     stats::Totals,
 };
@@ -66,6 +66,7 @@ pub struct Feed {
     pub(super) sent_by_space: BTreeMap<SpaceId, u64>,
     pub(super) relays: Relays,
     pub(super) connections: BTreeMap<ConnId, Connection>,
+    pub(super) streams: StreamsBySpace,
     pub(super) ports: Arc<Ports>,
     /// The connections that a flush looks at. A flush would do nothing for the others before they are next scheduled.
     pub(super) awake: BTreeSet<ConnId>,
@@ -120,6 +121,7 @@ impl Feed {
             sent_by_space: BTreeMap::new(),
             relays,
             connections,
+            streams: StreamsBySpace::default(),
             scheduler,
             visitors,
             slack: Slack::default(),
@@ -157,13 +159,23 @@ impl Feed {
 
     /// A connection is gone.
     pub fn close(&mut self, conn: ConnId) {
-        let Some(mut connection) = self.connections.remove(&conn) else { return };
-        while let Some((&channel, _)) = connection.sessions.first_key_value() {
-            self.sightings.add(connection.last_sighting(channel, self.now));
-            connection.remove_session(&mut self.rings, &mut self.desk, channel);
+        while let Some(&channel) = self.connections.get(&conn).and_then(|it| it.sessions.keys().next()) {
+            self.remove_session(conn, channel, false);
         }
+        let Some(connection) = self.connections.remove(&conn) else { return };
         self.uplink.keep(|other| other != conn);
         connection.port.close();
+    }
+
+    /// Forgets a session, and notes whether its device `has_left` the space.
+    pub(super) fn remove_session(&mut self, conn: ConnId, channel: Channel, has_left: bool) {
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
+        let sighting = connection.last_sighting(channel, self.now);
+        self.sightings.add(sighting.map(|sighting| Sighting { has_left, ..sighting }));
+        if let Some(session) = connection.sessions.get(&channel) {
+            self.streams.remove(session.space(), conn, channel);
+        }
+        connection.remove_session(&mut self.rings, &mut self.desk, channel);
     }
 
     /// Takes a device's message that [its port](Port::received) has given back. Offers, operators' requests and answers
@@ -288,8 +300,8 @@ impl Feed {
         let is_refused = why.is_denial();
         connection.note_end(channel, &why);
         connection.push(&ToDevice::Ended { channel, why });
-        self.sightings.add(connection.last_sighting(channel, self.now));
-        connection.remove_session(&mut self.rings, &mut self.desk, channel);
+        self.remove_session(conn, channel, false);
+        let Some(connection) = self.connections.get_mut(&conn) else { return };
         if is_refused && !connection.is_stranger && !connection.sessions.values().any(|it| it.following().is_some()) {
             connection.is_stranger = true;
             self.errands.push_back(Errand::Refused(conn));

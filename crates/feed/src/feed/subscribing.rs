@@ -5,7 +5,6 @@ use instep_wire::{Channel, ConnId, Cursor, End, Sample, ToDevice, limits::CHANNE
 
 use super::{asking::Violation, pooling::Welcome, state::Feed, waiting::Waiter};
 use crate::{
-    Sighting,
     origin::origin_of,
     relay::Guest,
     seam::Source,
@@ -89,6 +88,9 @@ impl Feed {
         if let Some(starting) = session.starting_mut().filter(|_| welcome == Welcome::Hold) {
             starting.hold();
         }
+        if session.has_stream() {
+            self.streams.add(space, conn, channel);
+        }
         connection.sessions.insert(channel, session);
         self.waiting.add(space, barrier, Waiter::Session(conn, channel));
     }
@@ -120,8 +122,6 @@ impl Feed {
     pub(super) fn unsubscribe(&mut self, conn: ConnId, channel: Channel, has_left: bool) {
         let Some(connection) = self.connections.get_mut(&conn) else { return };
         connection.ends.remove(&channel);
-        let sighting = connection.last_sighting(channel, self.now);
-        self.sightings.add(sighting.map(|sighting| Sighting { has_left, ..sighting }));
-        connection.remove_session(&mut self.rings, &mut self.desk, channel);
+        self.remove_session(conn, channel, has_left);
     }
 }

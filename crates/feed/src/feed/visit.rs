@@ -14,6 +14,7 @@ use crate::{
     connection::Class,
     origin::origin_of,
     seam::{Source, Standing},
+    session::Following,
 };
 
 impl Feed {
@@ -25,7 +26,12 @@ impl Feed {
             || self.rings.has_due()
             || self.runs.has_work()
             || self.relays.wants_visit()
-            || Class::ALL.into_iter().any(|class| class <= self.lowest_class() && self.visitors.len(class) > 0)
+            || self.has_visitors()
+    }
+
+    /// Whether a connection waits for its turn in a visit.
+    pub(super) fn has_visitors(&self) -> bool {
+        Class::ALL.into_iter().any(|class| class <= self.lowest_class() && self.visitors.len(class) > 0)
     }
 
     /// Does all that is short, and gives one connection its turn. Give it every notice first, and call [`Feed::poll_relay`] and
@@ -129,6 +135,7 @@ impl Feed {
         let mut origin = origin_of(space, source, &mut self.relays);
         let outcome = session.pass_barriers(&mut *origin, &mut self.spaces, &self.config, self.now);
         drop(origin);
+        let awaits_flush = session.following().is_some_and(Following::awaits_flush);
         match outcome {
             Ok(messages) => {
                 // A device on a relay offers its writes to the owners, so it must know them.
@@ -148,6 +155,9 @@ impl Feed {
                 }
             }
             Err(why) => self.turn_away(conn, channel, why),
+        }
+        if awaits_flush {
+            self.flush_by(self.now);
         }
         self.schedule(conn);
     }

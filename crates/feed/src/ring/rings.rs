@@ -77,6 +77,8 @@ impl Rings {
 
     /// Sets each ring out for its space's newest cut. Says when a flush is next needed if nothing changes.
     pub fn flush(&mut self, spaces: &mut Spaces, now: Now) -> Option<Now> {
+        // On a node that was not through with the last flush, the same rings must not be left over each time.
+        let first = self.due.front().copied();
         self.waiting.clear();
         self.due.clear();
         let times = self.rings.iter_mut().filter_map(|(id, ring)| {
@@ -84,7 +86,9 @@ impl Rings {
             self.due.extend(is_due.then_some(*id));
             Some(next)
         });
-        times.min()
+        let next = times.min();
+        self.due.rotate_left(self.due.partition_point(|id| Some(*id) < first));
+        next
     }
 
     /// Whether one has something to publish, for which it needs a visit.

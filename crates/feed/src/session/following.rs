@@ -37,11 +37,17 @@ pub(super) struct NextRound {
     pub at: Now,
     /// Whether it is an ordinary beat, after a round that ended in time.
     pub is_regular: bool,
+    /// Whether it begins only at a flush, although a `sync` waits for it.
+    pub awaits_flush: bool,
 }
 
 impl NextRound {
     pub fn irregular(at: Now) -> Self {
-        Self { at, is_regular: false }
+        Self { at, is_regular: false, awaits_flush: false }
+    }
+
+    pub fn regular(at: Now) -> Self {
+        Self { is_regular: true, ..Self::irregular(at) }
     }
 }
 
@@ -195,9 +201,11 @@ impl Following {
     /// Has the round that is under way end soon, since the barrier with this `token` has passed and a `sync` waits.
     pub(super) fn hurry(&mut self, origin: &dyn Origin, space: &mut Space, token: u64, now: Now) -> Result<(), End> {
         self.is_awaited = true;
+        // A round in lockstep keeps the goal that it shares. The next follows at once.
+        let is_in_lockstep = self.is_in_lockstep();
         let Some(round) = &mut self.round else { return Ok(()) };
         round.hurry();
-        if now < round.young_until && (round.walk.aim == Aim::Content || self.behind) {
+        if now < round.young_until && (round.walk.aim == Aim::Content && !is_in_lockstep || self.behind) {
             round.aim_at(origin.take_cut(space, now)?, Aim::Content);
             round.token = token;
             round.is_awaited = true;
@@ -294,7 +302,7 @@ impl Following {
         }
         let has_news = newest.offset > self.flushed;
         if let Some(at) = self.lockstep_round_at().filter(|_| has_news && self.pause.is_none()) {
-            self.next_round = NextRound::irregular(self.next_round.at.min(at));
+            self.next_round = NextRound { at: self.next_round.at.min(at), is_regular: false, ..self.next_round };
         }
         if let Some(round) = &mut self.round {
             round.flush(now);
@@ -302,7 +310,8 @@ impl Following {
         if self.round.is_none() && !self.is_awaited {
             self.flush_in_pause(space, &newest, config, now);
         }
-        if self.round.is_none() && self.is_routine() && now >= self.next_round.at {
+        let is_due = self.round.is_none() && self.begins_rounds_at_flushes() && now >= self.next_round.at;
+        if is_due && self.falls_in_step(space, has_news, now) {
             self.round = Some(self.begin_round(space, newest.clone(), now));
         }
         let may_flush = match &self.round {
@@ -324,6 +333,10 @@ impl Following {
     /// Whether any cut will do for the next round. It then begins at a flush, and shares that cut with other sessions.
     pub(super) fn is_routine(&self) -> bool {
         !self.is_awaited && self.told_token == Some(self.token)
+    }
+
+    fn begins_rounds_at_flushes(&self) -> bool {
+        self.is_routine() || self.next_round.awaits_flush
     }
 
     /// Whether its frames are as urgent as live changes: it is in step, or a `sync` waits for a round that is soon over. A
@@ -399,8 +412,8 @@ impl Following {
         if self.is_held() {
             return self.is_flowing() && self.has_members_turn_due();
         }
-        let is_next_due =
-            self.pause.as_ref().is_some_and(Pause::has_news) || now >= self.next_round.at && !self.is_routine();
+        let is_next_due = self.pause.as_ref().is_some_and(Pause::has_news)
+            || now >= self.next_round.at && !self.begins_rounds_at_flushes();
         self.is_flowing() && !self.stands_still() && self.round.as_ref().map_or(is_next_due, |round| round.is_due(now))
     }
 }

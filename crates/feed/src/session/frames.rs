@@ -116,6 +116,7 @@ impl Following {
     pub(super) fn begin_round(&mut self, space: &Space, goal: Arc<Mark>, now: Now) -> Round {
         self.flushing = None;
         self.flushed = goal.offset;
+        self.next_round.awaits_flush = false;
         if let Some(signing) = &mut self.signing {
             signing.round_at = now;
         }
@@ -255,7 +256,7 @@ impl Following {
                 None if self.is_in_lockstep() && turn.space.changed_since(goal.offset).next().is_some() => {
                     NextRound::irregular(self.lockstep_round_at().unwrap_or(now))
                 }
-                None => NextRound { at: due, is_regular: now < due },
+                None => NextRound { is_regular: now < due, ..NextRound::irregular(due) },
             };
             self.is_awaited &= self.content_owed_since.is_some() || !is_ready;
         }

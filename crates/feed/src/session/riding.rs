@@ -70,7 +70,7 @@ impl Following {
                 Effect::Track(place, track) => self.tracks[place] = *track,
                 Effect::Beat { goal, next_round } => {
                     self.rounded = goal;
-                    self.next_round = NextRound { at: next_round, is_regular: true };
+                    self.next_round = NextRound::regular(next_round);
                 }
             }
         }

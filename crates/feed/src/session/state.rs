@@ -243,8 +243,10 @@ impl Session {
                     }
                 }
                 Phase::Following(following) => {
-                    following.hurry(origin, spaces.get(id).ok_or(End::Unavailable)?, token, now)?;
+                    let space = spaces.get(id).ok_or(End::Unavailable)?;
+                    following.hurry(origin, space, token, now)?;
                     following.note_barrier(token, now);
+                    following.share_next_round(origin, space, now)?;
                 }
             }
             if let Some(space) = spaces.get(id) {

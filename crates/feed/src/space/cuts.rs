@@ -82,6 +82,11 @@ impl Cuts {
         Some(&self.0[self.count_to(offset).checked_sub(1)?].0)
     }
 
+    /// The last that had been taken by this `time`.
+    pub fn at_time(&self, time: Now) -> Option<&Arc<Mark>> {
+        Some(&self.0[self.0.partition_point(|(mark, _)| mark.taken_at <= time).checked_sub(1)?].0)
+    }
+
     /// The first that holds all that `goal` does, which may be another node's.
     pub fn first_reaching(&self, goal: &Cut) -> Option<&Arc<Mark>> {
         self.0.iter().rev().map(|(mark, _)| mark).take_while(|mark| mark.cut.reaches(goal)).last()

@@ -52,6 +52,8 @@ pub(crate) struct Space {
     /// The types that have changed since the last cut, and when one last did.
     unstated: Vec<usize>,
     pub changed_at: Now,
+    /// The last flush at which its boxes began their rounds.
+    pub lockstep_at: Now,
     /// Until when it may be served without asking the node again.
     pub ready_until: Now,
     pub(super) followed_at: Now,
@@ -78,6 +80,7 @@ impl Space {
             log: SourceLog::default(),
             unstated,
             changed_at: now,
+            lockstep_at: Now::ZERO,
             ready_until,
             followed_at: now,
             followed_types: 0,

@@ -1,14 +1,32 @@
 //! A node with one space, which saves at once and lets everyone in.
 
+use std::sync::LazyLock;
+
 use bytes::Bytes;
 use instep_feed::{Recorder, Source, Standing};
 use instep_model::{
-    Body, Change, DeviceId, Heads, Kind, Members, Payload, Permit, Root, Signature, SpaceId, TreeId, TypeName,
+    Body, Change, ClusterMap, DeviceId, Heads, Kind, Members, NodeInfo, Payload, Permit, Root, SecretKey, Signature,
+    SpaceId, TreeId, TypeName,
 };
 use instep_store::{Offset, Store, Tip};
-use instep_wire::{BootId, Cut, End, PayloadKey, PayloadPart, Position};
+use instep_wire::{BootId, Cut, End, PayloadKey, PayloadPart, Position, Signer};
 
 pub const SPACE: SpaceId = SpaceId([1; 32]);
+
+fn key(seed: u8) -> SecretKey {
+    SecretKey::from_seed([seed; 32])
+}
+
+/// A cluster of three, in which it is the first.
+pub fn map() -> ClusterMap {
+    let info = |index: u8| NodeInfo {
+        index: index.into(),
+        id: key(index).id(),
+        address: format!("node:{}", index + 1),
+        zone: String::new(),
+    };
+    ClusterMap::new(&key(9), (0..3).map(info).collect()).unwrap()
+}
 
 pub struct Node {
     pub store: Store,
@@ -17,9 +35,10 @@ pub struct Node {
 }
 
 impl Node {
-    /// Saves a change with so many `bytes` of payload. It starts its tree if there is a `root`.
+    /// Saves a change with so many `bytes` of payload. It starts its tree if there is a `root`, and is otherwise in [`SPACE`].
     pub fn save(&mut self, ty: &TypeName, tree: TreeId, root: Option<&Root>, author: DeviceId, bytes: usize) {
-        let tip = self.store.stub(SPACE, ty, tree).unwrap().map_or_else(Tip::default, |stub| stub.held);
+        let space = root.map_or(SPACE, |root| root.space);
+        let tip = self.store.stub(space, ty, tree).unwrap().map_or_else(Tip::default, |stub| stub.held);
         let body = Body {
             parents: if root.is_some() { Heads::one(tree.as_change()) } else { tip.heads.clone() },
             author,
@@ -29,7 +48,7 @@ impl Node {
             payload: Payload::Inline(vec![0; bytes].into()),
             signature: Signature([0; 64]),
         };
-        let logged = self.store.log_change(SPACE, ty, root, &tip, &Change::new(tree, body).unwrap(), 0).unwrap();
+        let logged = self.store.log_change(space, ty, root, &tip, &Change::new(tree, body).unwrap(), 0).unwrap();
         if let Some(job) = self.store.log_sync_job() {
             job.run();
         }
@@ -81,6 +100,11 @@ impl Source for Node {
 
     fn locate(&self, _: SpaceId, cursor: &Cut) -> Option<Offset> {
         Some(cursor.position(0)?.offset)
+    }
+
+    fn signer(&self) -> Option<(Signer<'_>, u64)> {
+        static KEY: LazyLock<SecretKey> = LazyLock::new(|| key(0));
+        Some((Signer { key: &KEY, node: 0, era: 0 }, 0))
     }
 
     fn payload_part(&mut self, _: &PayloadKey, _: PayloadPart) -> Option<Bytes> {

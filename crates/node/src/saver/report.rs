@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use instep_disk::Room;
-use instep_feed::Feed;
-use instep_feed::SiteStreams;
+use instep_feed::{Feed, SiteStreams, Stats};
 use instep_model::{ClusterMap, DeviceId, NodeIndex, Role, Site, SpaceId};
 use instep_rules::Finding;
 use instep_store::Shown;
@@ -63,9 +62,17 @@ impl Report<'_> {
 
     /// The node's state.
     pub fn status(&self) -> Status {
+        self.status_with(self.feed.stats())
+    }
+
+    /// The same with zeros for the feed's figures, which take a look at every subscription.
+    pub fn status_of_saver(&self) -> Status {
+        self.status_with(Stats::default())
+    }
+
+    fn status_with(&self, feed: Stats) -> Status {
         let now = self.saver.now;
         let Saver { log, ledger, ready, .. } = self.saver;
-        let feed = self.feed.stats();
         let kept = || self.saver.replication.links().followers.values().filter(|follower| follower.lane == Lane::Kept);
         let peer = |follower: &crate::links::Follower| {
             let shipper = self.saver.replication.links().shippers.get(&(follower.peer, Lane::Kept));

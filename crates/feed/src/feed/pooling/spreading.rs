@@ -44,10 +44,9 @@ impl DeviceSession<'_> {
 impl Feed {
     /// The devices' sessions with `space`, those of the newest connections first. They are the likeliest to be catching up.
     pub(super) fn device_sessions(&self, space: SpaceId) -> impl Iterator<Item = DeviceSession<'_>> {
-        self.connections.iter().rev().flat_map(move |(&conn, connection)| {
-            let sessions =
-                connection.sessions.iter().filter(move |(_, session)| session.space() == space && session.has_stream());
-            sessions.map(move |(&channel, session)| DeviceSession { conn, channel, session, connection })
+        self.streams.of(space).map(|(conn, channel)| {
+            let connection = &self.connections[&conn];
+            DeviceSession { conn, channel, session: &connection.sessions[&channel], connection }
         })
     }
 
@@ -154,9 +153,8 @@ impl Feed {
         }
         self.relays.strain.note_lateness(if planned == Now::ZERO { Duration::ZERO } else { now - planned });
         self.relays.report_at = now + REPORTS;
-        let subscriptions = self.device_counts();
         for space in self.relays.pools.keys().copied().collect::<Vec<_>>() {
-            self.report(me, space, subscriptions.get(&space).copied().unwrap_or(0) as u64);
+            self.report(me, space, self.streams.count(space) as u64);
             self.ask_how_late(space);
             self.move_line(space);
             self.hand_on(space);
