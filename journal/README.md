@@ -45,6 +45,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [What packing costs a widening](widening-from-packs.md)
 - [Rings: tablets in step, off the serving thread](ring.md)
 - [Serving devices on a thread of their own](serving-thread.md)
+- [Fifty boxes, and nine thousand subscriptions](boxes-and-subscriptions.md)
 - [One thread for quiet connections](quiet-connections.md)
 - [Serving a hot space from more than three nodes](relays.md)
 - [Relays as a pool](relay-pool.md)
@@ -224,9 +225,11 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The figures of 0.9.0](figures-0.9.0.md)
 - [The manual's figures of 0.6.0](performance-0.6.0.md)
 - [The page on performance, from 0.7.0 to early 0.9.0](performance-0.8.0.md)
+- [The page on performance of 0.9.0](performance-0.9.0.md)
 - [Figures from many machines, up to 0.6.0](scale-0.6.0.md)
 - [Larkspur with 0.7.0](scale-0.7.0.md)
 - [Figures from many machines, before 0.9.0 was finished](scale-before-0.9.0.md)
+- [Figures from many machines, of 0.9.0](scale-0.9.0.md)
 - [What the fixes of 0.10.0 cost the main job](cost-of-0.10.0.md)
 - [What the fixes of 0.11.0 cost the main job](cost-of-0.11.0.md)
 - [What the fixes of 0.8.0 cost the main job](cost-of-0.8.0.md)

@@ -74,7 +74,7 @@ The same row, with seed 2, at 32e0482c against 0.10.0, alternately on an idle ma
 
 **The tail is a fifth longer.** The median and the nodes' work are as before. Each build had its own runner, whose light devices now use the product's pacing, but the real tablets are slower too.
 
-### The cause: yielding on a link of one's own
+### A likely cause: yielding on a link of one's own
 
 One more run, at bc5225ac on an idle machine, had a p99 of 8.0 s. Its runner was 301 ms late, so it does not count as a time, but it shows where the time goes. `tools/slowest-returns.py` prints this.
 
@@ -91,8 +91,22 @@ The bytes are as before. The slowest waited for no time-out, but received too li
 | on one node | 0.5, 0.1, 0.4, 0.6, 2.1, 2.4, 2.5, 2.4 |
 | before its node died; on the next | 1.9, 2.4, 1.8; 0.3, 0.4, 0.4, 2.1, 2.4 |
 
-That is the start of a connection whose first echo is late: 32 KB for each round trip, no growth during a probation of 2 s, and then a ramp. A busy node makes an echo late. So does the tablet's own catch-up, behind which it dials its spare connection,
+That looks like the start of a connection whose first echo is late: 32 KB for each round trip, no growth during a probation of 2 s, and then a ramp. A busy node makes an echo late. So does the tablet's own catch-up, behind which it dials its spare connection,
 and that is why those that change node lose most. With 200 tablets and idle nodes, only the second shows, as 0.47 s for each change of node. A trial with yielding switched off was built, but its runs failed on a fault of the runner's cache.
 [yielding-to-delay.md](yielding-to-delay.md) has the change.
 
+**So this is an inference, and no experiment has confirmed it.** It rests on the shape of the slowest returns in one run, which did not count and was of another commit. No pair of runs differs in yielding alone.
+Admission, sites and the runner changed between the same two builds.
+
 The same start held up a box after its restart. Its first echo met the queue of the photos on the way up, and it then got under 1.3 Mbit/s for 12 s, on an idle way down of 20.
+
+## After the change to yielding
+
+The same row at 281b7d2d, alternately with 0.10.0. Only these figures were kept.
+
+| | 0.10.0 | 281b7d2d |
+|---|---|---|
+| the crowd's time to step at p99, s | 6.3, 5.4, and a run that does not count | 5.8, 6.1, 5.6 |
+| the office's saves at p99, against a target of 60 ms | | 81 to 122 ms: **missed** |
+
+The longer tail has gone, and no gain is claimed: each of the three lies within 0.10.0's range. Many other commits came in between, so this agrees with the cause above but does not prove it.

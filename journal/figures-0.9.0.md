@@ -1,7 +1,7 @@
 # The figures of 0.9.0
 
 [The manual's page](performance-0.8.0.md) had come to mix three versions, and several targets had been measured only beside other work. So they were run again on virtual machines of 32 cores that ran nothing else.
-[The manual](../docs/reference/performance.md) has the results. This entry has what it leaves out: the other side of each comparison, and the doubts.
+[The page of that release](performance-0.9.0.md) has the results. This entry has what it leaves out: the other side of each comparison, and the doubts.
 
 ## Against 0.8.0
 

@@ -104,7 +104,7 @@ Left unexplained:
 ## A collapse beside a refill
 
 The run for question 6, at e7a5ff49, had four crowds with a p99 of 5.5 to 6.9 s, and 22.0 cores between them. Then an owner was wiped, and [the busy space was hardly served](bugs/each-relay-has-every-change-read-again.md) for the last 200 s.
-The same seed then broke no promise with two fixes. [docs/reference/scale.md](../docs/reference/scale.md) has those figures. What still misses its target:
+The same seed then broke no promise with two fixes. [scale-0.9.0.md](scale-0.9.0.md) has those figures. What still misses its target:
 
 - **The fourth crowd.** Its slowest tablets were on full machines of the fleet. Without the 54 on such machines its p99 is 5.6 s, against a roofline of 5.0.
 - **Saves.** Those of over 1.5 s came from 395 to 430 s, and from 530 to 541 s. The longest of both spells was one real tablet's. Its machine accounts for 3.4 of the 8.0 s, and the rest is not explained.
@@ -140,7 +140,7 @@ Next, play the tenth for five minutes at this rate of arrivals, with slowed owne
 ## The full widening passes
 
 The run for question 9 had the same seed and as many machines, and took 65 core-hours. All 10,000 widenings ended, at 1.01 times their links' time at the median, and no promise was broken.
-[docs/reference/scale.md](../docs/reference/scale.md#many-tablets-widen) has the figures. A light widening sent 0.41 MB, as a real one did.
+[scale-0.9.0.md](scale-0.9.0.md#many-tablets-widen) has the figures. A light widening sent 0.41 MB, as a real one did.
 
 No request was put off, so admission control played no part. Relays fetched a whole pass of pages within 10 s, so longer edges can have played little.
 **The first run's stall was therefore most likely [the runner's](bugs/widenings-stall.md).** The guess above had the pulls right and their cause wrong. Larkspur's long tail of widenings may have had the same cause.
@@ -209,3 +209,13 @@ It has not been run. Its 30,000 busy tablets have no boxes, so they take 66 Gbit
 With 18 minutes from the start to the last record, that is 200 core-hours.
 
 12. Does a tenth of it hold its promises? Its 12,000 tablets need more sockets than one process is allowed, so that takes six machines for devices, beside six for nodes.
+
+It did not. A node with about 9,000 subscriptions fell behind under a returning crowd, most of which stayed out of step, and it gave no status. We have no trace of that run.
+
+## With shared rounds, and sessions by space
+
+[The causes that were found](boxes-and-subscriptions.md) have been shown only by counting, since the one machine at hand had a load of 150 to 240. These questions share one cluster, each on machines of its own.
+
+13. Do three owners of 4 cores keep 50 boxes current through the widening and the refill, now that the boxes share their rounds? If not, what fills them? The sites' machines get 8 cores this time.
+14. Does the tenth of three times Larkspur now hold? It runs twice, with and without the changes, and is profiled in its first crowd.
+15. Does a returning shift take 30 s at p99 with this release? It has not been played since 0.9.0.

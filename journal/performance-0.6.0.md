@@ -32,7 +32,7 @@ Each run is `instep-fleet run workloads/FILE --seed N --preload-seed 2 --summary
 
 The median is on the link's limit. In the crowd the runner takes up to 25 of the 32 cores and the nodes 7, so on family 25 the machine is full. A saving thread's share includes time spent
 waiting for a core. About one return in a hundred takes up to a second longer, for a reason that is not known. [The journal](figures-0.6.0.md) has the roofline and the profiles.
-[In Larkspur](../docs/reference/scale.md#larkspur), where the busy space has 10,000 tablets, crowds take much longer.
+[In Larkspur](scale-0.9.0.md#larkspur), where the busy space has 10,000 tablets, crowds take much longer.
 
 **With two busy loops on every core, saves miss their target of 4 s by far.** In one run of 90 s on family 25 (`tools/slow-cores.py all`, random bytes), they fell further and further
 behind, and the longest took 48 s. No promise was broken. In a run of 30 s on family 26 the longest took 7.6 s, of which 7.5 passed before the write was made: the one thread that signs

@@ -146,7 +146,7 @@ A power cut drops all that was not fsynced. Two runs shared these faults. Neithe
 
 ## The main job
 
-*Not measured again on the final code.* Here the network is the limit, so these are not the job's [figures](../docs/reference/performance.md#the-main-job). They show what a crowd does to nodes whose links are too slow for it.
+*Not measured again on the final code.* Here the network is the limit, so these are not the job's [figures](performance-0.9.0.md#the-main-job). They show what a crowd does to nodes whose links are too slow for it.
 No promise was broken. Waits are those of the real returning tablets, as the median and the longest.
 
 | payloads | nodes + fleet machines | returns | time to step | a return takes | longest save | what was full |

@@ -81,7 +81,7 @@ Near the end, relays were past `--serve-mbit-s`, and handed returning tablets to
 
 ## Capacity
 
-These figures are of 0.7.0, before nodes were kept in groups. [Performance](../docs/reference/performance.md#the-cluster) has later ones from one machine.
+These figures are of 0.7.0, before nodes were kept in groups. [Performance](performance-0.9.0.md#the-cluster) has later ones from one machine.
 
 `machines/capacity-N.toml` gives each one-core node 30 spaces, 30 writers and 200 light tablets, and offers it 9,000 changes a second for 20 s. That is more than it can save, so its
 core is full until the writers have drained. The capacity is the changes offered over the time until all digests agreed.
