@@ -38,20 +38,20 @@ pub struct SiteStreams {
 }
 
 impl Feed {
-    /// The streams of all sites, by space and box.
-    pub fn site_streams(&self) -> BTreeMap<(SpaceId, DeviceId), SiteStreams> {
+    /// The streams of a space's sites, by box.
+    pub fn site_streams(&self, space: SpaceId) -> BTreeMap<DeviceId, SiteStreams> {
         let mut sites = BTreeMap::<_, SiteStreams>::new();
-        for connection in self.connections.values() {
-            for stream in connection.sessions.values().filter_map(Session::following) {
-                if let Some(site) = stream.site() {
-                    let streams = sites.entry((stream.space, site)).or_default();
-                    streams.direct += 1;
-                    streams.waiting += u64::from(stream.is_gated());
-                } else if stream.is_in_lockstep() {
-                    let streams = sites.entry((stream.space, connection.device)).or_default();
-                    streams.own += 1;
-                    streams.own_in_step += u64::from(!stream.behind);
-                }
+        for (conn, channel) in self.streams.of(space) {
+            let connection = &self.connections[&conn];
+            let Some(stream) = connection.sessions.following(channel) else { continue };
+            if let Some(site) = stream.site() {
+                let streams = sites.entry(site).or_default();
+                streams.direct += 1;
+                streams.waiting += u64::from(stream.is_gated());
+            } else if stream.is_in_lockstep() {
+                let streams = sites.entry(connection.device).or_default();
+                streams.own += 1;
+                streams.own_in_step += u64::from(!stream.behind);
             }
         }
         sites

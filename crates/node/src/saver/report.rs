@@ -1,5 +1,6 @@
 //! Telling operators how the node is, and taking their proposals for a new map.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -254,23 +255,24 @@ impl Report<'_> {
 
     /// One space, if the node has it.
     pub fn space(&self, space: SpaceId) -> Option<SpaceStatus> {
-        self.space_status(space, &self.feed.subscriptions(), &self.feed.site_streams())
+        self.space_status(space, &self.feed.subscriptions())
     }
 
     /// Every space that the node has.
     pub fn spaces(&self) -> Vec<SpaceStatus> {
-        let (subscriptions, streams) = (self.feed.subscriptions(), self.feed.site_streams());
+        let subscriptions = self.feed.subscriptions();
         let spaces: BTreeSet<_> = self.saver.log.store.spaces().chain(self.saver.taking.shown_spaces()).collect();
-        spaces.into_iter().filter_map(|space| self.space_status(space, &subscriptions, &streams)).collect()
+        spaces.into_iter().filter_map(|space| self.space_status(space, &subscriptions)).collect()
     }
 
-    fn sites(&self, space: SpaceId, streams: &BTreeMap<(SpaceId, DeviceId), SiteStreams>) -> Vec<SiteStatus> {
+    fn sites(&self, space: SpaceId) -> Vec<SiteStatus> {
         let Some(members) = self.saver.log.members_in_memory(space).filter(|it| !it.is_deleted()) else {
             return Vec::new();
         };
+        let streams = LazyCell::new(|| self.feed.site_streams(space));
         let status = |site: &Site| {
             let SiteStreams { own, own_in_step, direct, waiting } =
-                streams.get(&(space, site.device)).copied().unwrap_or_default();
+                streams.get(&site.device).copied().unwrap_or_default();
             SiteStatus {
                 site: site.clone(),
                 label: members.label(&site.device).map(|(_, label)| label.clone()),
@@ -286,12 +288,7 @@ impl Report<'_> {
         members.sites().map(status).collect()
     }
 
-    fn space_status(
-        &self,
-        space: SpaceId,
-        subscriptions: &BTreeMap<SpaceId, usize>,
-        streams: &BTreeMap<(SpaceId, DeviceId), SiteStreams>,
-    ) -> Option<SpaceStatus> {
+    fn space_status(&self, space: SpaceId, subscriptions: &BTreeMap<SpaceId, usize>) -> Option<SpaceStatus> {
         let Saver { log, ledger, .. } = self.saver;
         let place = ledger.place(space);
         let devices = subscriptions.get(&space).map_or(0, |count| *count as u64);
@@ -320,7 +317,7 @@ impl Report<'_> {
                 sealed_types,
                 has_deletions: log.store.has_deletions(space),
                 passed_on: self.saver.intake.passed_on.by_sender(space),
-                sites: self.sites(space, streams),
+                sites: self.sites(space),
             });
         }
         let types = self.saver.log.store.types(space).filter(|(ty, _)| !ty.is_members());
@@ -341,7 +338,7 @@ impl Report<'_> {
             sealed_types,
             has_deletions: log.store.has_deletions(space),
             passed_on: self.saver.intake.passed_on.by_sender(space),
-            sites: self.sites(space, streams),
+            sites: self.sites(space),
         })
     }
 
