@@ -16,9 +16,12 @@ So sharing ended just when a crowd came. Tablets of a box that is late wait long
 | change | no box syncs | each syncs ten times a second |
 |---|---|---|
 | none | 2.0 | 49.1 |
-| rounds begin at the first flush in each 120 ms of the node's clock, and not 100 ms after the box's last | 1.0 | 48.2 |
 | in a busy space, a `sync` waits for the next flush | 2.0 | 2.9 |
-| both | 1.0 | 1.9 |
+| rounds begin at the first flush in each 120 ms of the node's clock, and not 100 ms after the box's last | 1.0 | 48.2 |
+| both of those | 1.0 | 1.9 |
+| **the first, and a space names the flushes at which its boxes begin** | 1.0 | 2.8 |
+
+The clock's spans lost, since two rounds could then be 60 ms apart, and a test holds a box's uplink to 100.
 
 The price is up to 60 ms for a `sync` through a box, in a space with over about 270 changes a second. A round that is under way also keeps its goal now, which that test does not show, since its links take no time.
 
