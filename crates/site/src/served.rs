@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use instep_disk::{Disk, Job, Subfolder};
+use instep_disk::{Disk, Job};
 use instep_model::{Selection, SpaceId, TreeId, TypeName};
 use instep_store::{Entry, Error, Offset, Result, Store};
 use instep_wire::{Now, SignedCut};
@@ -43,9 +43,9 @@ pub(crate) struct Served {
 
 impl Served {
     /// Opens or makes the one in `folder`.
-    pub fn open(disk: &Arc<dyn Disk>, folder: String, id: SpaceId, config: &Config, seed: u64) -> Result<Self> {
+    pub fn open(folder: Arc<dyn Disk>, id: SpaceId, config: &Config, seed: u64) -> Result<Self> {
         let settings = instep_store::Config { overlay_bytes: config.overlay_bytes, ..instep_store::Config::node(seed) };
-        let mut store = Store::open(Arc::new(Subfolder::new(disk.clone(), folder)), settings)?;
+        let mut store = Store::open(folder, settings)?;
         store.trust_writers_to_wait();
         let carriage = store.meta(CARRIAGE_KEY)?.map(|value| instep_wire::decode(&value)).transpose()?;
         if carriage.is_none() && store.log_end() > 0 || store.has_lost_a_deletion() {

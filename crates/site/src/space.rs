@@ -2,10 +2,11 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
-use instep_disk::Job;
+use instep_disk::{Disk, Job, Subfolder};
 use instep_model::{DeviceId, Digest, Members, Selection, SpaceId, TypeName};
 use instep_replica::Relayed;
 use instep_store::Result;
@@ -34,6 +35,8 @@ pub(crate) struct Space {
     /// Names the folder of its copy. Jobs of an earlier one may still write to that one's.
     edition: u64,
     copy: Option<Copy>,
+    /// The folders that it has opened, by edition, for as long as a store or a job has them.
+    opened: BTreeMap<u64, Weak<dyn Disk>>,
     /// When there is to be a copy again, and the pause that has led to that.
     retry: (Now, Duration),
     /// The replica's, which are never older than the served ones, with the digest and the count that they go with.
@@ -62,6 +65,7 @@ impl Space {
             id,
             edition: 0,
             copy: None,
+            opened: BTreeMap::new(),
             retry: Default::default(),
             members: None,
             is_denied: false,
@@ -77,14 +81,14 @@ impl Space {
         for &edition in &editions {
             space.edition = edition;
             if editions.last() != Some(&edition) {
-                space.remove_folder(means);
+                space.remove_folder(edition, means);
             }
         }
         space
     }
 
-    fn folder(&self) -> String {
-        format!("{FOLDER}/{}/{}", self.id, self.edition)
+    fn folder(&self, edition: u64) -> String {
+        format!("{FOLDER}/{}/{edition}", self.id)
     }
 
     pub fn served(&self) -> Option<&Served> {
@@ -255,6 +259,10 @@ impl Space {
 
     /// Copies a slice, and sees to the inquiries. Says whether the feed has a new cut to take, or barriers to look at.
     pub fn take_turn(&mut self, relayed: &mut Relayed<'_>, means: &mut Means, now: Now) -> bool {
+        // A job that has outlasted its copy may have made a file there again.
+        for (edition, _) in Vec::from_iter(self.opened.extract_if(..self.edition, |_, it| it.strong_count() == 0)) {
+            self.remove_folder(edition, means);
+        }
         if self.is_denied {
             self.wishes.clear();
             self.discard(relayed, means);
@@ -293,7 +301,9 @@ impl Space {
 
     fn copy_on(&mut self, relayed: &mut Relayed<'_>, means: &mut Means, now: Now) -> Result<bool> {
         if self.copy.is_none() && now >= self.retry.0 {
-            let served = Served::open(&means.disk, self.folder(), self.id, &means.config, means.seed ^ self.edition)?;
+            let folder: Arc<dyn Disk> = Arc::new(Subfolder::new(means.disk.clone(), self.folder(self.edition)));
+            self.opened.insert(self.edition, Arc::downgrade(&folder));
+            let served = Served::open(folder, self.id, &means.config, means.seed ^ self.edition)?;
             if let Some(cut) = served.last_cut() {
                 relayed.follow_on_from(cut.seal());
             }
@@ -315,12 +325,13 @@ impl Space {
             copy.served.store.abandon();
             relayed.release_cut();
         }
-        self.remove_folder(means);
+        self.opened.retain(|edition, folder| *edition != self.edition || folder.strong_count() > 0);
+        self.remove_folder(self.edition, means);
         self.edition += 1;
     }
 
-    fn remove_folder(&self, means: &mut Means) {
-        let (disk, folder) = (means.disk.clone(), self.folder());
+    fn remove_folder(&self, edition: u64, means: &mut Means) {
+        let (disk, folder) = (means.disk.clone(), self.folder(edition));
         let remove = move || {
             if let Err(error) = disk.remove_dir(&folder) {
                 tracing::warn!(folder, %error, "cannot remove a copy that is no longer served");

@@ -294,3 +294,22 @@ fn a_tablet_that_joins_at_a_box_that_is_behind_calls_no_saved_object_absent() {
     world.wait_until("the index is complete", secs(60), |world| world.status(newcomer).index_complete);
     world.check_device(newcomer);
 }
+
+#[test]
+fn a_job_that_outlasts_a_served_copy_leaves_no_file_of_it() {
+    let Depot { mut world, space, relay, office, .. } = Depot::new(Options::large(1), 1, 20);
+    let doomed = fill(&mut world, office, "order", 1, Some(OBJECT_BYTES))[0];
+    world.run_for(secs(3));
+    world.hold_jobs(relay, Some("pack the log"));
+    world.erase(doomed);
+    world.wait_until("the box begins to pack", secs(60), |world| world.held_jobs(relay) > 0);
+    let served =
+        |world: &World| world.disk(relay).files().iter().filter(|(path, _)| path.starts_with("served/")).count();
+
+    world.grant(&[Tablet { host: relay, space }], None);
+    world.wait_until("the box removes its copy", secs(60), |world| served(world) == 0);
+    world.run_held_jobs(relay);
+    assert!(served(&world) > 0, "the job has made no file");
+    world.run_for(secs(5));
+    assert_eq!(served(&world), 0, "the box keeps a file of a copy that it has given up");
+}
