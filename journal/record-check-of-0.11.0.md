@@ -31,7 +31,7 @@ A rule is named by its first words. "None" means no rule of the record, and the 
 | An old or damaged disk hides nothing | B1 S2 D8; a starter waits; no owner lacks; a device mends; a store verifies | |
 | Changing nodes loses nothing | all of these with `maps`; `rules/reshaping.py` | |
 | One node's failure stalls saving for at most 1.3 s | a write is saved while two owners work, within two minutes | **The 1.3 s:** the simulator |
-| Bulk slows only bulk | none | The simulator's crowds, of which [two in five miss](seeds-of-0.11.0.md#crowds) |
+| Bulk slows only bulk | none | The simulator's crowds, of which [over a third miss](seeds-of-0.11.0.md#crowds) |
 | Folders of earlier releases open, and a release talks to the one before | all rules, with `--upgrade-from` | |
 | The README's figures, and the bindings | none | The workloads, and the bindings' own tests |
 
@@ -85,9 +85,15 @@ A rule is named by its first words. "None" means no rule of the record, and the 
 
 ## The runs
 
-| commit | runs | requests | faults | disasters | losses or wrong answers |
-|---|---|---|---|---|---|
-| be617f11 | 14 | 462,208 | 1,359 | 4 | none |
+| commit | runs | requests | changes | faults | disasters | forms |
+|---|---|---|---|---|---|---|
+| be617f11 | 14 | 462,208 | 56,767 | 1,359 | 4 | nine of random faults: plain; and with bundles, private types or sites beside refusals, storms, relays, disasters, killed commands, full and damaged disks, thin links, wrong clocks and power cuts. The drills of sites, disks, relays and reshaping, and the upgrade from 0.10.0 |
+| 3cc38020 | 6 | 312,368 | 86,078 | 783 | 25 | four of random faults, with sites and bundles, and private types or disasters. The harsh drills, and a storm of maps |
+| 3d64b36d | 1 | 16,755 | 2,431 | 10 | 0 | the drills of sites |
+| all | 21 | 791,331 | 145,276 | 2,152 | 29 |  |
+
+**No record shows a loss or a wrong answer.** The faults of the reshaping drills and of the aftermath are not counted. Four first runs, in which the new rules were still being mended, are left out.
+The simulator found [a wrong answer at a box](bugs/a-new-tablet-at-a-stale-box-calls-saved-objects-absent.md) that no record could have shown, since no rule judges `index_complete` after a join.
 
 ## What was flagged
 

@@ -47,6 +47,41 @@ Seeds from 13100000 and from 13200000 on, in a release build.
 
 The changes of the simulator for 13020349 and 13120723 have no scenario of their own. Each of those seeds passes at its own commit with that change.
 
-## Crowds
+## The last sweeps
 
-About two in five of these seeds miss a limit of time or traffic, by the known issues on long batches and on many uploads. None loses anything.
+The goal was 20,000 plain seeds and 1,000 of each other family. **It was missed.** That takes about eleven hours of one core, and the sweeps had two to four cores of an overloaded machine for 70 minutes.
+All ran in release builds. Each family has a range of its own, 100,000 after the last. Failures are in brackets. Seeds ran in lots of 2 to 50, and a lot that was stopped is not counted.
+
+| commit | from seed | plain | `--sites` | `--bundles` | `--private` | `--crowds` | `--mixed` | `--logs` | `--zones` | `--maps` |
+|---|---|---|---|---|---|---|---|---|---|---|
+| be617f11 | 15000000 | 700 | 140 | 140 (1) | 140 | 140 (53) | 140 | 140 | 140 | 140 |
+| 1b9e8b6f | 16000000 | 780 (1) | 420 (1) | 420 (6) | 390 | 130 (45) | 260 (1) | 260 | 65 | 26 |
+| 3cc38020 | 17000000 | 660 | 360 | 330 | 330 (1) | 110 (40) | 220 | 220 | 55 | 22 |
+| 3d64b36d | 18000000 | 300 | 180 (1) | 150 | 150 | 50 (20) | 120 | 120 | 25 | 12 |
+| all |  | 2,440 (1) | 1,100 (2) | 1,040 (7) | 1,010 (1) | 430 (158) | 740 (1) | 740 | 285 | 200 |
+
+| seed | symptom | cause |
+|---|---|---|
+| `--bundles` 16200412 | an object is silently missing on a new tablet | **A wrong answer, [fixed](bugs/a-new-tablet-at-a-stale-box-calls-saved-objects-absent.md)** |
+| `--bundles` 16200006, `--sites` 16100234 | a tablet beside a lying box does not get in step | **[Fixed](bugs/a-photo-waits-for-a-box-that-was-left.md).** Both pass with the fix |
+| `--private` 17300183 | a box keeps dead bytes in a pack | **[Fixed](bugs/a-late-job-leaves-a-file-of-a-box-s-old-copy.md)** |
+| `--sites` 18100093 | a box keeps the large payload of an expired object | **Open.** The payload was being fsynced when the cutoff came. A fetch that is cancelled then still gets its name, and the removal seems to have missed it. That was read from the trace and not proven. Tablets run the same code |
+| 16000403 | digests do not agree in time on a thin link | **Open.** The tablet had a `sync` waiting and had just selected a type. That type's content took 53 s of the minute, and another type's heads came behind it. The tablet was making progress. It is like [an earlier bug](bugs/a-waiting-sync-leaves-heads-half-of-the-minute.md) |
+| `--mixed` 16400152 | a node sets apart a log that nobody harmed | **Open.** It had been wiped and refilled while the third owner was cut off. It then restarted with an erasure that it alone had, and met that owner, which still knew a boot of the lost disk. So the erasure [lapsed](../docs/internals/claims.md#lapsed-records). That is safe, and costs a needless refill. The check was left as it is. A script of this story did not bring the lapse about |
+| `--bundles` 15200040 | a bundle has moved the digest | **The simulator's.** The tablet crashed while it stored the bundle, so its digest could not be read |
+| `--bundles` 16200095, 16200105, 16200135, 16200212 | a change is called saved | **The simulator's.** Each was an edit of the members that the world had not yet noted as saved. It now takes the tablet's word for those, as it does for other edits that a tablet shows. The first three were replayed, and pass |
+
+The three open ones are in the known issues, with no test. A seed that is expected to fail would pass after any change of the protocol.
+
+### Crowds
+
+Over a third of these seeds miss a limit of time or traffic. None loses anything. Of the first 430:
+
+| narrow place | saves or syncs are held up | the longest | backlogs are sent over 1.25 times |
+|---|---|---|---|
+| links between nodes | 0 | | 0 |
+| disks | 32 | 2.1 s | 6 |
+| an uplink with a short queue | 56 | 3.0 s | 4 |
+| an uplink with a long queue | 60 | 3.2 s | 0 |
+
+The known issues had named only long batches and the short queue. They now have the long queue too, with an expected failure, and photos on slow disks. A seed that sent its backlog 2.3 times also held a save for 4.1 s.
