@@ -46,7 +46,7 @@ Three nodes with 10,000 subscriptions each, in 500 spaces, kept their serving th
 
 The third row counted all subscriptions for figures that it never read. That gives the price of one walk through 10,000 sessions: about 7 ms, nearly all of it cache misses.
 With more than three nodes, **each pool of relays made that walk up to eleven times a second,** to find its own devices. A node of that workload has about ten pools, and one that is hot hands on devices in all of them. That is up to three quarters of the thread, just when it has none to spare.
-This is computed from the code. A run with four nodes never finished loading on the crowded machine.
+That was computed from the code, since a run with four nodes never finished loading on the crowded machine. [Profiles on many machines](full-size.md#a-tenth-of-three-times-larkspur) then had 61% with the walks and 8% without.
 
 | change | by itself |
 |---|---|
@@ -56,5 +56,9 @@ This is computed from the code. A run with four nodes never finished loading on 
 | while connections wait for a visit, 4 rings publish for each of their turns, and not 32 | on such a node, 200 of 200 returning devices are served after six flushes, against 26 |
 
 `crates/feed/tests/many_spaces.rs` counts the last two. Starved rings matter twice, since their devices take the silence for a failure and subscribe again.
+
+A list of spaces made the same walk for its sites, which was 13 to 22% of the thread while the runner asked for those. It now looks only at spaces that have sites. That came after the runs, and has not been timed.
+
+**Neither workload passes yet.** [The runs](full-size.md#with-shared-rounds-and-sessions-by-space) show what fills the thread next.
 
 **Not done.** Short runs are still read and encoded within a visit, which is a third of the thread's time in a crowd. They are too short for a job each. One thread still serves all subscriptions.

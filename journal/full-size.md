@@ -219,3 +219,66 @@ It did not. A node with about 9,000 subscriptions fell behind under a returning 
 13. Do three owners of 4 cores keep 50 boxes current through the widening and the refill, now that the boxes share their rounds? If not, what fills them? The sites' machines get 8 cores this time.
 14. Does the tenth of three times Larkspur now hold? It runs twice, with and without the changes, and is profiled in its first crowd.
 15. Does a returning shift take 30 s at p99 with this release? It has not been played since 0.9.0.
+
+The build had b81cf6ca's changes and the box's fixes up to 276f2b1d, with frame pointers and no link-time optimisation. The 181 machines took 383 core-hours, of which 70 went on starting them and copying the programs.
+The tenth of Larkspur in depots was tried first only in miniature, between namespaces. [The manual](../docs/reference/scale.md) has the main figures.
+
+### Depots again: no
+
+| s | meanwhile | owners' serving threads, ran and waited for a core | what the owners sent devices |
+|---|---|---|---|
+| 0 to 200 | an owner is killed | 10 to 40% on two, and 40 to 55% on the third | 130 to 180 Mbit/s |
+| 200 to 400 | all boxes widen | 65 to 87% on each from 220 s, about half of it waiting | 670 to 1,300 |
+| 420 to 460 | the wiped owner refills | 72 to 84% on the two others | 190 to 240 |
+| 460 to 600 | up to 11,000 subscriptions come to the owners | 82 to 89% | 30 to 350 |
+| 600 to 800 | no writes | 90 to 97% | 90 to 490 |
+
+| crowd at | all: median; p99 | the six sites whose machines lost under 0.3 of a core | the first run, all |
+|---|---|---|---|
+| 90 s | 1.1; 28 | 1.0; 2.5 | 1.3; 83 |
+| 190 s | 1.1; 59 | 0.9; 2.0 | 1.3; 202 |
+| 290 s | 6.3; 32 | 2.9; 15 | 6.8; 498 |
+| 390 s | 1.7; 49 | 1.2; 2.4 | 1.5; 397 |
+| 490 s, 590 s | most never | the same | 5.7, 8.0; 295, 197 |
+
+**The first four crowds were better than in the first run, and the end was far worse.** The longest save was 146 s against 18, and saves of 55 s came before the wipe. Those were not traced.
+The runs differ in their machines and in two sets of changes, so neither difference can be given to one. That these changes made the end worse is not ruled out. The runner was up to 2.8 s late.
+
+- **While boxes widen,** a serving thread ran for 0.37 of the time, and 35% of that encoded content for rounds. That is about seven times what the rings took, so boxes still share less than in the test. Their links are full then. Two guesses: their rounds end at different flushes, and they ask for frames of different sizes, each of which has its own runs.
+- **Tablets that fall back make their owners fill relays that none of them can use.** A stream that names a site is never handed on, but it counts among a pool's devices. At 480 s, 32% of the thread went into relays' entries, and 8% into looking for devices to hand on. Leaving those streams out of the pool is the next thing to do.
+- **The gate looks at every waiting stream at each flush:** 12% at 480 s, and 17% later.
+- After play, 41% answered the runner's 50 parts, which ask for all spaces. That may have kept the run from settling.
+- Why the boxes got so little from 460 s on is not known. A box that is behind has a lower class than live frames, and gets nothing while the sockets' threads are behind.
+
+The run had not settled 230 s after the last write. Its nodes were switched off to stay within the budget, so no replica was read and no promise checked. The nodes' figures are from their traces.
+
+The first run had 16.8 cores between crowds, 0.64 to 0.77 Gbit/s, and one tablet that timed out.
+
+### A tenth of three times Larkspur
+
+Each version had six machines for nodes, and six of 8 cores for devices. The nodes of the first are of the commit before these changes, and the runner is the same.
+
+| | before | after |
+|---|---|---|
+| the serving thread ran, at about 70 s | 42 to 52% | 26 to 39% |
+| pools' share of it in the first crowd | 61% | 8% |
+| changes saved, of 8,460 a second | 3,120 | all |
+| the busy spaces' first crowd: median; p99 | most never | 4.6; 707 s |
+| the small spaces' first crowd | most never | 95; 716 s |
+| the longest save | never ended | 314 s |
+| the end | no node answered for 60 s, and the runner gave up | every replica was read, and nothing was lost or wrong. 21 waits timed out, 10 minutes after play |
+
+So the collapse is milder, and the workload still fails. Each crowd also brings about 600,000 changes that it wrote offline. The nodes were still saving those two minutes after play, with windows of 0.5 MB/s.
+The thread ran for 0.3 to 0.45 of the time and waited for a core for as long, on machines whose tunnels take a core too. Its profile is now flat: rings 18%, single turns 11%, metrics 10%, notices 10%.
+Two real devices that timed out had some hundred objects pending and nothing unsaved. Whether they were stuck or only slow was not found out.
+
+### The shift with 0.11.0
+
+The median was 26.4 s and the p99 47.6, against 25.8 and 32.0 with 0.9.0. 1,488 tablets took over 30 s, against 144. The runner was 1.0 s late, but the tablets on machines under 80% busy had a p99 of 39 s too.
+
+| returned from | 200 s | 260 | 320 | 380 | 440 |
+|---|---|---|---|---|---|
+| p99 on machines that lost under 0.3 of a core | 24 | 27 | 30 | 38 | 45 |
+
+Saves took 4.9 s at p99 and 8.7 at most, against 2.2 at most. **This may be a regression since 0.9.0.** The nodes were not profiled, and one run on other machines cannot tell.
+The owner in the dead zone came back when play ended, had 1.9 million changes to read, and agreed after 89 s. Its machine lost 0.7 of a core. That breaks the promise of 60 s, and is in the known issues.
