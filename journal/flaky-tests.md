@@ -106,7 +106,7 @@ A wait for a healthy cluster before the stop left 1 of 160. With the usual minut
 
 `puts::a_pending_object_takes_no_import…` once saw one of its 20 puts succeed on a busy machine. It now takes up to two such puts if each has waited 5 s, and still demands 20 refusals. Nobody else has checked that.
 A script got the same answer by freezing the nodes for 6 s, and the refusal with freezes of up to 4.6 s. The manual allows that: after 5 s without a node, a device counts as offline.
-The test failed again, in 3 of 26 runs with stops or delayed threads, with a put that had taken under 5 s. [The put had fetched the photo](bugs/thrifty-put-fetches-photos.md). A script with a device that is 5,000 objects behind showed that 6 times of 6, and never with the fix.
+The test failed again, in 4 of about 50 runs with stops or delayed threads, with a put that had taken under 5 s. [The put had fetched the photo](bugs/thrifty-put-fetches-photos.md), and with that fixed the test passed 44 of 44. A script with a device that is 5,000 objects behind showed that 6 times of 6, and never with the fix.
 
 ## A status that was ahead of the box
 
@@ -128,22 +128,40 @@ The delays are a second way to look. A preloaded library sleeps at random after 
 
 With the pause mended, the test of the budget still failed 4 of 123 runs. Three times the box had [kept the video and given up its orders too](bugs/a-box-keeps-a-payload-of-a-type-that-it-has-given-up.md), so some of the earlier three failures may have had that cause. The test now also puts such a file back.
 The fourth was the test's own race. A box that gives a type up makes its copy again at its next cut, so it can be ready, then not, and then ready. The test asked `/readyz` once, and now waits for its answer.
-With both changes, none of 73 runs failed.
+With both changes, none of 137 runs failed.
 
 ## Tablets that rightly left their box
 
 Two of 62 runs of the same file found a tablet away from its box after a `sync`. One had been turned away by a box that was stopped just as the tablet's grant came, and one had waited for 10 s. Both are by design.
-The check is now made again if the tablet has left, but only once in a test. That was needed in 1 of 36 runs, and none failed.
+The check is now made again if the tablet has left, but only once in a test. That was needed in 1 of 69 runs, and none failed.
 
 ## A node that was down for a moment
 
-The test of the status page with 15 nodes failed 1 of 23 runs with the stops. It read `spaces_unavailable` once, while a further node was stopped. It now waits for the exact figures, and passed 12 of 12.
+The test of the status page with 15 nodes failed 1 of 23 runs with the stops. It read `spaces_unavailable` once, while a further node was stopped. It now waits for the exact figures, and passed 24 of 24.
 
 ## Tests that were older than what nodes now do under strain
 
 | test | failed | why, and what it does now |
 |---|---|---|
-| `long_chains_keep_their_order…` in `crates/server` | 3 of 5 runs with delayed threads | It wanted no offer deferred. A node whose disk is slow now answers `Crowded`, which that counter includes. The test reads the verdicts, and fails if a change lacks a parent that the same node then saves. With its offers reversed it fails |
-| `reshaping::spaces_that_cannot_save…` | once, with stops and delays | `cluster status` now has a line for a slow node, which the test took for a space. It skips those lines |
-| `fleet::more_spaces_and_members…` | once, in the same way | One grant was missing from the list, probably since the owner that gave it was behind. It waits until all owners agree |
+| `long_chains_keep_their_order…` in `crates/server` | 3 of 13 runs, all with delayed threads | It wanted no offer deferred. A node whose disk is slow now answers `Crowded`, which that counter includes. The test reads the verdicts, and fails if a change lacks a parent that the same node then saves. With its offers reversed it fails. It passed 123 of 123 |
+| `reshaping::spaces_that_cannot_save…` | 2 of about 20 runs with stops | `cluster status` now has a line for a slow node, which the test took for a space. It skips those lines |
+| `fleet::more_spaces_and_members…` | once, with stops and delays | One grant was missing from the list, probably since the owner that gave it was behind. It waits until all owners agree |
 | "a refusal is told, listed and retried" in TypeScript | 1 of 23 runs in Chromium with stops | A refusal is rightly in doubt if a node has been slow to answer the first offer. The event, the list and the reason must now agree on that |
+
+## What else was repeated for 0.11.0
+
+All ran at a load of 150 to 350, on 32 cores.
+
+| tests | how | runs | failures |
+|---|---|---|---|
+| enrolment, access, bundles, private types and the commands for sites | stops or delays | over 50 each | none |
+| the manual's pages, and `checks/enrol` | stops or delays | 7 or 8 each | none |
+| Python, and TypeScript in Node.js and in the example | stops, or plain | 28 or more each | none |
+| the workloads of `crates/fleet` | plain | 2 or 3 each | none |
+| the drills for sites | plain | 15 | none |
+| the cases for alerts, backup keys, buckets, second disks, spares, draining, enrolment and private types | plain | 2 to 10 each | none |
+
+Kotlin, Swift, qemu and Wine were only read. Four tests failed and are unchanged:
+
+- `lanes::a_photo_goes_up_once…` sent just over its limit of 8 MiB in 1 of 34 runs with stops, and once among the other tests of its program. It passed all 70 plain or delayed runs.
+- Two tests in `leaving.rs` ran out of their 30 s for a `sync`, and a query in `what_is_no_plain_read…` out of its 10 s. Each did so once, with stops and delays together, at the lowest priority and a load of about 300.
