@@ -22,7 +22,7 @@ The first three are known issues, with expected failures.
 
 - **Pins never come from a box.** A photo of 30 MiB that the box held crossed the uplink, and with that down a small one stayed pending. It would take a box that answers pulls for types that a tablet skips.
 - **A box with no uplink turns away a tablet that selects one type which it lacks,** even a type with no objects. That tablet gets no other type, and no mail.
-- **A saved edit of a skipped object can stay proposed.** A stub's heads cannot tell a child of the edit from a concurrent one. Dropping the proposal whenever the heads move would hide unsaved work in place of showing saved work, which is the worse mistake for a crew.
+- **A saved edit of a skipped object can stay proposed.** A stub's heads cannot tell a child of the edit from a concurrent one. Dropping the proposal whenever the heads move would hide unsaved work in place of showing saved work, which is the worse mistake for a crew. It has [since been fixed](bugs/saved-edit-stays-proposed.md) by asking a node.
 - **Thrifty tablets fetch a box's mail,** and that stays. An app turns thrifty on a van's metered link, but mail crosses only the van's own network. Holding it back would hide the photo that is to be countersigned, and the checklist in its batch.
 - When a box is revoked, or loses a private type, the next `sync` there took 8 s. The first `fetch` after the uplink went silent took 18 s at a box and 8 s without. Both are within the 45 s that a box may cost.
 - With a budget of 100 MiB, a box fetched 140 MB of a type of 157 MB before it gave that up, and 50 MB again after a restart.

@@ -127,6 +127,11 @@ impl Pouch {
         !self.kept.is_empty() && self.sweep.commit != Some(core.store.committed())
     }
 
+    /// Has it looked at again, although the store has not changed.
+    pub(super) fn sweep_again(&mut self) {
+        self.sweep.commit = None;
+    }
+
     /// Drops the statements that are saved, dead or too old, and those whose authors have lost the right to them.
     pub fn sweep(&mut self, core: &Core, local: &Local) -> Result<()> {
         let changes: usize = self.kept.values().map(|it| it.changes.len()).sum();
@@ -154,6 +159,7 @@ impl Pouch {
         for number in ended {
             self.remove(core, number);
         }
+        self.choose_question(core, local)?;
         self.sweep.commit = Some(core.store.committed());
         Ok(())
     }

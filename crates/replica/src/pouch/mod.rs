@@ -4,6 +4,7 @@
 
 mod exchange;
 mod judging;
+mod skipped;
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -13,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use instep_disk::Disk;
-use instep_model::{Change, ChangeId, DeviceId, Payload, SpaceId};
+use instep_model::{Change, ChangeId, DeviceId, Heads, Payload, SpaceId};
 use instep_wire::{
     Channel, ConnId, Now,
     bundle::{STATEMENT_BYTES, Statement, StatementId, is_payload_of},
@@ -43,6 +44,8 @@ pub(crate) struct Kept {
     received_ms: u64,
     bytes: usize,
     pub changes: Vec<Outline>,
+    /// The heads of its first object, if that is skipped, when a node last said that it lacks this statement.
+    unsaved_at: Heads,
 }
 
 #[derive(Debug)]
@@ -56,6 +59,9 @@ pub(crate) struct Pouch {
     /// How many statements have gone since it was opened.
     removals: u64,
     sweep: Sweep,
+    /// The statement that a node is being asked about, and its first object's heads at the time.
+    question: Option<(u64, Heads)>,
+    last_asked: u64,
     /// Whether a colleague's statement has come or gone, and the app has yet to be told.
     pub has_news: bool,
     /// With the box at which the space is followed, on this subscription.
@@ -71,7 +77,19 @@ impl Pouch {
     pub fn new(core: &Core, space: SpaceId) -> Self {
         let (kept, numbers, sweep) = Default::default();
         let disk = core.scratch_disk.clone();
-        Self { disk, space, kept, numbers, next_number: 0, removals: 0, sweep, has_news: false, exchange: None }
+        Self {
+            disk,
+            space,
+            kept,
+            numbers,
+            next_number: 0,
+            removals: 0,
+            sweep,
+            question: None,
+            last_asked: 0,
+            has_news: false,
+            exchange: None,
+        }
     }
 
     /// The pouches on the disk.
@@ -129,7 +147,17 @@ impl Pouch {
 
     fn note(&mut self, statement: &Statement, [number, received_ms]: [u64; 2], bytes: usize) {
         let changes = Outline::all_of(statement);
-        self.kept.insert(number, Kept { id: statement.id, author: statement.author, received_ms, bytes, changes });
+        self.kept.insert(
+            number,
+            Kept {
+                id: statement.id,
+                author: statement.author,
+                received_ms,
+                bytes,
+                changes,
+                unsaved_at: Heads::default(),
+            },
+        );
         self.numbers.insert(statement.id, number);
         self.next_number = self.next_number.max(number.saturating_add(1));
     }

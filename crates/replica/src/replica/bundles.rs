@@ -183,14 +183,24 @@ impl Replica {
     pub(super) fn tend_pouches(&mut self) {
         for id in Vec::from_iter(self.pouches.keys().copied()) {
             self.exchange_with_box(id, None);
-            match self.pouches.get_mut(&id).zip(self.spaces.get(&id)) {
+            match self.pouches.get_mut(&id).zip(self.spaces.get_mut(&id)) {
                 Some((pouch, space)) => {
                     pouch.sweep_if_due(&mut self.core, space.local());
+                    pouch.pursue_question(&mut self.core, |core, change| {
+                        if !space.awaits_save_checks() {
+                            self.agenda.stir(id);
+                        }
+                        space.ask_about_shared(core, &change.ty, change.tree, change.id)
+                    });
                     if std::mem::take(&mut pouch.has_news) {
                         self.core.tell(Event::Proposals { space: id });
                     }
                 }
-                None => self.pouches.remove(&id).iter().for_each(Pouch::remove_all),
+                None => {
+                    if let Some(pouch) = self.pouches.remove(&id) {
+                        pouch.remove_all();
+                    }
+                }
             }
         }
     }

@@ -368,6 +368,21 @@ impl Space {
         self.syncs.passage(core, &self.stream, barrier, object, entry.as_ref().map(|entry| &entry.period), is_present)
     }
 
+    /// Has the node asked about a colleague's change whenever one is in reach. Says false, once, if it lacks that.
+    pub fn ask_about_shared(
+        &mut self,
+        core: &mut Core,
+        ty: &TypeName,
+        object: TreeId,
+        change: instep_model::ChangeId,
+    ) -> bool {
+        self.save_checks.want(core, ty.clone(), object, change)
+    }
+
+    pub fn awaits_save_checks(&self) -> bool {
+        self.save_checks.are_waiting()
+    }
+
     /// See [`Replica::ask_if_saved`](crate::Replica::ask_if_saved).
     pub fn ask_if_saved(
         &mut self,

@@ -84,6 +84,10 @@ impl SaveChecks {
         Ok(())
     }
 
+    pub fn are_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     pub fn has_asked(&self, channel: Channel) -> bool {
         self.asked_on == Some(channel)
     }

@@ -363,7 +363,6 @@ fn a_kill_at_any_write_leaves_all_of_a_bundle_or_none() {
 }
 
 #[test]
-#[should_panic(expected = "a saved edit is shown as proposed")]
 fn a_saved_edit_of_a_skipped_object_is_proposed_no_more() {
     let (mut world, space, _) = cluster(Options::small(13));
     let crew @ [ada, ben] = [TYPES, &["photo"]].map(|types| world.join(space, types));
@@ -377,5 +376,34 @@ fn a_saved_edit_of_a_skipped_object_is_proposed_no_more() {
     world.reconnect(ben);
     world.sync(ben);
     assert!(world.is_saved(edit));
+    // The tablet asks a node, after the `sync` has brought the heads.
+    world.run_for(secs(1));
     assert!(world.proposals(ben).unwrap().is_empty(), "a saved edit is shown as proposed");
+}
+
+#[test]
+fn an_unsaved_edit_of_a_skipped_object_stays_proposed_while_others_edit_that() {
+    let (mut world, space, _) = cluster(Options::small(14));
+    let crew @ [ada, ben] = [TYPES, &["photo"]].map(|types| world.join(space, types));
+    let office = world.join(space, TYPES);
+    let order = fill(&mut world, ada, "order", 1, None)[0];
+    world.sync(ada);
+    world.sync(office);
+    enter_tunnel(&mut world, crew);
+    world.edit(ada, order);
+    assert_eq!(hand_over(&mut world, crew).unwrap(), 1);
+    world.edit(ada, order);
+    world.reconnect(ben);
+    for _ in 0..3 {
+        world.edit(office, order);
+        world.sync(office);
+        world.sync(ben);
+        world.run_for(secs(1));
+        assert_eq!(world.proposals(ben).unwrap().len(), 1);
+    }
+    world.reconnect(ada);
+    world.sync(ada);
+    world.sync(ben);
+    world.run_for(secs(1));
+    assert!(world.proposals(ben).unwrap().is_empty());
 }
