@@ -146,3 +146,4 @@ The new `huge_programs` races the 10 s of a query, so it is not run on Arm, whic
 | `reshaping::spaces_that_cannot_save…`, `fleet::more_spaces_and_members…` | The first skips lines about slow nodes, and the second waits for all owners. The assertions are the same | not yet |
 | TypeScript's "a refusal is told, listed and retried" | `inDoubt` must agree between the event, the list and the reason. It had to be false, which a slow node breaks | not yet |
 | TypeScript's "closing tells each write the truth", "bad input…", "tabs share one device…" and "the crew's app", and Python's `test_waits_hold_up_no_write…` | They have [further calls and checks](testing-0.11.0-typescript-and-waits.md). None is removed. The first now expects 101 objects, since it writes one more | not yet |
+| the drill of `checks/record` that puts all nodes' folders back | The copies are still made one after another. Each then gets the large payloads that its node has gained meanwhile | [One run's copies had a record without its payload](flaky-tests.md#copies-that-had-a-record-without-its-payload), and its author had rightly freed that | not yet |

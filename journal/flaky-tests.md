@@ -165,3 +165,11 @@ Kotlin, Swift, qemu and Wine were only read. Four tests failed and are unchanged
 
 - `lanes::a_photo_goes_up_once…` sent just over its limit of 8 MiB in 1 of 34 runs with stops, and once among the other tests of its program. It passed all 70 plain or delayed runs.
 - Two tests in `leaving.rs` ran out of their 30 s for a `sync`, and a query in `what_is_no_plain_read…` out of its 10 s. Each did so once, with stops and delays together, at the lowest priority and a load of about 300.
+
+## Copies that had a record without its payload
+
+The last witness of `55-promises` once found that no node had a large payload. The drill copies the nodes' folders one after another, under load, and later puts them all back.
+An on-demand write of 40 kB was under way during those copies, by the record's times. Our reading is that the last copy had its record, from a third owner that had yet to fetch the payload, and that the other two were older than the write. The copies themselves were gone.
+The author had freed the payload once `cluster backup` had it, so nobody could bring it. The guarantees state that limit, and `sync` named the object.
+
+Freezing all nodes together would have ended the skew between the logs, which the drill should keep. So each copy now also gets the payloads that its node has after the last copy.

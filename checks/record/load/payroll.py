@@ -22,6 +22,7 @@ class Payroll:
     def __init__(self, world: World) -> None:
         self._world, rig = world, world.rig
         self._space = rig.new_space("payroll")
+        rig.instep("space", "allow-private", self._space, *rig.admin)
         self._office = rig.device("paymaster", spaces=[self._space])
         self._tablets = [rig.device(f"payee{number}", spaces=[self._space], role="reader") for number in range(4)]
         self._keys: dict[Process, str] = {tablet: tablet.id for tablet in self._tablets}

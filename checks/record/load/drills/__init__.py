@@ -25,7 +25,7 @@ class Drills:
         stage = self._stage
         for node in stage.nodes:
             folders.take(node, Copy.OLD)
-            folders.take(node, Copy.BACKUP)
+        folders.back_up(stage.nodes)
         stage.prober.listen()
         for name in stage.world.options.drills:
             for drill in BY_NAME[name]:

@@ -25,6 +25,21 @@ def take(node: Node, copy: Copy) -> None:
         shutil.copytree(node.data, path_of(node, copy))
 
 
+def back_up(nodes: list[Node]) -> None:
+    """One after another, so their logs end at different times. The last may then have a record whose large payload came
+    only to the earlier ones, and after their copies. So each copy gets the payloads that its node has at the end."""
+    for node in nodes:
+        take(node, Copy.BACKUP)
+    for node in nodes:
+        with frozen(node):
+            for payload in node.data.glob("payloads/*/*/*"):
+                copied = path_of(node, Copy.BACKUP) / payload.relative_to(node.data)
+                if not payload.suffix and not copied.exists():
+                    copied.parent.mkdir(parents=True, exist_ok=True)
+                    copied.with_suffix(".part").unlink(missing_ok=True)
+                    shutil.copy2(payload, copied)
+
+
 def put_back(node: Node, copy: Copy) -> None:
     node.wipe()
     shutil.copytree(path_of(node, copy), node.data)

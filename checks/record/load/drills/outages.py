@@ -145,8 +145,8 @@ def revoke(stage: Stage) -> None:
 def finish_moving(stage: Stage) -> None:
     stage.cluster.await_health()
     stage.cluster.hand_out_the_file()
+    folders.back_up(stage.nodes)
     for node in stage.nodes:
-        folders.take(node, Copy.BACKUP)
         if not folders.path_of(node, Copy.OLD).exists():
             folders.take(node, Copy.OLD)
 
