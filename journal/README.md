@@ -45,7 +45,6 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [What packing costs a widening](widening-from-packs.md)
 - [Rings: tablets in step, off the serving thread](ring.md)
 - [Serving devices on a thread of their own](serving-thread.md)
-- [Fifty boxes, and nine thousand subscriptions](boxes-and-subscriptions.md)
 - [One thread for quiet connections](quiet-connections.md)
 - [Serving a hot space from more than three nodes](relays.md)
 - [Relays as a pool](relay-pool.md)
@@ -190,8 +189,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 ## Checks of each release
 
 - [Checking the promises from outside, after the restructuring](record-check-after-the-restructuring.md)
-- [The promises of 0.11.0, and the record that was checked against them](record-check-of-0.11.0.md)
 - [Recorded requests, before and after the first fixes of 0.10.0](record-check-of-0.10.0.md)
+- [The promises of 0.11.0, and the record that was checked against them](record-check-of-0.11.0.md)
 - [The record check of 0.9.0](record-check-of-0.9.0.md)
 - [Checking returns, groups and the device's new store from outside](record-check-of-returns-and-groups.md)
 - [Seeds of 0.10.0](seeds-of-0.10.0.md)
@@ -204,8 +203,10 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [Planted bugs of 0.10.0](planted-bugs-of-0.10.0.md)
 - [Testing what apps and admins call, for 0.11.0](testing-0.11.0-apps-and-grants.md)
 - [Testing the backup that follows, the digest in each beat, and what operators are told](testing-0.11.0-backup-digests-and-reports.md)
-- [Testing TypeScript, the browser and waits that can be cancelled](testing-0.11.0-typescript-and-waits.md)
+- [Testing buckets, enrolment and an operator's commands, for 0.11.0](testing-0.11.0-operations.md)
 - [Testing what comes back after a disaster](testing-0.11.0-restores.md)
+- [Testing sites and bundles before 0.11.0](testing-0.11.0-sites-and-bundles.md)
+- [Testing TypeScript, the browser and waits that can be cancelled](testing-0.11.0-typescript-and-waits.md)
 - [Testing refusals, keys and fetches from outside](testing-refusals-and-keys.md)
 - [Backups, restores and deletion, tried from outside](backups-from-outside.md)
 - [Changes of map, checked from outside](changes-of-map-from-outside.md)
@@ -228,8 +229,8 @@ Each entry has a problem, the options that were tried with their numbers, and th
 - [The page on performance of 0.9.0](performance-0.9.0.md)
 - [Figures from many machines, up to 0.6.0](scale-0.6.0.md)
 - [Larkspur with 0.7.0](scale-0.7.0.md)
-- [Figures from many machines, before 0.9.0 was finished](scale-before-0.9.0.md)
 - [Figures from many machines, of 0.9.0](scale-0.9.0.md)
+- [Figures from many machines, before 0.9.0 was finished](scale-before-0.9.0.md)
 - [What the fixes of 0.10.0 cost the main job](cost-of-0.10.0.md)
 - [What the fixes of 0.11.0 cost the main job](cost-of-0.11.0.md)
 - [What the fixes of 0.8.0 cost the main job](cost-of-0.8.0.md)

@@ -32,6 +32,8 @@ def disagreements() -> list[str]:
     sources = (file.read_text() for file in ROOT.glob("crates/**/*.rs"))
     tests = [name for source in sources for name in re.findall(r"(?s)#\[should_panic.*?\bfn (\w+)", source)]
     of_titles = _differences(_marked(TITLE), titles, "the README's known issues")
+    if (ROOT / "docs/reference/known-issues.md").read_text().count("\n- **") != len(titles):
+        of_titles.append("known-issues.md and the README do not list the same number of bugs")
     return of_titles + _differences(_marked(TEST), tests, "the tests that should panic")
 
 
