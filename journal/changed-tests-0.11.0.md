@@ -134,16 +134,33 @@ The new `huge_programs` races the 10 s of a query, so it is not run on Arm, whic
 | enrolment's `an_idle_tablet_lapses…` and `each_wrong_request_is_told_why…` (new in this round) | The first one's endless wait fails after 120 s. The second tries three more wrong tokens. | A miss hung the test, and more tokens are refused. | stricter |
 | the model of deposits in crates/rules, with `each_part_of_the_rule_for_deposits_is_needed` | An owner can also leave a space and stay in the map with its record. Two more flaws must do harm. | A later change of the map can bring such a node back. | stricter |
 | `remote_places_have_a_scheme_and_folders_have_none` | It moved to crates/cli/src/location.rs unchanged. | The file was replaced. | as strict |
-| `an_upload_or_a_long_batch_goes_on_while_the_links_between_the_owners_blink` | Its third case, with blinks of 7 s, is a test of its own with the same limit of 75 s, for three more sizes too. | It passed at b2278e4d, and takes 100.6 s at 07ee312a. That [regression](bugs/an-upload-that-ends-in-a-blink-is-turned-away.md) is fixed. | stricter |
+| `an_upload_or_a_long_batch_goes_on_while_the_links_between_the_owners_blink` | Its third case, with blinks of 7 s, is a test of its own with the same limit of 75 s, for three more sizes too. | It passed at b2278e4d, and takes 100.6 s at 07ee312a. That [regression](bugs/an-upload-that-ends-in-a-blink-is-turned-away.md) is fixed. | stricter. A model's reading: stricter. The limits and the first size stay |
 | the cases `space_past_the_limit_on_types_fails_or_keeps_growing` and `too_many_types_lock_every_device_out` | The two owners are a round trip of 1 s apart while the writers race, where they were 0.2 s. | At 07ee312a the first one's set-up lost that race 7 times of 7, so the space never passed the limit. With 1 s it won 4 times of 4. What narrowed the window was not traced. | as strict: the verdicts are the same |
-| the simulator's check that a bundle moves no digest | A digest that cannot be read afterwards passes if the machine has crashed in that call. | In seed 15200040 of `--bundles` it crashed while it stored the bundle. | as strict for a machine that lives |
-| the rule "an expired object stays gone" of `checks/record` | A `fetch` that answers `erased` is held to the device's last `sync`, like a `get`. A new falsification shows that this can fail. | A device that had not heard of the expiry answered so from its own store. An erasure is final, and the answer has no content. | narrower in that one answer |
-| the random faults of boxes in `checks/record` | A box on an empty or old disk gets the present cluster file. | One was wiped after all three first nodes had been replaced, and so knew no node. The guarantees state that limit. | as strict |
-| `Depot::check` in `crates/server/tests/site.rs` | Once in a test, a tablet may have left its box during the check, which is then made again in full. A box that [the machine holds up](flaky-tests.md#tablets-that-rightly-left-their-box) is left by design | not yet. It is weaker by that one departure; the simulator's tests allow none |
-| `a_box_gives_up_the_type_that_does_not_fit…`, `a_tablet_joins_stays_in_step…` | They wait for `/readyz` and for the metric of readiness, where they asked once. The first also wants a spared payload to go | not yet |
-| `test_one_nodes_page_shows_the_whole_cluster…` | It waits for the same figures that it read once | not yet |
-| `long_chains_keep_their_order…` | It looks at the verdicts, since [the counter also has offers that a slow disk defers](flaky-tests.md#tests-that-were-older-than-what-nodes-now-do-under-strain) | not yet |
-| `reshaping::spaces_that_cannot_save…`, `fleet::more_spaces_and_members…` | The first skips lines about slow nodes, and the second waits for all owners. The assertions are the same | not yet |
-| TypeScript's "a refusal is told, listed and retried" | `inDoubt` must agree between the event, the list and the reason. It had to be false, which a slow node breaks | not yet |
-| TypeScript's "closing tells each write the truth", "bad input…", "tabs share one device…" and "the crew's app", and Python's `test_waits_hold_up_no_write…` | They have [further calls and checks](testing-0.11.0-typescript-and-waits.md). None is removed. The first now expects 101 objects, since it writes one more | not yet |
-| the drill of `checks/record` that puts all nodes' folders back | The copies are still made one after another. Each then gets the large payloads that its node has gained meanwhile | [One run's copies had a record without its payload](flaky-tests.md#copies-that-had-a-record-without-its-payload), and its author had rightly freed that | not yet |
+| the simulator's check that a bundle moves no digest | A digest that cannot be read afterwards passes if the machine has crashed in that call. | In seed 15200040 of `--bundles` it crashed while it stored the bundle. | as strict for a machine that lives. A model's reading: the same |
+| the rule "an expired object stays gone" of `checks/record` | A `fetch` that answers `erased` is held to the device's last `sync`, like a `get`. A new falsification shows that this can fail. | A device that had not heard of the expiry answered so from its own store. An erasure is final, and the answer has no content. | narrower in that one answer. A model's reading: **weaker in that answer.** Any answer with content is judged as before |
+| the random faults of boxes in `checks/record` | A box on an empty or old disk gets the present cluster file. | One was wiped after all three first nodes had been replaced, and so knew no node. The guarantees state that limit. | as strict. A model's reading: **a little weaker.** It gets that file after every wipe, also while an old node is left. So these faults no longer show that a box finds a new map from an old one |
+
+## In the last testing
+
+A model that had made none of these changes gave each verdict, by reading the changes from be617f11 to 20c06e82. It ran nothing.
+
+| test | what changed, and why | verdict |
+|---|---|---|
+| `Depot::check` in `crates/server/tests/site.rs` | Once in a test, a tablet may have left its box during the check, which is then made again in full. A box that [the machine holds up](flaky-tests.md#tablets-that-rightly-left-their-box) is left by design | **weaker by one departure in each test,** whatever its cause. A tablet that always leaves still fails, and so does a wrong digest. The simulator's tests allow none |
+| `a_box_gives_up_the_type_that_does_not_fit…`, `a_tablet_joins_stays_in_step…` | They wait for `/readyz` and for the metric of readiness, where they asked once. The first also wants a spared payload to go | as strict in what must come true, though it may now take until the end of the wait. The spared payload makes the first stricter |
+| `test_one_nodes_page_shows_the_whole_cluster…` | It waits for the same figures that it read once | the figures are as exact. **A wrong one that ends within 30 s now passes** |
+| `long_chains_keep_their_order…` | It looks at the verdicts, since [the counter also has offers that a slow disk defers](flaky-tests.md#tests-that-were-older-than-what-nodes-now-do-under-strain) | as strict about the order, and the counts stay. It no longer shows that a sound node defers nothing |
+| `reshaping::spaces_that_cannot_save…`, `fleet::more_spaces_and_members…` | The first skips lines about slow nodes, and the second waits for all owners. The assertions are the same | as strict |
+| TypeScript's "a refusal is told, listed and retried" | `inDoubt` must agree between the event, the list and the reason. It had to be false, which a slow node breaks | **weaker:** a binding that calls every refusal doubtful would now pass. It is stricter about the list's length and the reason |
+| TypeScript's "closing tells each write the truth", "bad input…", "tabs share one device…" and "the crew's app", and Python's `test_waits_hold_up_no_write…` | They have [further calls and checks](testing-0.11.0-typescript-and-waits.md). None is removed. The first now expects 101 objects, since it writes one more | stricter |
+| the drill of `checks/record` that puts all nodes' folders back | The copies are still made one after another. Each then gets the large payloads that its node has gained meanwhile. [One run's copies had a record without its payload](flaky-tests.md#copies-that-had-a-record-without-its-payload), and its author had rightly freed that | **weaker.** A failing fault test got a milder fault, on a cause that was inferred and not reproduced. The drill no longer meets a record that lacks its payload in all copies, and a tablet need not bring back a payload that came during the copies. The rules and the skew between the logs stay |
+| the simulator's check that a change is called saved only if it is | It takes a tablet's word for an edit of the members, since the world misses one that leaves them as they were | as strict where each step is checked, since two copies are then sought on the nodes' disks. **With `check_each_step` off, that word is not checked on the spot** |
+| the simulator's checks that no valid change is refused | A private change may be refused if it was made before its space's mark was saved | by design. The excuse holds for any reason of refusal, but random runs mark their spaces first |
+| the simulator's runs with private types, the command's `content_follows_the_grant…`, and the drill and the part for private types in `checks/record` | They mark the space before they write. The command's test first wants the refusal | by design. The refusal is left to that test, two scenarios and two cases |
+| `bundles::a_saved_edit_of_a_skipped_object_is_proposed_no_more` (new in this round) | It is no expected failure any more, and looks 1 s after the `sync`, where it looked at once | **weaker than its first form by that second,** which the manual states. A new test shows that an unsaved edit stays |
+| `a_box_passes_shared_work_on…`, the cases in `spares.py`, and the feed's `widening` | Their set-ups or waits moved into shared functions | as strict |
+| the two rules for the drill of private types | They moved to `rules/privacy.py`, and each has a falsification now | stricter |
+| the golden files ledger.txt, devices.txt and relays.txt | Fields have new names or places, and `Members` shows one more that is not sent | as strict: no bytes changed |
+| the planted bugs in the weighing of heads, the syncs and a box's budget | They quote the new files and lines, and name the same tests | as strict. They were not planted again for this reading |
+| the enrolment step | It runs in a network of its own | as strict |
+| the generated client of the OpenAPI step | It also waits for its put's `saved` in the event stream | stricter |
