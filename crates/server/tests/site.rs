@@ -378,8 +378,9 @@ fn a_box_gives_up_the_type_that_does_not_fit_and_says_so() {
     let videos = |name| depot.folder(name).join(format!("payloads/{}/766964656f", depot.space));
     let file = fs::read_dir(videos("office")).unwrap().next().unwrap().unwrap();
     let spared = videos("box").join(file.file_name());
-    fs::create_dir_all(videos("box")).unwrap();
-    fs::hard_link(file.path(), &spared).unwrap();
+    // The box's own copy may be there still, and it may remove the folder at any moment.
+    let plant = || fs::create_dir_all(videos("box")).and_then(|()| fs::hard_link(file.path(), &spared));
+    wait_for("room for a spared payload", || plant().ok());
     wait_for("the spared payload to go", || (!spared.exists()).then_some(()));
     assert_eq!(depot.status().spaces[0].refused, types(["video"]).unwrap());
 }
