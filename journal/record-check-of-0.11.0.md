@@ -90,7 +90,8 @@ A rule is named by its first words. "None" means no rule of the record, and the 
 | be617f11 | 14 | 462,208 | 56,767 | 1,359 | 4 | nine of random faults: plain; and with bundles, private types or sites beside refusals, storms, relays, disasters, killed commands, full and damaged disks, thin links, wrong clocks and power cuts. The drills of sites, disks, relays and reshaping, and the upgrade from 0.10.0 |
 | 3cc38020 | 6 | 312,368 | 86,078 | 783 | 25 | four of random faults, with sites and bundles, and private types or disasters. The harsh drills, and a storm of maps |
 | 3d64b36d | 1 | 16,755 | 2,431 | 10 | 0 | the drills of sites |
-| all | 21 | 791,331 | 145,276 | 2,152 | 29 |  |
+| 557b75f5 | 7 | 276,642 | 38,751 | 386 | 3 | three of random faults: plain; sites, bundles and private types; sites, bundles and disasters. The drills of sites, disks and relays. The upgrade from 0.10.0, which [ended early](#what-was-flagged) |
+| all | 28 | 1,067,973 | 184,027 | 2,538 | 32 |  |
 
 **No record shows a loss or a wrong answer.** The faults of the reshaping drills and of the aftermath are not counted. Four first runs, in which the new rules were still being mended, are left out.
 The simulator found [a wrong answer at a box](bugs/a-new-tablet-at-a-stale-box-calls-saved-objects-absent.md) that no record could have shown, since no rule judges `index_complete` after a join.
@@ -101,3 +102,6 @@ The simulator found [a wrong answer at a box](bugs/a-new-tablet-at-a-stale-box-c
 |---|---|
 | An expired object was still known: a `fetch` answered `erased` | **The checker's.** The object had been erased and then expired, and the tablet had heard only of the first. An erasure is final, so it asked no node. That answer is now held to its last `sync` |
 | A box was still filling a minute after the load | **The load's.** It was wiped after all three first nodes had been replaced, and came back with the first cluster file. That is a stated limit. Its tablets went to the owners after 13 s |
+| The upgrade at 557b75f5, with `--seed 1502`, ended in its aftermath: `cluster open` refused after a restore | **Open.** The drill `resize` had moved a space, and `open` said that a restored folder had a space that had moved since its backup. The drills copy the folders just after a move, so the former owner probably still had it, and the refusal would then be right. That was not proven. No other rule was broken up to there, but the last two disasters were not played. The seed that CI plays does not reach `resize` |
+
+The product's code at 557b75f5 is that of the release. The drills of reshaping were not repeated on it.

@@ -49,7 +49,7 @@ The changes of the simulator for 13020349 and 13120723 have no scenario of their
 
 ## The last sweeps
 
-The goal was 20,000 plain seeds and 1,000 of each other family. **It was missed.** That takes about eleven hours of one core, and the sweeps had two to four cores of an overloaded machine for 70 minutes.
+The goal was 20,000 plain seeds and 1,000 of each other family. **It was missed.** That takes about eleven hours of one core, and the sweeps had two to four cores of an overloaded machine for an hour and a half.
 All ran in release builds. Each family has a range of its own, 100,000 after the last. Failures are in brackets. Seeds ran in lots of 2 to 50, and a lot that was stopped is not counted.
 
 | commit | from seed | plain | `--sites` | `--bundles` | `--private` | `--crowds` | `--mixed` | `--logs` | `--zones` | `--maps` |
@@ -58,7 +58,8 @@ All ran in release builds. Each family has a range of its own, 100,000 after the
 | 1b9e8b6f | 16000000 | 780 (1) | 420 (1) | 420 (6) | 390 | 130 (45) | 260 (1) | 260 | 65 | 26 |
 | 3cc38020 | 17000000 | 660 | 360 | 330 | 330 (1) | 110 (40) | 220 | 220 | 55 | 22 |
 | 3d64b36d | 18000000 | 300 | 180 (1) | 150 | 150 | 50 (20) | 120 | 120 | 25 | 12 |
-| all |  | 2,440 (1) | 1,100 (2) | 1,040 (7) | 1,010 (1) | 430 (158) | 740 (1) | 740 | 285 | 200 |
+| 557b75f5 | 19000000 | 300 (1) | 180 (1) | 180 | 180 (1) | 50 (19) | 120 | 100 | 25 | 10 |
+| all |  | 2,740 (2) | 1,280 (3) | 1,220 (7) | 1,190 (2) | 480 (177) | 860 (1) | 840 | 310 | 210 |
 
 | seed | symptom | cause |
 |---|---|---|
@@ -70,8 +71,11 @@ All ran in release builds. Each family has a range of its own, 100,000 after the
 | `--mixed` 16400152 | a node sets apart a log that nobody harmed | **Open.** It had been wiped and refilled while the third owner was cut off. It then restarted with an erasure that it alone had, and met that owner, which still knew a boot of the lost disk. So the erasure [lapsed](../docs/internals/claims.md#lapsed-records). That is safe, and costs a needless refill. The check was left as it is. A script of this story did not bring the lapse about |
 | `--bundles` 15200040 | a bundle has moved the digest | **The simulator's.** The tablet crashed while it stored the bundle, so its digest could not be read |
 | `--bundles` 16200095, 16200105, 16200135, 16200212 | a change is called saved | **The simulator's.** Each was an edit of the members that the world had not yet noted as saved. It now takes the tablet's word for those, as it does for other edits that a tablet shows. The first three were replayed, and pass |
+| `--private` 19300068 | a tablet keeps the large payload of an **erased** object | **Open.** It has the shape of 18100093: the payload's fsync ran 15 ms before the removal. So that issue is not only one of boxes or of expiry |
+| 19000090 | a tablet shows a head beside its descendant | **Open, and a wrong answer.** It was just after a restore of the cluster. The object was pending, and its heads had both the cluster's and the held ones, of which one was an ancestor through a change that the tablet lacked. Nothing was lost. It fails at be617f11 too |
+| `--sites` 19100015 | a box does not serve a tablet within 90 s | **Open, and not explained.** After a restart the tablet left a box that had stopped lying, in one of its two spaces, and stayed in step at an owner. It fails at be617f11 too |
 
-The three open ones are in the known issues, with no test. A seed that is expected to fail would pass after any change of the protocol.
+No open one has a test. The last three rows were found on the final code, too late for a fix. A seed that is expected to fail would pass after any change of the protocol.
 
 ### Crowds
 
@@ -81,7 +85,7 @@ Over a third of these seeds miss a limit of time or traffic. None loses anything
 |---|---|---|---|
 | links between nodes | 0 | | 0 |
 | disks | 32 | 2.1 s | 6 |
-| an uplink with a short queue | 56 | 3.0 s | 4 |
-| an uplink with a long queue | 60 | 3.2 s | 0 |
+| an uplink with a short queue | 55 | 3.0 s | 4 |
+| an uplink with a long queue | 61 | 3.2 s | 0 |
 
 The known issues had named only long batches and the short queue. They now have the long queue too, with an expected failure, and photos on slow disks. A seed that sent its backlog 2.3 times also held a save for 4.1 s.
