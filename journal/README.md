@@ -15,6 +15,7 @@ Each entry has a problem, the options that were tried with their numbers, and th
 ## Depots and crowds
 
 - [What a site's box is made of](site-box.md)
+- [Fifty boxes, and nine thousand subscriptions](boxes-and-subscriptions.md)
 - [Signed cuts: taking a space from a box that may be stolen](signed-cuts.md)
 - [How a tablet proves what a box sends](proving-what-a-box-sends.md)
 - [When a tablet leaves a box](leaving-a-box.md)

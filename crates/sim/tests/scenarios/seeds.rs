@@ -145,6 +145,18 @@ fn many_uploads_on_an_uplink_with_a_long_queue_hold_up_nobody() {
     }
 }
 
+#[test]
+#[should_panic(expected = "as a head beside its descendant")]
+fn after_a_restore_no_head_of_a_pending_object_follows_another() {
+    run_seed(19_000_090, false);
+}
+
+#[test]
+#[should_panic(expected = "keeps in payloads/")]
+fn a_payload_that_arrives_as_its_object_is_erased_goes_too() {
+    run_private_seed(19_300_068, false);
+}
+
 /// Any change to the protocol alters a seed's course, so these no longer meet the faults that they once found. They are
 /// worth as much as any other seeds. A fault that a seed finds needs a scenario.
 #[test]
