@@ -318,3 +318,76 @@ This is a shift change with a million objects, an absence of 100 s, returns with
 | the box: core-seconds; memory | 65; 638 MB | 66; 550 MB |
 
 The box's CPU gains nothing here. A crowd that comes within 12 s probably shares its heads, which then push nothing out. The work orders showed [a third bug](bugs/a-return-just-after-a-restart-keeps-an-old-goal.md).
+
+## The whole shift change, with all six changes
+
+This is one unedited run of 870683f9, built without link-time optimisation, on a borrowed machine without AVX-512. The nodes had 10 cores, the box 2 and the runner 20. No promise was broken.
+**It does not count,** since the runner was 208, 194 and 551 ms late at 14, 420 and 440 s. The returns lasted from 305 to 415 s. Meanwhile it was at most 18 ms late, and the machine lost 3% of its time to other tenants, against 38% in the minute after.
+
+| seconds | time to step, p99 | the last is in step | all backlogs are saved |
+|---|---|---|---|
+| measured | 57.2 | 110.0 | 651.8 |
+| limit | 34.6 | 95.9 | 515.3 |
+
+The limit gives each device 50.3 MB for its absence, in order of arrival, and 1.74 Mbit/s once it is in step. The backlogs have 322.1 MB.
+
+| phase | devices | finished | from the first return: half | 90% | last | from its own: median | p99 |
+|---|---|---|---|---|---|---|---|
+| dial | all | 150 of 150 | 33.6 | 55.5 | 58.8 | 0.04 | 0.32 |
+| dial | real | 12 of 12 | 31.4 | 55.8 | 58.4 | 0.04 | 0.32 |
+| dial | light | 138 of 138 | 33.6 | 55.5 | 58.8 | 0.04 | 0.31 |
+| first type current | all | 150 of 150 | 35.3 | 59.2 | 63.0 | 2.41 | 15.2 |
+| first type current | real | 12 of 12 | 35.1 | 60.8 | 63.0 | 3.75 | 12.2 |
+| first type current | light | 138 of 138 | 35.3 | 59.2 | 62.5 | 2.37 | 15.2 |
+| content | all | 150 of 150 | 61.2 | 87.4 | 97.7 | 13.2 | 40.7 |
+| content | real | 12 of 12 | 43.8 | 79.1 | 95.0 | 12.5 | 36.6 |
+| content | light | 138 of 138 | 61.2 | 87.8 | 97.7 | 13.3 | 40.7 |
+| heads | all | 150 of 150 | 74.4 | 101.4 | 110.0 | 38.6 | 57.2 |
+| heads | real | 12 of 12 | 74.0 | 103.4 | 105.1 | 34.8 | 47.7 |
+| heads | light | 138 of 138 | 75.2 | 101.4 | 110.0 | 38.6 | 57.2 |
+| in step | all | 150 of 150 | 74.4 | 101.8 | 110.0 | 38.6 | 57.2 |
+| in step | real | 12 of 12 | 74.0 | 103.5 | 107.9 | 34.8 | 53.5 |
+| in step | light | 138 of 138 | 75.2 | 101.4 | 110.0 | 38.6 | 57.2 |
+| backlog saved | all | 150 of 150 | 544.9 | 640.1 | 651.8 | 508.7 | 635.6 |
+| backlog saved | real | 12 of 12 | 380.6 | 524.5 | 534.5 | 327.1 | 488.1 |
+| backlog saved | light | 138 of 138 | 553.3 | 642.3 | 651.8 | 517.5 | 635.6 |
+
+| single requests meanwhile, in seconds | n | median | p99 | longest |
+|---|---|---|---|---|
+| saves, in step | 531528 | 0.02 | 0.38 | 1.29 |
+| saves, in step at the site | 41552 | 0.15 | 0.74 | 1.29 |
+| saves, catching up | 18310 | 0.16 | 0.74 | 1.17 |
+| content lag, in step | 31926 | 0.19 | 5.34 | 6.42 |
+| content lag, in step at the site | 28392 | 0.19 | 5.43 | 6.42 |
+
+| until 90% were in step | computing | on disk | waiting | cores each | sending |
+|---|---|---|---|---|---|
+| nodes | 56% | 6% | 39% | 0.75 | 25.0 Mbit/s each |
+| boxes | 84% | 1% | 15% | 1.38 | 850.0 Mbit/s each |
+| real devices, while behind | 34% | 4% | 62% |  |  |
+| the uplink, down |  |  | 83% |  | 17% |
+| the uplink, up |  |  | 1% |  | 99% |
+| radios |  |  | 15% |  | 85% |
+| the busiest radio |  |  | 10% |  | 90% |
+
+| a return's mean, in seconds | n | back after | MB | hang-ups | waited | dialling | receiving | itself | full radio | full uplink, up | its box | own writes, last round |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| real, until 90% were in step | 12 | 33.1 | 50.9 | 0.9 | 31.4 | 0.08 | 4.11 | 1.41 | 20.5 | 3.18 | 1.59 | 0.47 |
+| light, until 90% were in step | 138 | 32.0 | 49.6 | 0.4 | 31.6 | 0.04 | 3.97 | 0.00 | 22.7 | 0.00 | 4.82 | 0.00 |
+| the first 90% | 135 | 29.5 | 50.9 | 0.5 | 29.9 | 0.04 | 4.08 | 0.11 | 20.7 | 0.25 | 4.70 | 0.01 |
+| the last 10% | 15 | 55.5 | 50.9 | 0.3 | 50.7 | 0.06 | 4.00 | 0.15 | 42.2 | 0.33 | 3.31 | 0.60 |
+
+The uplink carried 3.13 Mbit/s down on average, and dropped nothing. The box had at most 950 MB. No light tablet got more than 12 kB from an owner during its return.
+
+**The time to step is 1.65 times the limit, the last tablet 1.15 times and the photos 1.26 times.** Two thirds of a return's wait are for others' bytes on its radio, and the way up is 99% full. The last were last because they came late, 55 s after the first, and got no more bytes.
+The slowest single returns came from 31 to 58 s after the first, around the restart. The limit has no restart.
+
+| what stands in the way of | is | the measurement |
+|---|---|---|
+| a shorter time to step | the radios | They are 85% busy, with the start and the restart counted in. A return takes 50.9 MB, where 50.3 is the least. Knowing who shares a radio is worth about 7 s [in a model](order-of-returns.md) |
+| work orders in 10 s (15.2) | the restart | The median is 2.4 s. In the traced run on two cores, the box sent next to nothing for 6 s, and both its cores were then full for 3 s more, making its runs again. About 30 tablets then needed their first type at once. Moving the goals of the first second gained nothing here: it was 13.9 s without |
+| content lag of 1 s (5.4) | the restart | The median is 0.19 s. **The limit of 0.08 s that was set for this row leaves the restart out.** A box that is down for 3 s of 102 makes 3% of the samples late, so p99 is at least 2 s while tablets wait for it. Going to the cluster meanwhile would need about 200 Mbit/s |
+| saves at the site in 0.5 s (0.74) | not traced | The queue on the way up was at most 0.28 s. The two runs before gave 0.27 and 0.26 s, with two photos each and before boxes shared their rounds |
+| 3 Mbit/s down (3.13) | the box's own stream | With 50 tablets there and no uploads, the uplink carries 2.88. With all 200, and the photos, it carries 3.45. Rounds twice as far apart would spare about 0.07, by reading |
+
+The box's margin is small: its two cores were full in the seconds after its restart, and it had 950 of its 1,000 MB. The office's content lag was 8.9 s at p99 over the whole run. It arose outside the returns, during which no lag was over 6.4 s.
