@@ -110,3 +110,22 @@ The same row at 281b7d2d, alternately with 0.10.0. Only these figures were kept.
 | the office's saves at p99, against a target of 60 ms | | 81 to 122 ms: **missed** |
 
 The longer tail has gone, and no gain is claimed: each of the three lies within 0.10.0's range. Many other commits came in between, so this agrees with the cause above but does not prove it.
+
+## The release
+
+The same row with seed 2 at 870683f9, in turn with 0.10.0, by the method at the top. All six runs count, and none broke a promise. The machine waited 8 to 19 s for its host in each.
+
+| | 0.10.0 | 870683f9 |
+|---|---|---|
+| the crowd's time to step, median, s | 5.36, 5.22, 5.42 | 5.38, 5.17, 5.12 |
+| the same at p99 | 6.07, 5.90, 6.27 | 6.34, 5.90, 5.78 |
+| the slowest of the crowd | 6.21, 6.00, 6.58 | 6.99, 6.64, 6.28 |
+| the slowest of 28 real tablets | 6.05, 6.38, 6.20 | **6.99, 6.35, 6.44** |
+| all saves at p99, ms | 271, 328, 301 | 228, 194, 197 |
+| the office's | 274, 342, 314 | 193, 121, 128 |
+| the longest save | 752, 661, 587 | 716, 546, 425 |
+| the nodes' core-seconds | 204, 214, 223 | 220, 195, 203 |
+| the largest node's memory, MB | 1,717, 1,451, 1,457 | 1,745, 1,639, 1,891 |
+
+The crowd's p99 has a median of 5.90 s against 6.07, and its worst run is above all of 0.10.0's. So no gain is claimed. The slowest real tablet was slower in two pairs of three, and the largest node took more memory in all three.
+Saves at p99 were quicker in all three, but 0.10.0's own were 196 to 285 ms in the earlier comparison, and each build had its own runner.

@@ -256,7 +256,7 @@ The first run had 16.8 cores between crowds, 0.64 to 0.77 Gbit/s, and one tablet
 
 ### A tenth of three times Larkspur
 
-Each version had six machines for nodes, and six of 8 cores for devices. The nodes of the first are of the commit before these changes, and the runner is the same.
+Each version had six machines for nodes, and six of 8 cores for devices. The nodes of the first are of a commit shortly before these changes, and the runner is the same.
 
 | | before | after |
 |---|---|---|
