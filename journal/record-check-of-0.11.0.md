@@ -89,7 +89,7 @@ A rule is named by its first words. "None" means no rule of the record, and the 
 |---|---|---|---|---|---|---|
 | be617f11 | 14 | 462,208 | 56,767 | 1,359 | 4 | nine of random faults: plain; and with bundles, private types or sites beside refusals, storms, relays, disasters, killed commands, full and damaged disks, thin links, wrong clocks and power cuts. The drills of sites, disks, relays and reshaping, and the upgrade from 0.10.0 |
 | 3cc38020 | 6 | 312,368 | 86,078 | 783 | 25 | four of random faults, with sites and bundles, and private types or disasters. The harsh drills, and a storm of maps |
-| 3d64b36d | 1 | 16,755 | 2,431 | 10 | 0 | the drills of sites |
+| 547718b7, before a rebase | 1 | 16,755 | 2,431 | 10 | 0 | the drills of sites |
 | 557b75f5 | 7 | 276,642 | 38,751 | 386 | 3 | three of random faults: plain; sites, bundles and private types; sites, bundles and disasters. The drills of sites, disks and relays. The upgrade from 0.10.0, which [ended early](#what-was-flagged) |
 | all | 28 | 1,067,973 | 184,027 | 2,538 | 32 |  |
 

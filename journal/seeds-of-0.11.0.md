@@ -57,7 +57,7 @@ All ran in release builds. Each family has a range of its own, 100,000 after the
 | be617f11 | 15000000 | 700 | 140 | 140 (1) | 140 | 140 (53) | 140 | 140 | 140 | 140 |
 | 1b9e8b6f | 16000000 | 780 (1) | 420 (1) | 420 (6) | 390 | 130 (45) | 260 (1) | 260 | 65 | 26 |
 | 3cc38020 | 17000000 | 660 | 360 | 330 | 330 (1) | 110 (40) | 220 | 220 | 55 | 22 |
-| 3d64b36d | 18000000 | 300 | 180 (1) | 150 | 150 | 50 (20) | 120 | 120 | 25 | 12 |
+| 547718b7, before a rebase | 18000000 | 300 | 180 (1) | 150 | 150 | 50 (20) | 120 | 120 | 25 | 12 |
 | 557b75f5 | 19000000 | 300 (1) | 180 (1) | 180 | 180 (1) | 50 (19) | 120 | 100 | 25 | 10 |
 | all |  | 2,740 (2) | 1,280 (3) | 1,220 (7) | 1,190 (2) | 480 (177) | 860 (1) | 840 | 310 | 210 |
 
